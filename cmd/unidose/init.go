@@ -1,0 +1,54 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/config"
+	"unidose/internal/layout"
+)
+
+func newInitCommand() *cobra.Command {
+	var (
+		options layout.Options
+		outside []string
+	)
+	cmd := &cobra.Command{
+		Use:   "init DIR",
+		Short: "Write a new deployment's configuration, keys and client token",
+		Long: `Init writes a deployment for this machine into DIR: five replicas a cell and a
+shim for each outside system, on 127.0.0.1. A system with no --outside gets a
+stand-in. Edit DIR/unidose.toml to move nodes to other machines.`,
+		Example: `  unidose init run
+  unidose init run --base-port 9000 --outside cabinet=10.0.0.7:4100,ordered,settle`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if options.Cells < 1 || options.BasePort < 1 {
+				return errors.New("--cells and --base-port must be at least 1")
+			}
+			for _, text := range outside {
+				system, err := layout.ParseOutside(text)
+				if err != nil {
+					return fmt.Errorf("--outside: %w", err)
+				}
+				options.Outside = append(options.Outside, system)
+			}
+			d, err := layout.Init(args[0], options)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %d nodes. To run them: unidose up %s\n",
+				config.File(args[0]), len(d.Nodes("")), args[0])
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&options.BasePort, "base-port", layout.DefaultBasePort, "first port; each cell takes 100")
+	flags.IntVar(&options.Cells, "cells", 1, "number of cells of five replicas")
+	flags.StringVar(&options.Ordering, "ordering", config.OrderingLanes, "lanes or total")
+	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `SYSTEM=HOST:PORT[,ordered][,settle]`; repeatable")
+	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby")
+	return cmd
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/config"
+	"unidose/internal/layout"
+)
+
+func newKeysCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "keys DIR",
+		Short: "Issue new node certificates after hosts or shims changed",
+		Long: `Keys gives every replica and shim a new key and certificate for the hosts now in
+DIR/unidose.toml. The authority stays the same, so clients and running nodes
+keep working. It does not revoke the earlier certificates.`,
+		Example: "  unidose keys run",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, err := config.Load(args[0])
+			if err != nil {
+				return err
+			}
+			if err := layout.IssueKeys(d); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "Issued new certificates. Each node uses its own from its next start.")
+			return err
+		},
+	}
+}

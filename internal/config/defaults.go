@@ -1,0 +1,48 @@
+package config
+
+import "time"
+
+// The values of Deployment.Ordering.
+const (
+	OrderingLanes = "lanes"
+	OrderingTotal = "total"
+)
+
+// SystemNames returns the outside systems that every deployment has, in the
+// order in which an order calls them.
+func SystemNames() []string {
+	return []string{"formulary", "cabinet", "billing", "register"}
+}
+
+// Defaults returns the settings that apply where the file is silent. It has no
+// id, cells or systems.
+func Defaults() Deployment {
+	return Deployment{
+		Ordering:  OrderingLanes,
+		MarkerDir: "/dev/shm/unidose",
+		Orders: Orders{
+			Window:      Duration{24 * time.Hour},
+			Ahead:       Duration{5 * time.Minute},
+			Deadline:    Duration{30 * time.Second},
+			Retention:   Duration{7 * 24 * time.Hour},
+			MaxInFlight: 32768,
+		},
+		Timing: Timing{
+			Election: Duration{400 * time.Millisecond},
+			Silence:  Duration{time.Second},
+			Call:     Duration{3 * time.Second},
+		},
+	}
+}
+
+// DefaultStandin returns the stand-in settings that apply where the file is
+// silent. It has no name or data folder.
+func DefaultStandin(seed uint64) Standin {
+	return Standin{
+		Seed:        seed,
+		MinLatency:  Duration{20 * time.Millisecond},
+		MaxLatency:  Duration{200 * time.Millisecond},
+		SlowLatency: Duration{2 * time.Second},
+		Stock:       100_000,
+	}
+}

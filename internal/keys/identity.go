@@ -1,0 +1,122 @@
+// Package keys makes and loads a deployment's certificates. Whoever can talk to
+// a shim can open a drawer, so every internal connection is mutual TLS and a
+// node is known only by the name in its certificate.
+//
+// Under DIR/keys, ca.pem is the authority's certificate, which everyone needs;
+// ca.key is its key, which only issuing needs; and nodes/NAME.pem holds one
+// node's certificate and key.
+package keys
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// CAFile returns the path of the PEM certificate that clients must trust.
+func CAFile(dir string) string { return filepath.Join(dir, "keys", "ca.pem") }
+
+func caKeyFile(dir string) string { return filepath.Join(dir, "keys", "ca.key") }
+
+func nodeFile(dir, name string) string { return filepath.Join(dir, "keys", "nodes", name+".pem") }
+
+// Identity is one node's certificate and the authority that it trusts. Each
+// method returns a fresh configuration, which the caller may change.
+type Identity struct {
+	certificate tls.Certificate
+	roots       *x509.CertPool
+}
+
+// Load reads the identity of the named node of the deployment in dir.
+func Load(dir, name string) (*Identity, error) {
+	roots, err := loadRoots(dir)
+	if err != nil {
+		return nil, err
+	}
+	file := nodeFile(dir, name)
+	certificate, err := tls.LoadX509KeyPair(file, file)
+	if err != nil {
+		return nil, fmt.Errorf("loading the key of %s, which `unidose keys` makes: %w", name, err)
+	}
+	if owner := certificate.Leaf.Subject.CommonName; owner != name {
+		return nil, fmt.Errorf("%s belongs to %s, not to %s", file, owner, name)
+	}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	return &Identity{certificate: certificate, roots: roots}, nil
+}
+
+// Accepting configures an internal port: it accepts only nodes of this
+// deployment. PeerName tells which one connected.
+func (id *Identity) Accepting() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{id.certificate},
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ClientCAs:    id.roots,
+		// No dialer resumes a session, so tickets would only be unread bytes.
+		SessionTicketsDisabled: true,
+	}
+}
+
+// Dialing configures a connection to the internal port of the named node, and
+// to no other, at whatever address.
+func (id *Identity) Dialing(peerName string) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{id.certificate},
+		RootCAs:      id.roots,
+		ServerName:   peerName,
+		// ServerName alone would also accept a replica whose host is called
+		// peerName.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if got := PeerName(state); got != peerName {
+				return fmt.Errorf("dialed %s but reached %s", peerName, got)
+			}
+			return nil
+		},
+	}
+}
+
+// Serving configures the client API, for HTTP/2 and HTTP/1.1. Clients bring a
+// token rather than a certificate.
+func (id *Identity) Serving() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS12,
+		Certificates: []tls.Certificate{id.certificate},
+		NextProtos:   []string{"h2", "http/1.1"},
+	}
+}
+
+// PeerName returns the name of the node at the other end of a connection, or ""
+// if it has not proved one.
+func PeerName(state tls.ConnectionState) string {
+	if len(state.VerifiedChains) == 0 {
+		return ""
+	}
+	return state.VerifiedChains[0][0].Subject.CommonName
+}
+
+// Trusting configures a client of the API of the deployment in dir.
+func Trusting(dir string) (*tls.Config, error) {
+	roots, err := loadRoots(dir)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}, nil
+}
+
+func loadRoots(dir string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(CAFile(dir))
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no certificate", CAFile(dir))
+	}
+	return roots, nil
+}

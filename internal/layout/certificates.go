@@ -1,0 +1,47 @@
+package layout
+
+import (
+	"net"
+	"slices"
+
+	"unidose/internal/config"
+	"unidose/internal/keys"
+)
+
+// IssueKeys gives every replica and shim a new key and certificate from the
+// deployment's authority, for the hosts now in its configuration. Earlier
+// certificates stay valid, so nodes can be restarted one at a time.
+func IssueKeys(d *config.Deployment) error {
+	authority, err := keys.LoadAuthority(d.Dir)
+	if err != nil {
+		return err
+	}
+	for _, cell := range d.Cells {
+		for _, replica := range cell.Replicas {
+			if err := authority.Issue(replica.Name, hosts(replica)...); err != nil {
+				return err
+			}
+		}
+	}
+	for _, system := range d.Systems {
+		for _, shim := range system.Shims {
+			if err := authority.Issue(shim.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func hosts(replica config.Replica) []string {
+	var hosts []string
+	for _, address := range []string{replica.API, replica.Peer} {
+		host, _, _ := net.SplitHostPort(address) // validated with the deployment
+		hosts = append(hosts, host)
+		if config.IsLoopback(host) {
+			hosts = append(hosts, "localhost", "127.0.0.1")
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}

@@ -1,0 +1,168 @@
+// Package layout makes a new deployment for one machine: its configuration,
+// keys, token and data folders.
+package layout
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"math"
+	mathrand "math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"unidose/internal/access"
+	"unidose/internal/config"
+	"unidose/internal/keys"
+)
+
+const (
+	// DefaultBasePort is where a deployment's ports start unless told otherwise.
+	DefaultBasePort = 7400
+	// PortsPerCell is the width of each cell's block of ports.
+	PortsPerCell = 100
+
+	// Offsets into a block. Stand-ins live in the first cell's.
+	apiOffset     = 1
+	peerOffset    = 11
+	standinOffset = 21
+)
+
+var zones = [config.CellSize]string{"z1", "z1", "z2", "z2", "z3"}
+
+// Options describes a new deployment. The zero value is one cell in lanes
+// ordering at DefaultBasePort, with a stand-in for every system.
+type Options struct {
+	BasePort int
+	Cells    int
+	Ordering string
+	// Outside lists the systems that exist already, and so get no stand-in.
+	Outside []Outside
+	// Standby gives every system a second shim.
+	Standby bool
+}
+
+// Init makes a deployment in dir, which may exist but must not hold one. Options
+// that are refused leave dir untouched.
+func Init(dir string, options Options) (*config.Deployment, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Lstat(config.File(dir)); err == nil {
+		return nil, fmt.Errorf("%s already holds a deployment", dir)
+	}
+	d, err := plan(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeDataFolders(d); err != nil {
+		return nil, err
+	}
+	if _, err := keys.NewAuthority(dir); err != nil {
+		return nil, err
+	}
+	if err := IssueKeys(d); err != nil {
+		return nil, err
+	}
+	if err := access.Init(dir); err != nil {
+		return nil, err
+	}
+	// The file comes last, so that an interrupted Init can be run again.
+	if err := d.Save(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func plan(dir string, o Options) (*config.Deployment, error) {
+	basePort, cells := cmp.Or(o.BasePort, DefaultBasePort), cmp.Or(o.Cells, 1)
+	if basePort < 1 || cells < 1 || cells > (math.MaxUint16-basePort)/PortsPerCell {
+		return nil, fmt.Errorf("%d cells of %d ports do not fit from base port %d", cells, PortsPerCell, basePort)
+	}
+	d := config.Defaults()
+	d.Dir = dir
+	d.ID = strings.ToLower(rand.Text())
+	d.Ordering = cmp.Or(o.Ordering, d.Ordering)
+	for i := range cells {
+		d.Cells = append(d.Cells, planCell(dir, cellName(i), basePort+i*PortsPerCell))
+	}
+	seed := uint64(mathrand.Uint32())
+	for i, name := range config.SystemNames() {
+		system := planSystem(dir, name, basePort+standinOffset+i, seed)
+		if o.Standby {
+			system.Shims = append(system.Shims, planShim(dir, "shim-"+name+"-2"))
+		}
+		d.Systems = append(d.Systems, system)
+	}
+	if err := replaceStandins(&d, o.Outside); err != nil {
+		return nil, err
+	}
+	return &d, d.Validate()
+}
+
+// cellName counts a, b, ... z, aa, ab, ... from zero.
+func cellName(index int) string {
+	last := string(rune('a' + index%26))
+	if index < 26 {
+		return last
+	}
+	return cellName(index/26-1) + last
+}
+
+func planCell(dir, name string, firstPort int) config.Cell {
+	cell := config.Cell{Name: name}
+	for i, zone := range zones {
+		replica := name + strconv.Itoa(i+1)
+		cell.Replicas = append(cell.Replicas, config.Replica{
+			Name: replica,
+			Zone: zone,
+			API:  loopback(firstPort + apiOffset + i),
+			Peer: loopback(firstPort + peerOffset + i),
+			Data: dataFolder(dir, replica),
+		})
+	}
+	return cell
+}
+
+func planSystem(dir, name string, port int, seed uint64) config.System {
+	standin := config.DefaultStandin(seed)
+	standin.Name = "standin-" + name
+	standin.Data = dataFolder(dir, standin.Name)
+	return config.System{
+		Name:    name,
+		Address: loopback(port),
+		Ordered: true,
+		Settle:  true,
+		Shims:   []config.Shim{planShim(dir, "shim-"+name)},
+		Standin: &standin,
+	}
+}
+
+func planShim(dir, name string) config.Shim {
+	return config.Shim{Name: name, Data: dataFolder(dir, name)}
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func dataFolder(dir, node string) string { return filepath.Join(dir, "data", node) }
+
+// makeDataFolders refuses to adopt what an earlier deployment left behind: an
+// old action log would be mistaken for this deployment's actions.
+func makeDataFolders(d *config.Deployment) error {
+	nodes := d.Nodes("")
+	for _, node := range nodes {
+		if left, _ := os.ReadDir(node.Data); len(left) > 0 {
+			return fmt.Errorf("%s already holds the data of another deployment", node.Data)
+		}
+	}
+	for _, node := range nodes {
+		if err := os.MkdirAll(node.Data, 0o700); err != nil {
+			return err
+		}
+	}
+	return nil
+}
