@@ -1,0 +1,111 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+)
+
+const (
+	notOnFormulary = "not_on_formulary"
+	interaction    = "interaction"
+	doseLimit      = "dose_limit"
+	outOfStock     = "out_of_stock"
+)
+
+// past is what the doses before an order mean for it. It is exact unless one of
+// them belongs to an order that was never answered and cannot be placed.
+type past struct {
+	interacts   certainty
+	least, most int      // daily_total
+	orders      []*order // whose doses count, or may
+}
+
+func (h *hospital) pastOf(o *order, drug *reply) past {
+	p := past{least: o.fields.Quantity, most: o.fields.Quantity}
+	since := o.orderedAt.Add(-h.Window)
+	for _, dose := range h.doses[o.fields.Patient] {
+		same, clashes := dose.fields.Drug == o.fields.Drug, slices.Contains(drug.Interacts, dose.fields.Drug)
+		if dose == o || !same && !clashes || !dose.orderedAt.After(since) {
+			continue
+		}
+		earlier := precedes(dose, o)
+		if earlier == no {
+			continue
+		}
+		p.orders = append(p.orders, dose)
+		if clashes {
+			p.interacts = max(p.interacts, earlier)
+		}
+		if same {
+			p.most += dose.fields.Quantity
+		}
+		if same && earlier == yes {
+			p.least += dose.fields.Quantity
+		}
+	}
+	return p
+}
+
+// replay checks what an order did against what one machine would have done
+// after the doses before it. Those come from the cabinet's log, not from the
+// replay, so one wrong result is reported once and does not spread.
+func (h *hospital) replay(o *order) {
+	drug := o.agreed[formulary]
+	if drug == nil || o.sentUS == never {
+		return // checkCalls has reported anything that it did
+	}
+	p := h.pastOf(o, drug)
+	wrong := func(rule, did string) {
+		h.found.add(Serial, rule, did+", but in serial order "+p.describe(drug), append([]*order{o}, p.orders...)...)
+	}
+	if a := o.actions[cabinet]; a != nil && !p.passes(drug, a.request.DailyTotal) {
+		wrong("unsafe_call", fmt.Sprintf("called the cabinet with daily_total %d", a.request.DailyTotal))
+	}
+	for _, a := range o.answers {
+		if a.record != nil && !p.allows(o, drug, a.record) {
+			wrong("wrong_result", a.record.outcome())
+			return
+		}
+	}
+}
+
+// passes reports whether steps 1 to 3 can pass with this daily_total.
+func (p past) passes(drug *reply, total int) bool {
+	return drug.Listed && p.interacts != yes && p.least <= total && total <= min(p.most, drug.MaxDaily)
+}
+
+// allows reports whether the serial machine can produce this record.
+func (p past) allows(o *order, drug *reply, r *record) bool {
+	if a := o.actions[cabinet]; a != nil && r.DailyTotal != 0 && r.DailyTotal != a.request.DailyTotal {
+		return false
+	}
+	switch {
+	case r.State == dispensed:
+		return r.Reason == "" && p.passes(drug, r.DailyTotal) && o.released()
+	case r.State != rejected: // it may have stopped at any step
+		return r.DailyTotal == 0 || p.passes(drug, r.DailyTotal)
+	case r.Reason == outOfStock:
+		return p.passes(drug, r.DailyTotal) && !o.released()
+	case r.DailyTotal != 0:
+		return false
+	case r.Reason == notOnFormulary:
+		return !drug.Listed
+	case r.Reason == interaction:
+		return drug.Listed && p.interacts != no
+	case r.Reason == doseLimit:
+		return drug.Listed && p.interacts != yes && p.most > drug.MaxDaily
+	}
+	return false
+}
+
+func (p past) describe(drug *reply) string {
+	switch {
+	case !drug.Listed:
+		return "the drug is not listed"
+	case p.interacts == yes:
+		return "a recent dose interacts"
+	case p.least == p.most:
+		return fmt.Sprintf("daily_total is %d of at most %d", p.least, drug.MaxDaily)
+	}
+	return fmt.Sprintf("daily_total is %d to %d of at most %d", p.least, p.most, drug.MaxDaily)
+}
