@@ -1,0 +1,41 @@
+package standin
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Plan is a call's timetable, counted from its arrival.
+type Plan struct {
+	// PerformAfter is 0 for an ordered system.
+	PerformAfter time.Duration
+	// Latency is when the reply leaves.
+	Latency time.Duration
+	// LoseReply says that the reply never does. A settle still finds it.
+	LoseReply bool
+}
+
+// plan depends on the seed, system, hospital and order id alone, so that two
+// runs of one trace meet the same latencies whatever their calls are named.
+func (m *Model) plan(r request) Plan {
+	random := rand.New(rand.NewPCG(m.settings.Seed, xxhash.Sum64String(m.name+"/"+r.Hospital+"/"+r.OrderID)))
+	least, most := m.settings.MinLatency.Duration, m.settings.MaxLatency.Duration
+
+	plan := Plan{Latency: least + share(most-least, random.Float64())}
+	if random.Float64() < m.settings.SlowShare {
+		plan.Latency = m.settings.SlowLatency.Duration
+	}
+	plan.LoseReply = random.Float64() < m.settings.LostReplyShare
+	if !m.ordered {
+		// The end of the latency is left free for syncing the action log.
+		plan.PerformAfter = share(max(plan.Latency-least/2, 0), random.Float64())
+	}
+	return plan
+}
+
+// share rounds to microseconds so that latency_ms is short and exact.
+func share(whole time.Duration, fraction float64) time.Duration {
+	return time.Duration(float64(whole) * fraction).Truncate(time.Microsecond)
+}
