@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+// ErrClosed ends the requests of a client that was closed.
+var ErrClosed = errors.New("client: closed")
+
+// Do calls any JSON route. It sends in, unless nil, stores a 2xx answer in out,
+// unless nil, and returns any other answer as a *Problem. A path that names a
+// hospital goes to that hospital's cell, and any other to the first cell.
+//
+// Until ctx ends, Do resends after no answer, a 429 or a 5xx. A POST or PATCH
+// may not be safe to repeat, so it is resent only after a redirect.
+func (c *Client) Do(ctx context.Context, method, path string, in, out any) error {
+	r, err := newRequest(method, path, in)
+	if err != nil {
+		return err
+	}
+	for rounds, backoff := 0, minBackoff; ; rounds, backoff = rounds+1, min(backoff*3/2, maxBackoff) {
+		last, done, err := c.round(ctx, r, rounds)
+		if err != nil {
+			return err
+		}
+		if done {
+			return last.decode(out)
+		}
+		wait := backoff
+		if last.HTTP == http.StatusTooManyRequests {
+			wait = last.retryAfter()
+		}
+		// The random part keeps those who were refused together from returning together.
+		if err := c.pause(ctx, wait+rand.N(wait/2)); err != nil {
+			return fmt.Errorf("%w (last attempt: %v)", err, last.decode(nil))
+		}
+	}
+}
+
+// round offers the request to one replica after another, with no pause, until
+// it is done, the cell is overloaded, or every connected replica has refused.
+func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt, done bool, err error) {
+	hospital := hospitalOf(r.path)
+	repeatable := r.method != http.MethodPost && r.method != http.MethodPatch
+	var refused []*replica
+	for {
+		to, conn, err := c.home(hospital, rounds).pick(refused)
+		if to == nil {
+			if len(refused) == 0 {
+				last = observed(ctx, Attempt{Start: time.Now(), Err: err})
+			}
+			return last, false, nil
+		}
+		last = c.attempt(ctx, to, conn, r)
+		switch {
+		case last.HTTP == http.StatusTemporaryRedirect:
+			owner, err := c.replicaAt(last.header.Get("Location"))
+			if err != nil {
+				return last, false, fmt.Errorf("redirected: %w", err)
+			}
+			c.homes.Store(hospital, owner.cell)
+		case last.HTTP == http.StatusTooManyRequests, last.Err != nil && ctx.Err() != nil:
+			return last, !repeatable, nil
+		case last.Err != nil, last.HTTP >= http.StatusInternalServerError:
+			to.shun()
+			if !repeatable {
+				return last, true, nil
+			}
+		default:
+			return last, true, nil
+		}
+		refused = append(refused, to)
+	}
+}
+
+// DoAt is Do for one replica, named by its URL. It makes a single attempt.
+func (c *Client) DoAt(ctx context.Context, replicaURL, method, path string, in, out any) error {
+	r, err := newRequest(method, path, in)
+	if err != nil {
+		return err
+	}
+	to, err := c.replicaAt(replicaURL)
+	if err != nil {
+		return err
+	}
+	to.warm(ctx)
+	conn, err := to.open()
+	if err != nil {
+		return observed(ctx, Attempt{Start: time.Now(), Err: err}).Err
+	}
+	attempt := c.attempt(ctx, to, conn, r)
+	return attempt.decode(out)
+}
+
+// home is the hospital's cell, or else a guess. The guess changes each round, so
+// that one dead cell cannot hide the way to the others.
+func (c *Client) home(hospital string, rounds int) *cell {
+	if hospital == "" {
+		return c.cells[0]
+	}
+	if home, known := c.homes.Load(hospital); known {
+		return home.(*cell)
+	}
+	return c.cells[rounds%len(c.cells)]
+}
+
+func hospitalOf(path string) string {
+	rest, found := strings.CutPrefix(path, hospitalsPath)
+	if !found {
+		return ""
+	}
+	hospital, _, _ := strings.Cut(rest, "/")
+	return hospital
+}
+
+func (c *Client) pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.closed.Done():
+		return ErrClosed
+	}
+}
