@@ -35,7 +35,10 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 		newInitCommand(),
 		newKeysCommand(),
+		newLoadCommand(),
 		newNodesCommand(),
+		newOrderCommand(),
+		newStandinCommand(),
 	)
 	return root
 }

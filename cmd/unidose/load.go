@@ -1,0 +1,128 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/config"
+	"unidose/internal/load"
+	"unidose/internal/waits"
+)
+
+type loadFlags struct {
+	traffic                    load.Traffic
+	trace, writeTrace, history string
+	logs                       map[string]string
+	patience                   time.Duration
+	connections                int
+	json                       bool
+}
+
+func newLoadCommand() *cobra.Command {
+	f := loadFlags{traffic: load.FreshTraffic()}
+	cmd := &cobra.Command{
+		Use:   "load DIR",
+		Short: "Play traffic open loop, and report the waits",
+		Long: `Play a trace, or made-up traffic, open loop: each order is sent at its time
+however the earlier ones fare, and resent until it is final. Every attempt goes
+into a history that "unidose audit" can read. The exit status is 1 if an order
+was still unfinished when --patience ran out.`,
+		Example: `  unidose load run --rate 3000 --duration 60s --history history.jsonl
+  unidose load run --skew 1 --hot-rate 400 --write-trace trace.jsonl
+  unidose load run --trace trace.jsonl --history history.jsonl --json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	flags, t := cmd.Flags(), &f.traffic
+	flags.Float64Var(&t.Rate, "rate", t.Rate, "new orders a second")
+	flags.DurationVar(&t.Duration, "duration", t.Duration, "how long to make traffic for")
+	flags.Uint64Var(&t.Seed, "seed", 0, "the traffic's seed (default: a fresh one)")
+	flags.Float64Var(&t.Skew, "skew", t.Skew, "Zipf exponent of hospitals and cabinets; 1 is heavy skew")
+	flags.IntVar(&t.Hospitals, "hospitals", t.Hospitals, "how many hospitals")
+	flags.IntVar(&t.FirstHospital, "first-hospital", t.FirstHospital, "the number of the first hospital")
+	flags.Float64Var(&t.HotRate, "hot-rate", 0, "extra orders a second, all for one bin")
+	flags.Func("id-prefix", "starts every order id (default: a fresh one)", func(s string) error { t.IDPrefix = s; return nil })
+	flags.StringVar(&f.trace, "trace", "", "play this trace in place of made-up traffic")
+	flags.StringVar(&f.writeTrace, "write-trace", "", "write the traffic to this file and send nothing")
+	flags.StringVar(&f.history, "history", "", "where to write the history (default: DIR/history-PREFIX.jsonl)")
+	flags.StringToStringVar(&f.logs, "log", nil, "SYSTEM=FILE: the action log of a system that is not a stand-in here")
+	flags.DurationVar(&f.patience, "patience", 2*time.Minute, "give up on an order this long after it was due")
+	flags.IntVar(&f.connections, "connections", 4, "connections to each replica")
+	flags.BoolVar(&f.json, "json", false, "print the report as JSON, with a series by the second")
+	for _, name := range []string{"rate", "duration", "seed", "skew", "hospitals", "first-hospital", "hot-rate", "id-prefix", "write-trace"} {
+		cmd.MarkFlagsMutuallyExclusive("trace", name)
+	}
+	return cmd
+}
+
+func (f *loadFlags) run(cmd *cobra.Command, dir string) error {
+	events, err := f.events(cmd)
+	if err != nil {
+		return err
+	}
+	if f.writeTrace != "" {
+		return load.WriteTrace(f.writeTrace, events)
+	}
+	deployment, err := config.Load(dir)
+	if err != nil {
+		return err
+	}
+	replicas, err := load.Connect(deployment, f.connections)
+	if err != nil {
+		return err
+	}
+	defer replicas.Close()
+	if f.history == "" {
+		f.history = filepath.Join(dir, "history-"+f.traffic.IDPrefix+".jsonl")
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "history:", f.history)
+
+	player := load.Player{Client: replicas, History: f.history, Patience: f.patience,
+		Progress: func(p load.Progress) { fmt.Fprintln(cmd.ErrOrStderr(), p) }}
+	_, playErr := player.Play(cmd.Context(), events)
+	if playErr != nil && cmd.Context().Err() == nil {
+		return playErr
+	}
+	return errors.Join(playErr, f.report(cmd.OutOrStdout(), deployment))
+}
+
+func (f *loadFlags) events(cmd *cobra.Command) (iter.Seq[load.Event], error) {
+	if f.trace != "" {
+		return load.ReadTrace(f.trace)
+	}
+	if !cmd.Flags().Changed("seed") {
+		f.traffic.Seed = uint64(rand.Uint32())
+	}
+	if err := f.traffic.Validate(); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "traffic: --seed %d --id-prefix %s\n", f.traffic.Seed, f.traffic.IDPrefix)
+	return f.traffic.Events(), nil
+}
+
+func (f *loadFlags) report(out io.Writer, deployment *config.Deployment) error {
+	logs := load.ActionLogs(deployment)
+	maps.Copy(logs, f.logs)
+	report, err := waits.Measure(f.history, logs, nil)
+	if err != nil {
+		return err
+	}
+	if f.json {
+		err = json.NewEncoder(out).Encode(report)
+	} else {
+		_, err = fmt.Fprint(out, report)
+	}
+	if unfinished := report.States[waits.Unfinished]; unfinished > 0 {
+		return errors.Join(err, fmt.Errorf("%d orders were left unfinished", unfinished))
+	}
+	return err
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"unidose/client"
+	"unidose/internal/config"
+	"unidose/internal/load"
+)
+
+func newOrderCommand() *cobra.Command {
+	var order client.Order
+	var patience time.Duration
+	cmd := &cobra.Command{
+		Use:   "order DIR",
+		Short: "Place one order and print its final record",
+		Long: `Place one order and print its final record. The exit status is 0 if the order
+was acknowledged, whether it was dispensed or rejected.`,
+		Example: "  unidose order run --hospital h017 --patient p42 --cabinet c03 --drug d0013 --quantity 2",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if order.OrderID == "" {
+				order.OrderID = "o-" + rand.Text()
+			}
+			if order.OrderedAt.IsZero() {
+				order.OrderedAt = time.Now().UTC().Truncate(time.Second)
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+			defer cancel()
+			record, err := placeOrder(ctx, args[0], order)
+			if err != nil {
+				return err
+			}
+			out := json.NewEncoder(cmd.OutOrStdout())
+			out.SetIndent("", "  ")
+			if err := out.Encode(record); err != nil || record.State != client.Failed {
+				return err
+			}
+			return fmt.Errorf("the order failed (%s), and no dose was released", record.Reason)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&order.Hospital, "hospital", "", "the hospital (required)")
+	flags.StringVar(&order.Patient, "patient", "", "the patient (required)")
+	flags.StringVar(&order.Cabinet, "cabinet", "c01", "the cabinet that releases the dose")
+	flags.StringVar(&order.Drug, "drug", "", "the drug (required)")
+	flags.IntVar(&order.Quantity, "quantity", 1, "units to release")
+	flags.StringVar(&order.OrderID, "order-id", "", "the order's id (default: a random one)")
+	flags.TimeVar(&order.OrderedAt, "ordered-at", time.Time{}, []string{time.RFC3339}, "when it was ordered, in RFC 3339 (default: now)")
+	flags.DurationVar(&patience, "patience", time.Minute, "how long to keep resending")
+	for _, name := range []string{"hospital", "patient", "drug"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	return cmd
+}
+
+func placeOrder(ctx context.Context, dir string, order client.Order) (client.Record, error) {
+	deployment, err := config.Load(dir)
+	if err != nil {
+		return client.Record{}, err
+	}
+	replicas, err := load.Connect(deployment, 1)
+	if err != nil {
+		return client.Record{}, err
+	}
+	defer replicas.Close()
+	record, err := replicas.Place(ctx, order)
+	if _, refused := errors.AsType[*client.Problem](err); err != nil && !refused {
+		err = fmt.Errorf("%w\nThe order may have been admitted. To find out safely, repeat it with --order-id %s --ordered-at %s",
+			err, order.OrderID, order.OrderedAt.Format(time.RFC3339Nano))
+	}
+	return record, err
+}

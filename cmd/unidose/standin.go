@@ -1,0 +1,39 @@
+package main
+
+import (
+	"log/slog"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/config"
+	"unidose/internal/standin"
+)
+
+func newStandinCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "standin DIR NAME",
+		Short: "Run a simulated outside system",
+		Long: `Run a simulated outside system. It logs every action that it performs, and never
+drops a duplicate. Its abilities, latency and stock are set in unidose.toml.`,
+		Example: "  unidose standin run standin-cabinet",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			deployment, err := config.Load(args[0])
+			if err != nil {
+				return err
+			}
+			system, err := deployment.Standin(args[1])
+			if err != nil {
+				return err
+			}
+			// Taking the port first keeps a second copy away from the log.
+			listener, err := net.Listen("tcp", config.ListenAddress(system.Address))
+			if err != nil {
+				return err
+			}
+			slog.Info("stand-in listening", "system", system.Name, "address", listener.Addr(), "log", system.ActionLog())
+			return standin.Serve(cmd.Context(), listener, system, system.ActionLog())
+		},
+	}
+}

@@ -1,0 +1,41 @@
+package load
+
+import (
+	"unidose/client"
+	"unidose/internal/access"
+	"unidose/internal/config"
+	"unidose/internal/keys"
+)
+
+// Connect returns a client for every cell of a deployment, with its token and
+// that many connections to each replica.
+func Connect(deployment *config.Deployment, connections int) (*client.Client, error) {
+	trust, err := keys.Trusting(deployment.Dir)
+	if err != nil {
+		return nil, err
+	}
+	token, err := access.Token(deployment.Dir)
+	if err != nil {
+		return nil, err
+	}
+	options := client.Options{Token: token, TLS: trust, Connections: connections}
+	for _, cell := range deployment.Cells {
+		var urls []string
+		for _, replica := range cell.Replicas {
+			urls = append(urls, replica.URL())
+		}
+		options.Cells = append(options.Cells, urls)
+	}
+	return client.New(options)
+}
+
+// ActionLogs returns the path of each stand-in's action log, by system.
+func ActionLogs(deployment *config.Deployment) map[string]string {
+	logs := map[string]string{}
+	for _, system := range deployment.Systems {
+		if system.Standin != nil {
+			logs[system.Name] = system.ActionLog()
+		}
+	}
+	return logs
+}

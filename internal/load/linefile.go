@@ -1,0 +1,47 @@
+package load
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/segmentio/encoding/json"
+)
+
+// lineFile writes one JSON value a line, from any goroutine. The first error is
+// kept for flush and close.
+type lineFile struct {
+	file *os.File
+
+	mu     sync.Mutex
+	buffer *bufio.Writer
+	err    error
+}
+
+func createLineFile(path string) (*lineFile, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return &lineFile{file: file, buffer: bufio.NewWriterSize(file, 256<<10)}, nil
+}
+
+func (f *lineFile) write(value any) {
+	line, err := json.Marshal(value)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err == nil {
+		_, err = f.buffer.Write(append(line, '\n'))
+	}
+	f.err = cmp.Or(f.err, err)
+}
+
+func (f *lineFile) flush() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return cmp.Or(f.err, f.buffer.Flush())
+}
+
+func (f *lineFile) close() error { return errors.Join(f.flush(), f.file.Close()) }

@@ -1,0 +1,202 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	cabinetsPerHospital = 25
+	patientsPerCabinet  = 2000
+	drugs               = 400
+	mostDrugsPerPatient = 8
+
+	// These shares of the orders are followed, within followUpMS, by a resend or
+	// a read. That is short enough for many to meet the order still in flight.
+	resendShare = 0.01
+	dosesShare  = 0.01
+	getShare    = 0.005
+	followUpMS  = 600
+
+	// HotCabinet, in the first hospital, gets the hot stream and nothing else.
+	HotCabinet = "hot"
+	// hotDrug is listed, billed and not controlled.
+	hotDrug = "d0004"
+)
+
+// Traffic describes medication rounds: patients arrive at random, each with
+// orders for one to eight different drugs at once.
+type Traffic struct {
+	Seed uint64
+	// IDPrefix keeps this traffic's order ids apart from any other run's.
+	IDPrefix string
+	// Rate is new orders a second. Resends, reads and HotRate come on top.
+	Rate     float64
+	Duration time.Duration
+	// Skew is the Zipf exponent of hospitals and of cabinets.
+	Skew float64
+	// The hospitals are numbered from FirstHospital: h001, h002, ...
+	FirstHospital, Hospitals int
+	// HotRate is orders a second for one bin, each for a different patient.
+	HotRate float64
+}
+
+// FreshTraffic is a minute of Larchfield's peak, with a random seed and prefix.
+func FreshTraffic() Traffic {
+	return Traffic{
+		Seed: uint64(rand.Uint32()), IDPrefix: fmt.Sprintf("%010x", rand.Uint64N(1<<40)),
+		Rate: 3000, Duration: time.Minute, Skew: 0.5, FirstHospital: 1, Hospitals: 140,
+	}
+}
+
+var validPrefix = regexp.MustCompile(`^[A-Za-z0-9._-]{1,40}$`)
+
+// Validate says whether Events may be called.
+func (t Traffic) Validate() error {
+	within := func(x, most float64) bool { return x >= 0 && x <= most }
+	switch {
+	case !within(t.Rate, 1e7) || !within(t.HotRate, 1e7) || t.Rate+t.HotRate == 0:
+		return errors.New("the rates must be from 0 to 10,000,000, and not both 0")
+	case t.Duration <= 0:
+		return errors.New("the duration must be above 0")
+	case !within(t.Skew, 10):
+		return errors.New("the skew must be from 0 to 10")
+	case t.Hospitals < 1 || t.Hospitals > 1e6 || t.FirstHospital < 0:
+		return errors.New("there must be 1 to 1,000,000 hospitals, numbered from 0 or above")
+	case !validPrefix.MatchString(t.IDPrefix):
+		return fmt.Errorf("the id prefix must match %s", validPrefix)
+	}
+	return nil
+}
+
+// Events yields the traffic in time order, the same every time. It holds only a
+// moment's worth in memory.
+func (t Traffic) Events() iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		g := newGenerator(t)
+		endMS := float64(t.Duration) / float64(time.Millisecond)
+		for {
+			nowMS := min(g.roundMS, g.hotMS)
+			for len(g.ready) > 0 && (g.ready[0].AtMS <= nowMS || nowMS >= endMS) {
+				if !yield(g.ready[0]) {
+					return
+				}
+				g.ready = g.ready[1:]
+			}
+			switch {
+			case nowMS >= endMS:
+				return
+			case nowMS == g.roundMS:
+				for _, order := range g.round() {
+					if !yield(order) {
+						return
+					}
+				}
+			case !yield(g.hotOrder()):
+				return
+			}
+		}
+	}
+}
+
+type generator struct {
+	Traffic
+	// The hot stream has its own source, so adding it changes no other order.
+	random, hotRandom       *rand.Rand
+	hospital, cabinet, drug zipf
+
+	roundMS, hotMS    float64 // the next arrival of each stream
+	orders, hotOrders int
+	ready             []Event // follow-ups, in time order
+}
+
+func newGenerator(t Traffic) *generator {
+	g := &generator{
+		Traffic: t,
+		random:  rand.New(rand.NewPCG(t.Seed, 1)), hotRandom: rand.New(rand.NewPCG(t.Seed, 2)),
+		hospital: newZipf(t.Hospitals, t.Skew), cabinet: newZipf(cabinetsPerHospital, t.Skew), drug: newZipf(drugs, 1),
+	}
+	g.roundMS, g.hotMS = g.roundGapMS(), gapMS(g.hotRandom, t.HotRate)
+	return g
+}
+
+// gapMS is the time to the next arrival of a Poisson stream; infinite at rate 0.
+func gapMS(random *rand.Rand, perSecond float64) float64 {
+	return random.ExpFloat64() * 1000 / perSecond
+}
+
+func (g *generator) roundGapMS() float64 {
+	return gapMS(g.random, g.Rate/((1+mostDrugsPerPatient)/2.0))
+}
+
+// toMicrosecond rounds down, so that a trace file is short and still in order.
+func toMicrosecond(ms float64) float64 { return math.Floor(ms*1000) / 1000 }
+
+func hospitalName(number int) string { return fmt.Sprintf("h%03d", number) }
+
+// round returns the next patient's orders.
+func (g *generator) round() []Event {
+	order := Event{AtMS: toMicrosecond(g.roundMS), OrderedMS: toMicrosecond(g.roundMS)}
+	g.roundMS += g.roundGapMS()
+	order.Hospital = hospitalName(g.FirstHospital + g.hospital.draw(g.random))
+	order.Cabinet = fmt.Sprintf("c%02d", 1+g.cabinet.draw(g.random))
+	order.Patient = fmt.Sprintf("%s-p%04d", order.Cabinet, g.random.IntN(patientsPerCabinet))
+
+	count := 1 + g.random.IntN(mostDrugsPerPatient)
+	orders := make([]Event, 0, count)
+	for len(orders) < count {
+		order.Drug = fmt.Sprintf("d%04d", g.drug.draw(g.random))
+		if slices.ContainsFunc(orders, func(other Event) bool { return other.Drug == order.Drug }) {
+			continue
+		}
+		g.orders++
+		order.OrderID = g.IDPrefix + "-" + strconv.Itoa(g.orders)
+		order.Quantity = g.quantity()
+		orders = append(orders, order)
+		g.followUp(order)
+	}
+	return orders
+}
+
+// quantity is mostly 1 or 2, and now and then enough to pass a dose limit.
+func (g *generator) quantity() int {
+	if g.random.Float64() < 0.03 {
+		return 3 + g.random.IntN(4)
+	}
+	return 1 + g.random.IntN(2)
+}
+
+func (g *generator) followUp(order Event) {
+	var event Event
+	switch draw := g.random.Float64(); {
+	case draw < resendShare:
+		event = order
+	case draw < resendShare+dosesShare:
+		event = Event{Hospital: order.Hospital, ReadPatient: order.Patient}
+	case draw < resendShare+dosesShare+getShare:
+		event = Event{Hospital: order.Hospital, ReadOrder: order.OrderID}
+	default:
+		return
+	}
+	event.AtMS = toMicrosecond(order.AtMS + 1 + g.random.Float64()*(followUpMS-1))
+	at, _ := slices.BinarySearchFunc(g.ready, event, byTime)
+	g.ready = slices.Insert(g.ready, at, event)
+}
+
+func (g *generator) hotOrder() Event {
+	atMS := toMicrosecond(g.hotMS)
+	g.hotMS += gapMS(g.hotRandom, g.HotRate)
+	g.hotOrders++
+	id := g.IDPrefix + "-hot-" + strconv.Itoa(g.hotOrders)
+	return Event{
+		AtMS: atMS, OrderedMS: atMS, Hospital: hospitalName(g.FirstHospital),
+		OrderID: id, Patient: "p-" + id, Cabinet: HotCabinet, Drug: hotDrug, Quantity: 1,
+	}
+}

@@ -1,0 +1,76 @@
+package waits
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+)
+
+// systems are the outside systems, in the order that arrays by system use.
+var systems = [...]string{"formulary", "cabinet", "billing", "register"}
+
+// refs names an order's calls by a hash of each reply's ref, or 0 for no call.
+type refs [len(systems)]uint64
+
+type reply struct {
+	Ref string `json:"ref"`
+}
+
+func (r reply) hash() uint64 {
+	if r.Ref == "" {
+		return 0
+	}
+	return xxhash.Sum64String(r.Ref)
+}
+
+// latencies holds each system's latency_ms by the hash of the reply's ref. A
+// system whose log is not at hand has a nil map.
+type latencies [len(systems)]map[uint64]float32
+
+func (l *latencies) read(logs map[string]string) error {
+	type action struct {
+		Reply     reply   `json:"reply"`
+		LatencyMS float32 `json:"latency_ms"`
+	}
+	var readers errgroup.Group
+	for i, system := range systems {
+		readers.Go(func() error {
+			if logs[system] == "" {
+				return nil
+			}
+			l[i] = map[uint64]float32{}
+			err := eachLine(logs[system], func(a *action) { l[i][a.Reply.hash()] = a.LatencyMS })
+			if errors.Is(err, fs.ErrNotExist) {
+				l[i], err = nil, nil
+			}
+			return err
+		})
+	}
+	return readers.Wait()
+}
+
+func (l *latencies) missing() (names []string) {
+	for i, system := range systems {
+		if l[i] == nil {
+			names = append(names, system)
+		}
+	}
+	return names
+}
+
+// floor is the outside systems' time on an order's critical path. A call that
+// the logs lack counts as 0, which can only overstate the added wait.
+func (l *latencies) floor(calls refs) (floor Millis, allLogged bool) {
+	var took [len(systems)]Millis
+	allLogged = true
+	for i, ref := range calls {
+		if ref != 0 {
+			latency, logged := l[i][ref]
+			took[i], allLogged = Millis(latency), allLogged && logged
+		}
+	}
+	formulary, cabinet, billing, register := took[0], took[1], took[2], took[3]
+	return formulary + cabinet + max(billing, register), allLogged
+}
