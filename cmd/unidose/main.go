@@ -39,6 +39,8 @@ func newRootCommand() *cobra.Command {
 		newNodesCommand(),
 		newOrderCommand(),
 		newStandinCommand(),
+		newStatusCommand(),
+		newUpCommand(),
 	)
 	return root
 }

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/config"
+	"unidose/internal/survey"
+)
+
+// unreachable is the role shown for a replica that gave no status.
+const unreachable = "unreachable"
+
+func newStatusCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status DIR",
+		Short: "Show each replica's role and its orders in flight and in doubt",
+		Long: `Status asks every replica for its own view. It exits with 1 unless every cell
+has exactly one leader.`,
+		Example: `  unidose status run
+  unidose status run --json | jq -r '.[] | select(.role == "leader").name'`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, err := config.Load(args[0])
+			if err != nil {
+				return err
+			}
+			reports, err := survey.Ask(cmd.Context(), d.Dir, d.Nodes(""))
+			if err != nil {
+				return err
+			}
+			show := printStatusTable
+			if asJSON {
+				show = printStatusJSON
+			}
+			errs := []error{show(cmd.OutOrStdout(), reports)}
+			for _, cell := range d.Cells {
+				_, err := survey.Leader(reports, cell.Name)
+				errs = append(errs, err)
+			}
+			return errors.Join(errs...)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON array of the replicas' answers")
+	return cmd
+}
+
+func printStatusJSON(w io.Writer, reports []survey.Report) error {
+	answers := make([]any, len(reports))
+	for i, r := range reports {
+		answers[i] = r.Body
+		if r.Err != nil {
+			answers[i] = map[string]string{"name": r.Node.Name, "cell": r.Node.Cell, "role": unreachable, "error": r.Err.Error()}
+		}
+	}
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(answers)
+}
+
+func printStatusTable(w io.Writer, reports []survey.Report) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tCELL\tZONE\tROLE\tIN FLIGHT\tIN DOUBT")
+	for _, r := range reports {
+		fmt.Fprintf(table, "%s\t%s\t%s\t", r.Node.Name, r.Node.Cell, r.Node.Zone)
+		if r.Err != nil {
+			fmt.Fprintf(table, "%s\t-\t-  (%v)\n", unreachable, r.Err)
+		} else {
+			fmt.Fprintf(table, "%s\t%d\t%d\n", r.Status.Role, r.Status.InFlight, r.Status.InDoubt)
+		}
+	}
+	return table.Flush()
+}

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/cluster"
+	"unidose/internal/config"
+)
+
+func newUpCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "up DIR",
+		Short: "Run every node of a deployment on this machine",
+		Long: `Up runs each node as its own process, with its output in DIR/logs/NAME.log,
+until it is interrupted. A node that ends is reported and not restarted, and the
+others keep running. "unidose nodes DIR" shows the command that brings it back.`,
+		Example: "  unidose up run",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, err := config.Load(args[0])
+			if err != nil {
+				return err
+			}
+			return up(cmd.Context(), d, log.New(cmd.OutOrStdout(), "", log.Ltime))
+		},
+	}
+}
+
+func up(ctx context.Context, d *config.Deployment, out *log.Logger) (err error) {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	exited := make(chan struct{}, len(d.Nodes(binary)))
+	c := cluster.New(d, cluster.Options{Binary: binary, OnExit: func(_ string, err error) {
+		out.Print(err)
+		exited <- struct{}{}
+	}})
+	defer func() { err = errors.Join(err, c.Close()) }()
+	if err := c.StartAll(); err != nil {
+		return err
+	}
+	for _, node := range c.Nodes() {
+		out.Printf("started %-19s pid %-7d %s", node.Name, c.PID(node.Name), node.URL)
+	}
+	// WaitServing fails on a crash or an interrupt, which are both told below.
+	if c.WaitServing(ctx) == nil {
+		out.Printf("serving; logs are in %s; Ctrl-C stops every node", c.LogFile("NAME"))
+	}
+	for range c.Nodes() {
+		select {
+		case <-exited:
+		case <-ctx.Done():
+			out.Print("stopping")
+			return nil
+		}
+	}
+	return errors.New("every node has ended")
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package cluster
+
+import "syscall"
+
+// childAttributes leaves a node in its parent's process group. With no
+// parent-death signal, Ctrl-C or a hang-up reaching it is the only backstop.
+func childAttributes() *syscall.SysProcAttr { return nil }
