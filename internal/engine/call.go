@@ -1,0 +1,154 @@
+package engine
+
+import (
+	"strconv"
+	"strings"
+
+	"unidose/internal/wire"
+)
+
+// A call is one task's business with one system.
+type call struct {
+	*wire.Call
+	task   *Task
+	system *system
+	claim  claim
+	// id names the attempt while it is bound.
+	id string
+	// counted is what count last added to the system's and the lane's totals.
+	counted struct{ needed, awaited, inDoubt, unsure bool }
+}
+
+// attemptID comes from the log alone, never from a replica, term or connection,
+// so that every replica, under every leader, means the same call by it.
+func (c *call) attemptID() string {
+	t := c.task
+	return t.Cell + ":" + strconv.FormatUint(t.Position, 10) + ":" + t.Group + ":" + t.Id + ":" +
+		c.system.Name + ":" + strconv.Itoa(int(c.Voids)+1)
+}
+
+// SystemOf returns the system that a call's id names.
+func SystemOf(call string) string {
+	call = call[:max(0, strings.LastIndexByte(call, ':'))]
+	return call[strings.LastIndexByte(call, ':')+1:]
+}
+
+func (c *call) unfinished() bool {
+	return c.Stage != wire.Call_DROPPED && c.Stage != wire.Call_ANSWERED
+}
+
+func (c *call) inDoubt() bool { return c.Binding.GetInDoubt() }
+
+func (c *call) bind(request []byte) {
+	e := c.task.engine
+	c.change(func() {
+		c.Stage = wire.Call_BOUND
+		c.BoundAfterUs = e.stampUS - c.task.StampUs
+		c.Binding = &wire.Binding{Owner: c.system.Owner, Number: c.system.nextNumber(), Tick: e.state.Ticks}
+	})
+	c.system.Stream = append(c.system.Stream, &wire.Vote{Call: c.id, Request: request})
+	if behind := c.claim.behind; behind != nil {
+		e.wake(behind.task)
+	}
+}
+
+// answer records the reply.
+func (c *call) answer(reply []byte) {
+	e := c.task.engine
+	for ahead := c.claim.ahead; ahead != nil && !ahead.call.Overtaken; ahead = ahead.ahead {
+		ahead.call.Overtaken = true
+		if ahead.call.Stage != wire.Call_BOUND {
+			e.wake(ahead.task)
+		}
+	}
+	c.Reply, c.AnsweredAfterUs = reply, e.stampUS-c.task.StampUs
+	c.finish(wire.Call_ANSWERED)
+	e.wake(c.task)
+}
+
+// void takes back an attempt that is proven never to happen, which is the only
+// way that a call is ever made again. It keeps its place in its lane.
+func (c *call) void() {
+	c.change(func() {
+		c.Stage, c.Binding = wire.Call_NEEDED, nil
+		c.Voids++
+	})
+	c.task.engine.wake(c.task)
+}
+
+// drop gives up a call that is not needed, or a harmless one that is still out.
+func (c *call) drop() { c.finish(wire.Call_DROPPED) }
+
+func (c *call) finish(stage wire.Call_Stage) {
+	c.change(func() { c.Stage, c.Binding, c.Overtaken = stage, nil, false })
+	c.task.engine.leave(&c.claim)
+}
+
+// change keeps the totals true across an edit to the call or to its epoch.
+func (c *call) change(edit func()) {
+	wasUnsure := c.counted.unsure
+	c.count(-1)
+	edit()
+	c.count(+1)
+	if lane := c.claim.lane; wasUnsure && lane.unsure == 0 {
+		for claim := range lane.all() {
+			c.task.engine.wake(claim.task)
+		}
+	}
+}
+
+// count adds the call to the totals and the index of bound calls (+1), or takes
+// back what was last added (-1).
+func (c *call) count(sign int) {
+	e, bound := c.task.engine, c.Stage == wire.Call_BOUND
+	if sign > 0 {
+		c.counted.needed = c.Stage == wire.Call_NEEDED
+		c.counted.inDoubt = c.inDoubt()
+		c.counted.awaited = bound && !c.inDoubt() && c.system.Open && c.Binding.Owner == c.system.Owner
+		c.counted.unsure = bound && !c.counted.awaited && c.claim.lane != nil
+	}
+	if c.counted.needed {
+		c.system.needed += sign
+	}
+	if c.counted.awaited {
+		c.system.awaited += sign
+	}
+	if c.counted.inDoubt {
+		c.system.inDoubt += sign
+	}
+	if c.counted.unsure {
+		c.claim.lane.unsure += sign
+	}
+	if bound && sign > 0 {
+		c.id = c.attemptID()
+		e.bound[c.id] = c
+	} else if bound {
+		delete(e.bound, c.id)
+	}
+}
+
+func (e *Engine) reply(reply *wire.Reply) {
+	call := e.bound[reply.Call]
+	if call == nil {
+		return // A copy, or the reply to a harmless call that was dropped.
+	}
+	call.system.Probation = false
+	e.conclude(call, reply.Body)
+}
+
+// conclude ends an attempt with its reply, or with no body as void.
+func (e *Engine) conclude(call *call, body []byte) (understood bool) {
+	ahead, wasInDoubt := call.claim.ahead, call.inDoubt()
+	switch {
+	case len(body) == 0:
+		call.void()
+	case call.task.program.Understands(call.system.index, body):
+		call.answer(body)
+	default:
+		return false
+	}
+	for ; wasInDoubt && ahead != nil; ahead = ahead.ahead {
+		e.trySettle(ahead.call)
+	}
+	return true
+}

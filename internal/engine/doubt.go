@@ -1,0 +1,77 @@
+package engine
+
+import "unidose/internal/wire"
+
+// trySettle asks the system what became of a call in doubt, if it can be asked
+// and now is the time.
+func (e *Engine) trySettle(call *call) {
+	system, binding := call.system, call.Binding
+	if !call.inDoubt() || !system.Open || !system.Settle || len(system.Stream) >= e.window() {
+		return
+	}
+	if binding.SettleEpoch == system.Number && !e.timeIsUp(binding.SettleTick) {
+		return
+	}
+	if !call.Overtaken && call.canBeOvertaken() {
+		return
+	}
+	binding.SettleEpoch, binding.SettleTick = system.Number, e.state.Ticks
+	system.Stream = append(system.Stream, &wire.Vote{Call: call.id})
+}
+
+// canBeOvertaken reports whether a later call of the lane may still arrive.
+//
+// Say A and then B sit in a dead shim's socket buffer. Were A settled first, it
+// would be void, B could still be performed, and A's next attempt would come
+// after B. So a lane is settled from its newest call back.
+func (c *call) canBeOvertaken() bool {
+	for behind := c.claim.behind; behind != nil; behind = behind.behind {
+		if behind.call.Stage == wire.Call_BOUND {
+			return true
+		}
+		if behind.call.Voids == 0 {
+			break // It was never bound, so neither was any after it.
+		}
+	}
+	return false
+}
+
+func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
+	call := e.bound[resolve.GetReply().GetCall()]
+	if call == nil || !call.inDoubt() {
+		return Receipt{Refusal: NotInDoubt}
+	}
+	body := resolve.Reply.Body
+	if len(body) == 0 && call.Binding.Owner == call.system.Owner {
+		// Its epoch may yet forward the attempt, and has calls out behind it.
+		e.shut(call.system, true)
+	}
+	if !e.conclude(call, body) {
+		return Receipt{Refusal: Malformed}
+	}
+	resolve.AtMs = e.state.NowMs
+	call.task.Resolutions = append(call.task.Resolutions, resolve)
+	return Receipt{}
+}
+
+func (t *Task) inDoubt() bool {
+	for i := range t.calls {
+		if t.calls[i].inDoubt() {
+			return true
+		}
+	}
+	return false
+}
+
+// blocked reports whether the task's latest run waited behind a call in doubt.
+func (t *Task) blocked() bool {
+	if t.waitsInLane == nil {
+		return false
+	}
+	for claim := range t.waitsInLane.lane.all() {
+		if claim.task.inDoubt() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,143 @@
+// Package engine runs tasks side by side so that their results, and the calls
+// they make to outside systems, are those of running them one at a time in
+// position order.
+//
+// It is a deterministic state machine. Every replica feeds it the same
+// committed entries and so reaches the same state and casts the same votes. It
+// has no I/O, clock or goroutine, and knows nothing of what a task means: that
+// is in its Rules.
+package engine
+
+import (
+	"github.com/tidwall/btree"
+
+	"unidose/internal/fair"
+	"unidose/internal/wire"
+)
+
+// Engine is one cell's replicated state. It is not safe for concurrent use.
+type Engine struct {
+	cell  string
+	rules Rules
+	table *table
+
+	// state holds the scalars. Its epochs and tasks are filled in only by Save.
+	state   *wire.EngineState
+	systems []*system
+	stampUS int64
+
+	// Everything below follows from the saved state, and Restore rebuilds it.
+	tasks  btree.Map[uint64, *Task]
+	byName map[taskName]*Task
+	bound  map[string]*call
+	lanes  map[laneName]*lane
+	share  fair.Share
+	woken  btree.Map[uint64, *Task]
+	// oldest is the next record to expire, once it has been read.
+	oldest struct {
+		record  *wire.Task
+		program Program
+	}
+	ended []Ended
+}
+
+type taskName struct{ group, id string }
+
+// Ended is a task's final record.
+type Ended struct {
+	Position uint64
+	// Record is an encoded wire.Task.
+	Record []byte
+}
+
+// Begin starts an entry: it applies all that comes before the entry's commands.
+func (e *Engine) Begin(entry *wire.Entry) {
+	e.stampUS = entry.StampUs
+	if entry.Settings != nil {
+		e.configure(entry.Settings)
+	}
+	if entry.TickMs != 0 {
+		e.tick(entry.TickMs)
+	}
+}
+
+// Apply applies one command. Whatever it holds, it leaves the engine sound.
+func (e *Engine) Apply(command *wire.Command) Receipt {
+	switch kind := command.Kind.(type) {
+	case *wire.Command_Admit:
+		return e.admit(kind.Admit)
+	case *wire.Command_Reply:
+		e.reply(kind.Reply)
+	case *wire.Command_OpenEpoch:
+		e.openEpoch(kind.OpenEpoch)
+	case *wire.Command_CloseEpoch:
+		e.closeEpoch(kind.CloseEpoch)
+	case *wire.Command_Forwarded:
+		e.forwarded(kind.Forwarded)
+	case *wire.Command_Resolve:
+		return e.resolve(kind.Resolve)
+	}
+	return Receipt{}
+}
+
+// End finishes an entry: it runs every task as far as it can go, and returns
+// those that ended. The slice is valid until the next Begin.
+func (e *Engine) End() []Ended {
+	e.runWoken()
+	e.expire(len(e.ended))
+	ended := e.ended
+	e.ended = e.ended[:0]
+	return ended
+}
+
+// Err returns the first failure to read the disk. After one, nothing that the
+// engine says may be used.
+func (e *Engine) Err() error { return e.table.err }
+
+// configure adopts new settings. The ordering decides which lanes a task joins,
+// so it changes only while there are no tasks.
+func (e *Engine) configure(settings *wire.Settings) {
+	if e.tasks.Len() > 0 {
+		settings.Total = e.state.Settings.Total
+	}
+	e.state.Settings = settings
+	// Limits may have risen.
+	for _, task := range e.tasks.Values() {
+		e.wake(task)
+	}
+	e.runWoken()
+}
+
+func (e *Engine) wake(task *Task) {
+	if !task.woken {
+		task.woken = true
+		e.woken.Set(task.Position, task)
+	}
+}
+
+// runWoken keeps running the task with the lowest position among those that can
+// go on. Running one that can't changes nothing, so what happens depends on the
+// saved state alone and not on who was woken why. That is what lets a restored
+// replica number its calls exactly as its peers do.
+func (e *Engine) runWoken() {
+	for {
+		_, next, _ := e.woken.Min()
+		var from *system
+		for _, system := range e.systems {
+			_, waiter, ok := system.waiters.Min()
+			if ok && (next == nil || waiter.Position < next.Position) && e.hasRoom(system) {
+				next, from = waiter, system
+			}
+		}
+		switch {
+		case next == nil:
+			return
+		case from != nil:
+			from.waiters.Delete(next.Position)
+		default:
+			e.woken.Delete(next.Position)
+			next.woken = false
+		}
+		next.run()
+	}
+}

@@ -1,0 +1,90 @@
+package engine
+
+import "unidose/internal/wire"
+
+// Nothing in this file changes the engine, so a replica may ask on its own.
+
+// Cell returns the cell's name.
+func (e *Engine) Cell() string { return e.cell }
+
+// Settings returns nil until an entry has brought some.
+func (e *Engine) Settings() *wire.Settings { return e.state.Settings }
+
+// Ticks counts the ticks so far.
+func (e *Engine) Ticks() uint64 { return e.state.Ticks }
+
+// LastPosition is the position of the newest task.
+func (e *Engine) LastPosition() uint64 { return e.state.LastPosition }
+
+// Epoch returns the system's latest epoch, or nil for an unknown system.
+func (e *Engine) Epoch(system string) *wire.Epoch {
+	if s := e.system(system); s != nil {
+		return s.Epoch
+	}
+	return nil
+}
+
+// InFlight counts the tasks that have not ended.
+func (e *Engine) InFlight() int { return e.tasks.Len() }
+
+// Record returns the task as an encoded wire.Task, ended or not, or nil.
+func (e *Engine) Record(group, id string) []byte {
+	if task := e.byName[taskName{group, id}]; task != nil {
+		return wire.Marshal(task.Task)
+	}
+	return e.storedRecord(group, id)
+}
+
+// Held reports whether a task up to the position may still change the subject.
+func (e *Engine) Held(group, subject string, position uint64) bool {
+	lane := e.lanes[subjectLane(group, subject)]
+	return lane != nil && lane.first.task.Position <= position
+}
+
+// Doubt is a call in doubt.
+type Doubt struct {
+	Call, System string
+	// Record is its task, an encoded wire.Task.
+	Record []byte
+	// Behind has the ids of the tasks that wait behind it in its lane.
+	Behind []string
+}
+
+// maxBehind keeps a long lane from making the list of doubts quadratic.
+const maxBehind = 20
+
+// Doubts lists the calls in doubt, in position order.
+func (e *Engine) Doubts() []Doubt {
+	var doubts []Doubt
+	for _, task := range e.tasksInDoubt() {
+		for i := range task.calls {
+			call := &task.calls[i]
+			if !call.inDoubt() {
+				continue
+			}
+			doubt := Doubt{Call: call.id, System: call.system.Name, Record: wire.Marshal(task.Task)}
+			for c := call.claim.behind; c != nil && len(doubt.Behind) < maxBehind; c = c.behind {
+				doubt.Behind = append(doubt.Behind, c.task.Id)
+			}
+			doubts = append(doubts, doubt)
+		}
+	}
+	return doubts
+}
+
+// InDoubt counts the tasks that have a call in doubt.
+func (e *Engine) InDoubt() int { return len(e.tasksInDoubt()) }
+
+func (e *Engine) tasksInDoubt() (tasks []*Task) {
+	calls := 0
+	for _, system := range e.systems {
+		calls += system.inDoubt
+	}
+	e.tasks.Scan(func(_ uint64, task *Task) bool {
+		if task.inDoubt() {
+			tasks = append(tasks, task)
+		}
+		return len(tasks) < calls
+	})
+	return tasks
+}

@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"unidose/internal/wire"
+)
+
+// expiriesPerTick is for a quiet cell. A busy one also expires a record for each
+// that it adds, which spreads the work evenly.
+const expiriesPerTick = 64
+
+// Records are stored by slot, and found through a small index by name. That way
+// the bulk of the data is written in key order, which costs the disk least.
+func slotKey(slot uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{'r'}, slot))
+}
+
+func indexKey(group, id string) string { return "i" + group + "/" + id }
+
+// end turns a decided task into a record.
+func (e *Engine) end(task *Task) {
+	task.EndedMs = e.state.NowMs
+	record := wire.Marshal(task.Task)
+	e.state.LastSlot++
+	slot := slotKey(e.state.LastSlot)
+	e.table.set(slot, record)
+	e.table.set(indexKey(task.Group, task.Id), []byte(slot))
+
+	e.tasks.Delete(task.Position)
+	delete(e.byName, taskName{task.Group, task.Id})
+	e.share.Release(task.Group)
+	e.ended = append(e.ended, Ended{task.Position, record})
+}
+
+func (e *Engine) storedRecord(group, id string) []byte {
+	slot := e.table.get(indexKey(group, id))
+	if slot == nil {
+		return nil
+	}
+	return e.table.get(string(slot))
+}
+
+// decodeRecord returns a nil program, and sets Err, if the record is damaged.
+func (e *Engine) decodeRecord(encoded []byte) (*wire.Task, Program) {
+	record := &wire.Task{}
+	err := record.UnmarshalVT(encoded)
+	var program Program
+	if err == nil {
+		program, err = e.rules.Start(record.Request)
+	}
+	if err != nil {
+		e.table.fail(fmt.Errorf("decoding a record: %w", err))
+		return record, nil
+	}
+	return record, program
+}
+
+// expire forgets up to limit records that are past their retention.
+func (e *Engine) expire(limit int) {
+	state := e.state
+	for ; limit > 0 && state.ExpiredSlot < state.LastSlot; limit-- {
+		slot := slotKey(state.ExpiredSlot + 1)
+		if e.oldest.program == nil {
+			if e.oldest.record, e.oldest.program = e.decodeRecord(e.table.get(slot)); e.oldest.program == nil {
+				return
+			}
+		}
+		record := e.oldest.record
+		if state.NowMs < record.EndedMs+state.Settings.RetentionMs {
+			return
+		}
+		e.oldest.program.Forget(e.Store(record.Group))
+		e.table.set(indexKey(record.Group, record.Id), nil)
+		e.table.set(slot, nil)
+		state.ExpiredSlot++
+		state.ForgottenMs = max(state.ForgottenMs, record.EndedMs)
+		e.oldest.program = nil
+	}
+}

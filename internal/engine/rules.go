@@ -1,0 +1,54 @@
+package engine
+
+// Rules say what tasks mean. Like the engine, they must be deterministic.
+type Rules interface {
+	// Systems lists the outside systems. Elsewhere a system is its index here.
+	Systems() []System
+	// Start decodes a request.
+	Start(request []byte) (Program, error)
+}
+
+// System describes an outside system.
+type System struct {
+	Name string
+	// Harmless means that a call changes nothing that matters, so a task may
+	// still fail after making it.
+	Harmless bool
+}
+
+// Program is the rules at work on one request.
+type Program interface {
+	Plan() Plan
+	// Same reports whether another request under the same id is a resend.
+	Same(other Program) bool
+	// Understands reports whether a reply can be acted on. One that can't is
+	// treated as lost.
+	Understands(system int, reply []byte) bool
+	// Run takes the task from the top as far as it can go. It is called again
+	// whenever that may be further, so its steps must bear repeating.
+	Run(task *Task) Outcome
+	// Forget removes what the task left in the store, now that its record expires.
+	Forget(store Store)
+}
+
+// Plan declares, at admission, every lane that a task may need.
+type Plan struct {
+	// DatedNS is when the request says that it was made.
+	DatedNS int64
+	// Subject names the lane of the tasks that touch the same stored state, and
+	// Tag the part of that state which this task may change.
+	Subject, Tag string
+	// Lanes names, for each system, the lane that keeps its calls in position
+	// order. A call with no lane commutes with all others.
+	Lanes []string
+}
+
+// Outcome is how a task ends. The zero value, Waiting, says that it hasn't.
+type Outcome struct{ Result, Reason string }
+
+// Waiting is what Run returns when it can go no further for now.
+var Waiting Outcome
+
+// Failed is the result of a task that the engine gave up on. It never has made,
+// and never will make, any call but a harmless one.
+const Failed = "failed"

@@ -1,0 +1,103 @@
+package engine
+
+import (
+	"slices"
+	"time"
+)
+
+// Disk is the stored state as of the last checkpoint that was written.
+type Disk interface {
+	// Get returns nil for a key that is not there.
+	Get(key string) ([]byte, error)
+}
+
+// Write sets a key, or deletes it if the value is nil.
+type Write struct {
+	Key   string
+	Value []byte
+}
+
+// A table is the disk with the writes that have not reached it yet laid over it.
+// The engine never waits for a write: the log can always make it again.
+type table struct {
+	disk Disk
+	// layers has one for each checkpoint not yet written, and then the open one.
+	layers []layer
+	err    error
+}
+
+type layer struct {
+	writes []Write
+	byKey  map[string]int
+}
+
+func (t *table) get(key string) []byte {
+	for _, layer := range slices.Backward(t.layers) {
+		if i, ok := layer.byKey[key]; ok {
+			return layer.writes[i].Value
+		}
+	}
+	value, err := t.disk.Get(key)
+	if err != nil {
+		t.fail(err)
+	}
+	return value
+}
+
+func (t *table) set(key string, value []byte) {
+	open := &t.layers[len(t.layers)-1]
+	if i, ok := open.byKey[key]; ok {
+		open.writes[i].Value = value
+		return
+	}
+	open.byKey[key] = len(open.writes)
+	open.writes = append(open.writes, Write{key, value})
+}
+
+func (t *table) fail(err error) {
+	if t.err == nil {
+		t.err = err
+	}
+}
+
+func (t *table) openLayer(size int) {
+	t.layers = append(t.layers, layer{writes: make([]Write, 0, size), byKey: make(map[string]int, size)})
+}
+
+// Store is the state that the rules keep for one group.
+type Store struct {
+	engine *Engine
+	group  string
+}
+
+// Store returns a group's state. Only a Program may change it.
+func (e *Engine) Store(group string) Store { return Store{e, group} }
+
+// Get returns nil for a key that is not there. The value must not be changed.
+func (s Store) Get(key string) []byte { return s.engine.table.get(s.key(key)) }
+
+// Set deletes the key if the value is empty.
+func (s Store) Set(key string, value []byte) {
+	if len(value) == 0 {
+		value = nil
+	}
+	s.engine.table.set(s.key(key), value)
+}
+
+// Damaged reports a value that can't be decoded, which stops the replica.
+func (s Store) Damaged(err error) { s.engine.table.fail(err) }
+
+func (s Store) key(key string) string { return "s" + s.group + "/" + key }
+
+// NowNS is the cell's time.
+func (s Store) NowNS() int64 { return s.engine.state.NowMs * int64(time.Millisecond) }
+
+// WindowNS is how old a new request may be.
+func (s Store) WindowNS() int64 {
+	return s.engine.state.Settings.GetWindowMs() * int64(time.Millisecond)
+}
+
+// OldestDateNS bounds the date of every task, now or later, that can still fail.
+func (s Store) OldestDateNS() int64 {
+	return s.NowNS() - s.WindowNS() - s.engine.state.Settings.GetDeadlineMs()*int64(time.Millisecond)
+}

@@ -1,0 +1,159 @@
+package engine
+
+import (
+	"slices"
+
+	"unidose/internal/wire"
+)
+
+// Task is a request in flight. Its exported methods are what a Program may do.
+type Task struct {
+	*wire.Task
+	engine  *Engine
+	program Program
+	tag     string
+	subject claim
+	calls   []call
+	woken   bool
+
+	// What the latest run waited for, and whether it found the task hopeless.
+	waitsForSystem *system
+	waitsInLane    *claim
+	hopeless       *system
+}
+
+// Need says whether the task will call the system. If not, it leaves that lane.
+// If so, no call that is beyond recall is made while that system is out of reach.
+func (t *Task) Need(system int, needed bool) {
+	call := &t.calls[system]
+	if call.Stage != wire.Call_PLANNED {
+		return
+	}
+	if !needed {
+		call.drop()
+		return
+	}
+	call.change(func() { call.Stage = wire.Call_NEEDED })
+	// Those who wait for one system must not fill the cell, or tasks that need
+	// none of it would be refused too.
+	if !t.engine.hasRoom(call.system) && call.system.needed > int(t.engine.state.Settings.MaxInFlight)/3 {
+		t.hopeless = call.system
+	}
+}
+
+// Call makes the task's one call to the system as soon as its turn comes, and
+// returns the reply once that is agreed.
+func (t *Task) Call(system int, request func() []byte) (reply []byte, answered bool) {
+	call := &t.calls[system]
+	switch call.Stage {
+	case wire.Call_ANSWERED:
+		return call.Reply, true
+	case wire.Call_PLANNED, wire.Call_NEEDED:
+		if call.Overtaken && t.canFail() {
+			t.hopeless = call.system
+		} else if t.mayBind(call) {
+			call.bind(request())
+		}
+	}
+	return nil, false
+}
+
+// Behind reports whether an earlier task with one of the tags still holds this
+// task's subject.
+func (t *Task) Behind(tags ...string) bool {
+	for c := t.subject.ahead; c != nil; c = c.ahead {
+		if slices.Contains(tags, c.task.tag) {
+			t.waitsInLane = c
+			return true
+		}
+	}
+	return false
+}
+
+// LeaveSubject says that the task has made its last change to the store.
+func (t *Task) LeaveSubject() {
+	t.HoldsSubject = false
+	t.engine.leave(&t.subject)
+}
+
+// Store returns the stored state of the task's group.
+func (t *Task) Store() Store { return t.engine.Store(t.Group) }
+
+func (t *Task) mayBind(call *call) bool {
+	if !t.reachable(call) {
+		return false
+	}
+	if ahead := call.claim.ahead; ahead != nil && !(call.system.Ordered && ahead.call.Stage == wire.Call_BOUND) {
+		t.waitsInLane = ahead
+		return false
+	}
+	if call.system.Harmless || !t.canFail() {
+		return true
+	}
+	// After this call the task can only wait, so don't start what can't be finished.
+	for i := range t.calls {
+		if other := &t.calls[i]; other.Stage == wire.Call_NEEDED && !t.reachable(other) {
+			return false
+		}
+	}
+	return true
+}
+
+// reachable reports whether the call's system takes calls and its lane is
+// moving. If not, the task is woken when that changes.
+func (t *Task) reachable(call *call) bool {
+	if !t.engine.hasRoom(call.system) {
+		t.waitsForSystem = call.system
+		call.system.waiters.Set(t.Position, t)
+		return false
+	}
+	if lane := call.claim.lane; lane != nil && lane.unsure > 0 {
+		t.waitsInLane = &call.claim
+		return false
+	}
+	return true
+}
+
+// canFail reports whether the task is certain to have changed nothing outside.
+func (t *Task) canFail() bool {
+	for i := range t.calls {
+		call := &t.calls[i]
+		if !call.system.Harmless && (call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *Task) run() {
+	if t.Result != "" {
+		return
+	}
+	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
+	if outcome := t.program.Run(t); outcome != Waiting {
+		t.decide(outcome)
+	} else if t.hopeless != nil && t.canFail() {
+		t.decide(t.hopeless.unavailable())
+	}
+}
+
+// decide fixes the task's outcome and lets go of all that it holds.
+func (t *Task) decide(outcome Outcome) {
+	e := t.engine
+	t.Result, t.Reason = outcome.Result, outcome.Reason
+	t.LeaveSubject()
+	for i := range t.calls {
+		call := &t.calls[i]
+		call.system.waiters.Delete(t.Position)
+		if call.unfinished() {
+			call.drop()
+		}
+	}
+	if !e.state.Settings.Total {
+		e.end(t)
+		return
+	}
+	for _, first, ok := e.tasks.Min(); ok && first.Result != ""; _, first, ok = e.tasks.Min() {
+		e.end(first)
+	}
+}

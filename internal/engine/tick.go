@@ -1,0 +1,65 @@
+package engine
+
+// tick is the only way that time reaches the engine.
+func (e *Engine) tick(nowMS int64) {
+	type failure struct {
+		task    *Task
+		outcome Outcome
+	}
+	// Failures are all found before time moves or any takes effect. Otherwise a
+	// task could go on past its deadline, and read a store that has been pruned.
+	var failures []failure
+	tasks := e.tasks.Values()
+	for _, task := range tasks {
+		if outcome := e.overdue(task, nowMS); outcome != Waiting {
+			failures = append(failures, failure{task, outcome})
+		}
+	}
+	e.state.NowMs = max(e.state.NowMs, nowMS)
+	e.state.Ticks++
+	for _, failure := range failures {
+		failure.task.decide(failure.outcome)
+	}
+
+	for _, task := range tasks {
+		for i := range task.calls {
+			call := &task.calls[i]
+			if b := call.Binding; b != nil && !b.InDoubt && e.timeIsUp(b.Tick) {
+				call.change(func() { b.InDoubt, b.DoubtTick = true, e.state.Ticks })
+			}
+			e.trySettle(call)
+		}
+	}
+	e.expire(expiriesPerTick)
+}
+
+// timeIsUp counts ticks and not the clock. While a cell has no majority, replies
+// can't be agreed and ticks can't either, so an outage puts no call in doubt.
+func (e *Engine) timeIsUp(sinceTick uint64) bool {
+	return e.state.Ticks >= sinceTick+uint64(e.state.Settings.CallTicks)
+}
+
+// overdue returns the failure of a task that has waited too long and may fail.
+func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
+	late := nowMS >= task.AdmittedMs+e.state.Settings.DeadlineMs
+	if !late && !task.inDoubt() || task.Result != "" || !task.canFail() {
+		return Waiting
+	}
+	for i := range task.calls {
+		// Only a harmless call can be in doubt here. It is not worth a person's time.
+		if call := &task.calls[i]; call.inDoubt() && (late || !call.system.Settle && e.timeIsUp(call.Binding.DoubtTick)) {
+			return call.system.unavailable()
+		}
+	}
+	if !late {
+		return Waiting
+	}
+	task.run() // It can't go on: this only brings up to date what it waits for.
+	switch {
+	case task.waitsForSystem != nil:
+		return task.waitsForSystem.unavailable()
+	case task.blocked():
+		return Outcome{Failed, "blocked"}
+	}
+	return Outcome{Failed, "deadline"}
+}

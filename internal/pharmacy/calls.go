@@ -1,0 +1,153 @@
+package pharmacy
+
+import (
+	"strconv"
+
+	"github.com/segmentio/encoding/json"
+
+	"unidose/internal/engine"
+)
+
+const (
+	formulary = iota
+	cabinet
+	billing
+	register
+)
+
+var systems = []engine.System{
+	formulary: {Name: "formulary", Harmless: true},
+	cabinet:   {Name: "cabinet"},
+	billing:   {Name: "billing"},
+	register:  {Name: "register"},
+}
+
+// Systems implements engine.Rules.
+func (Rules) Systems() []engine.System { return systems }
+
+// A listing is the formulary's reply.
+type listing struct {
+	listed, controlled   bool
+	maxDaily, priceCents int64
+	interacts            []string
+}
+
+// A release is the cabinet's reply.
+type release struct {
+	released  bool
+	remaining int64
+}
+
+func (o *order) askFormulary(task *engine.Task) (*listing, bool) {
+	reply, answered := task.Call(formulary, func() []byte {
+		return about(task).text("drug", o.Drug).end()
+	})
+	if answered && o.drug == nil {
+		o.drug = decodeListing(reply)
+	}
+	return o.drug, answered
+}
+
+func (o *order) askCabinet(task *engine.Task, dailyTotal int64) (*release, bool) {
+	reply, answered := task.Call(cabinet, func() []byte {
+		return o.aboutDose(task).number("daily_total", dailyTotal).end()
+	})
+	if answered && o.bin == nil {
+		o.bin = decodeRelease(reply)
+	}
+	return o.bin, answered
+}
+
+func (o *order) tellBilling(task *engine.Task, amountCents int64) (answered bool) {
+	_, answered = task.Call(billing, func() []byte {
+		return about(task).text("patient", o.Patient).text("drug", o.Drug).number("amount_cents", amountCents).end()
+	})
+	return answered
+}
+
+func (o *order) tellRegister(task *engine.Task, remaining int64) (answered bool) {
+	_, answered = task.Call(register, func() []byte {
+		return o.aboutDose(task).number("remaining", remaining).end()
+	})
+	return answered
+}
+
+// Understands takes no missing field for false or zero: that would be a guess.
+func (o *order) Understands(system int, reply []byte) bool {
+	switch system {
+	case formulary:
+		o.drug = decodeListing(reply)
+		return o.drug != nil
+	case cabinet:
+		o.bin = decodeRelease(reply)
+		return o.bin != nil
+	}
+	return reply[0] == '{' && json.Valid(reply)
+}
+
+func decodeListing(reply []byte) *listing {
+	var fields struct {
+		Listed     *bool           `json:"listed"`
+		MaxDaily   *int64          `json:"max_daily"`
+		Interacts  json.RawMessage `json:"interacts"`
+		Controlled *bool           `json:"controlled"`
+		PriceCents *int64          `json:"price_cents"`
+	}
+	if json.Unmarshal(reply, &fields) != nil || fields.Listed == nil {
+		return nil
+	}
+	if !*fields.Listed {
+		return &listing{}
+	}
+	if fields.MaxDaily == nil || fields.Controlled == nil || fields.PriceCents == nil || *fields.PriceCents > maxPriceCents {
+		return nil
+	}
+	drug := &listing{listed: true, controlled: *fields.Controlled, maxDaily: *fields.MaxDaily, priceCents: *fields.PriceCents}
+	if json.Unmarshal(fields.Interacts, &drug.interacts) != nil {
+		return nil
+	}
+	return drug
+}
+
+func decodeRelease(reply []byte) *release {
+	var fields struct {
+		Released  *bool  `json:"released"`
+		Remaining *int64 `json:"remaining"`
+	}
+	switch {
+	case json.Unmarshal(reply, &fields) != nil || fields.Released == nil:
+		return nil
+	case !*fields.Released:
+		return &release{}
+	case fields.Remaining == nil:
+		return nil
+	}
+	return &release{released: true, remaining: *fields.Remaining}
+}
+
+// A request is a JSON object under construction. Votes match only if their
+// bytes do, so no library's choice of spacing or field order may come into it.
+// CheckName has seen to it that no value needs escaping.
+type request []byte
+
+func about(task *engine.Task) request {
+	return append(make(request, 0, 160), '{').text("hospital", task.Group).text("order_id", task.Id)
+}
+
+func (o *order) aboutDose(task *engine.Task) request {
+	return about(task).text("cabinet", o.Cabinet).text("drug", o.Drug).number("quantity", o.Quantity).text("patient", o.Patient)
+}
+
+func (r request) field(name string) request {
+	return append(append(append(r, '"'), name...), '"', ':')
+}
+
+func (r request) text(name, value string) request {
+	return append(append(append(r.field(name), '"'), value...), '"', ',')
+}
+
+func (r request) number(name string, value int64) request {
+	return append(strconv.AppendInt(r.field(name), value, 10), ',')
+}
+
+func (r request) end() []byte { return append(r[:len(r)-1], '}') }

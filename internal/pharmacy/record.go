@@ -1,0 +1,79 @@
+package pharmacy
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"unidose/internal/wire"
+)
+
+// The states of an order that has not ended.
+const (
+	Pending = "pending"
+	InDoubt = "in_doubt"
+)
+
+// Record is an order and what became of it.
+type Record struct {
+	Order
+	Cell        string       `json:"cell"`
+	Position    uint64       `json:"position"`
+	State       string       `json:"state"`
+	Reason      string       `json:"reason,omitempty"`
+	DailyTotal  int64        `json:"daily_total,omitempty"`
+	Replies     Replies      `json:"replies"`
+	Resolutions []Resolution `json:"resolutions,omitempty"`
+}
+
+// Replies holds each agreed reply as the outside system gave it.
+type Replies struct {
+	Formulary json.RawMessage `json:"formulary,omitempty"`
+	Cabinet   json.RawMessage `json:"cabinet,omitempty"`
+	Billing   json.RawMessage `json:"billing,omitempty"`
+	Register  json.RawMessage `json:"register,omitempty"`
+}
+
+// Resolution is a person's word on a call that was in doubt.
+type Resolution struct {
+	Call      string    `json:"call"`
+	Performed bool      `json:"performed"`
+	By        string    `json:"by"`
+	Why       string    `json:"why"`
+	At        time.Time `json:"at"`
+}
+
+// DecodeRecord reads what the engine keeps of an order.
+func DecodeRecord(encoded []byte) (*Record, error) {
+	var task wire.Task
+	var order wire.Order
+	if err := task.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, err
+	}
+	if err := order.UnmarshalVTUnsafe(task.Request); err != nil {
+		return nil, err
+	}
+	if len(task.Calls) != len(systems) {
+		return nil, fmt.Errorf("a record has %d calls", len(task.Calls))
+	}
+	record := &Record{
+		Order: Order{task.Group, task.Id, order.Patient, order.Cabinet, order.Drug, order.Quantity, order.OrderedAt},
+		Cell:  task.Cell, Position: task.Position, State: Pending, DailyTotal: task.Memo,
+		Replies: Replies{task.Calls[formulary].Reply, task.Calls[cabinet].Reply, task.Calls[billing].Reply, task.Calls[register].Reply},
+	}
+	for _, call := range task.Calls {
+		if call.Binding.GetInDoubt() {
+			record.State = InDoubt
+		}
+	}
+	if task.EndedMs != 0 {
+		record.State, record.Reason = task.Result, task.Reason
+	}
+	for _, r := range task.Resolutions {
+		record.Resolutions = append(record.Resolutions, Resolution{
+			Call: r.Reply.GetCall(), Performed: len(r.Reply.GetBody()) > 0, By: r.By, Why: r.Why, At: time.UnixMilli(r.AtMs).UTC(),
+		})
+	}
+	return record, nil
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"unidose/internal/engine"
+	"unidose/internal/wire"
+)
+
+const (
+	// checkpointTicks is counted in the log, so that all replicas take their
+	// checkpoints at the same entries and can compare them.
+	checkpointTicks = 5
+	keptDigests     = 4
+)
+
+// ErrDiverged means that this replica's state is not that of its peers.
+var ErrDiverged = errors.New("this replica's state has diverged from its cell's")
+
+func (r *Replica) checkpoint(id entryID) {
+	a := &r.applier
+	saved, writes := r.engine.Save()
+	digest := chain(a.digests[len(a.digests)-1].Value, saved, writes)
+	a.digests = append(a.digests, &wire.Digest{Index: id.index, Value: digest})
+	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
+	a.unwritten = append(a.unwritten, id)
+	r.effects.Checkpoints = append(r.effects.Checkpoints, CheckpointWrite{
+		Checkpoint: &wire.Checkpoint{Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved},
+		Writes:     writes,
+	})
+}
+
+// chain makes a difference at any time show in every later digest.
+func chain(previous uint64, saved []byte, writes []engine.Write) uint64 {
+	hash := xxhash.New()
+	_, _ = hash.Write(binary.BigEndian.AppendUint64(nil, previous))
+	_, _ = hash.Write(saved)
+	for _, write := range writes {
+		_, _ = hash.WriteString(write.Key)
+		_, _ = hash.Write(write.Value)
+	}
+	return hash.Sum64()
+}
+
+// CheckpointWritten says that the oldest outstanding CheckpointWrite is synced.
+func (r *Replica) CheckpointWritten() {
+	a := &r.applier
+	r.log.saved, a.unwritten = a.unwritten[0], a.unwritten[1:]
+	r.engine.Saved()
+
+	keepBytes := r.KeepLogBytes
+	if a.snapshotsOut > 0 || r.now < a.keepLogUntil {
+		keepBytes *= catchUpFactor
+	}
+	// Raft still reads the entries that it hasn't counted as applied.
+	r.log.compact(min(r.log.saved.index, r.node.BasicStatus().Applied), keepBytes)
+}
+
+// restore puts the engine at a checkpoint that is on the disk, or nil for none.
+func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
+	restored, err := engine.Restore(r.Cell, r.Rules, r.disk, checkpoint.GetEngine())
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	r.engine = restored
+	a := &r.applier
+	a.index, a.unwritten = checkpoint.GetIndex(), nil
+	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest()}}
+	copy(a.seqs[:], checkpoint.GetSeqs())
+	return nil
+}
+
+// compareDigests stops this replica if three peers agree against it.
+func (r *Replica) compareDigests() {
+	for _, own := range r.applier.digests {
+		var dissent []uint64
+		for _, peer := range r.heard() {
+			for _, theirs := range peer.pulse.Digests {
+				if theirs.Index == own.Index && theirs.Value != own.Value {
+					dissent = append(dissent, theirs.Value)
+					break
+				}
+			}
+		}
+		slices.Sort(dissent)
+		for i := quorum - 1; i < len(dissent); i++ {
+			if dissent[i] == dissent[i-quorum+1] {
+				r.effects.Stop = fmt.Errorf("%w: digest %016x at entry %d, where three peers have %016x",
+					ErrDiverged, own.Value, own.Index, dissent[i])
+			}
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"unidose/internal/engine"
+	"unidose/internal/fair"
+	"unidose/internal/wire"
+)
+
+const (
+	// maxUnapplied bounds the requests that wait for their entry. When the cell
+	// has more than it can do, this is the queue that fills, so it is short.
+	maxUnapplied = 2048
+	// maxWaiting bounds those that wait for a task, and maxReading the reads
+	// among them, which are tried again after every entry.
+	maxWaiting = 1 << 16
+	maxReading = 1024
+	// A replica sends clients elsewhere once it has applied no tick for
+	// stallElections, or is maxTicksBehind a peer.
+	stallElections = 3
+	maxTicksBehind = 10
+)
+
+// Request is a client's. It has a Command or a Read, and gets exactly one Answer.
+// Both pass through the log, which is why both respect real time.
+type Request struct {
+	// Group is whose share of the replica it takes.
+	Group string
+	// Command is applied at most once. An Admit is answered when its task ends.
+	Command *wire.Command
+	// Read is given the position of the last task ahead of the request, and is
+	// called after each entry until it returns true. It must not change the engine.
+	Read func(e *engine.Engine, position uint64) (done bool)
+	// Owner is for whoever submitted it.
+	Owner any
+
+	position                    uint64
+	watching, reading, answered bool
+}
+
+// Answer ends a request.
+type Answer struct {
+	Request *Request
+	// Unavailable says that the replica can't tell: a Command may yet take effect.
+	Unavailable bool
+	Refusal     engine.Refusal
+	// Record is an Admit's task, an encoded wire.Task. If the request was
+	// cancelled, the task may not have ended.
+	Record []byte
+}
+
+type clients struct {
+	unapplied, waiting fair.Share
+	// watching has the requests that wait for the task at each position to end.
+	watching map[uint64][]*Request
+	reading  []*Request
+}
+
+// Submit takes a request.
+func (r *Replica) Submit(request *Request) {
+	c := &r.clients
+	switch {
+	case !r.serving() || r.election.leaving:
+		r.answer(Answer{Request: request, Unavailable: true})
+	case !c.unapplied.Room(request.Group, maxUnapplied) || !c.waiting.Room(request.Group, maxWaiting):
+		r.answer(Answer{Request: request, Refusal: engine.Overloaded})
+	default:
+		c.unapplied.Take(request.Group)
+		r.proposer.unsent = append(r.proposer.unsent, item{request: request})
+	}
+}
+
+// Cancel answers a request with what is known by now, if it has no answer yet.
+func (r *Replica) Cancel(request *Request) {
+	c := &r.clients
+	answer := Answer{Request: request, Unavailable: true}
+	is := func(other *Request) bool { return other == request }
+	switch {
+	case request.answered:
+		return
+	case request.watching:
+		admit := request.Command.GetAdmit()
+		answer = Answer{Request: request, Record: r.engine.Record(admit.Group, admit.Id)}
+		if c.watching[request.position] = slices.DeleteFunc(c.watching[request.position], is); len(c.watching[request.position]) == 0 {
+			delete(c.watching, request.position)
+		}
+	case request.reading:
+		c.reading = slices.DeleteFunc(c.reading, is)
+	}
+	r.answer(answer)
+}
+
+func (r *Replica) answer(answer Answer) {
+	request := answer.Request
+	if request.watching || request.reading {
+		r.clients.waiting.Release(request.Group)
+	}
+	request.answered = true
+	r.effects.Answers = append(r.effects.Answers, answer)
+}
+
+// proceed takes a request on from its place in the log.
+func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
+	c := &r.clients
+	switch {
+	case request.answered:
+	case request.Read != nil && len(c.reading) >= maxReading:
+		// Let it try, since most reads need not wait.
+		r.answer(Answer{Request: request, Unavailable: !request.Read(r.engine, r.engine.LastPosition())})
+	case request.Read != nil:
+		request.position, request.reading = r.engine.LastPosition(), true
+		c.reading = append(c.reading, request)
+		c.waiting.Take(request.Group)
+	case receipt.Position != 0:
+		request.position, request.watching = receipt.Position, true
+		c.watching[request.position] = append(c.watching[request.position], request)
+		c.waiting.Take(request.Group)
+	default:
+		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record})
+	}
+}
+
+func (r *Replica) answerWatchers(ended engine.Ended) {
+	for _, request := range r.clients.watching[ended.Position] {
+		r.answer(Answer{Request: request, Record: ended.Record})
+	}
+	delete(r.clients.watching, ended.Position)
+}
+
+func (r *Replica) retryReads() {
+	r.clients.reading = slices.DeleteFunc(r.clients.reading, func(request *Request) bool {
+		if !request.Read(r.engine, request.position) {
+			return false
+		}
+		r.answer(Answer{Request: request})
+		return true
+	})
+}
+
+func (r *Replica) serving() bool {
+	return r.trust.trusted && r.now < r.applier.freshUntil && !r.behind()
+}
+
+func (r *Replica) behind() bool {
+	for _, peer := range r.heard() {
+		if peer.pulse.Ticks > r.engine.Ticks()+maxTicksBehind {
+			return true
+		}
+	}
+	return false
+}
+
+// serveClients keeps nobody waiting at a replica that is getting nowhere.
+func (r *Replica) serveClients() {
+	if !r.serving() {
+		r.cancelAll()
+	}
+}
+
+func (r *Replica) cancelAll() {
+	c := &r.clients
+	r.abandonProposals()
+	waiting := slices.Clone(c.reading)
+	for _, position := range slices.Sorted(maps.Keys(c.watching)) {
+		waiting = append(waiting, c.watching[position]...)
+	}
+	for _, request := range waiting {
+		r.Cancel(request)
+	}
+}

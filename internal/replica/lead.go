@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"unidose/internal/wire"
+)
+
+const (
+	// entrySpacing is the least time between entries while one is uncommitted.
+	// An idle cell proposes at once, and a busy one in batches.
+	entrySpacing = 500 * time.Microsecond
+	// maxEntryBytes ends an entry after the proposal that passes it.
+	maxEntryBytes = 512 << 10
+	// maxQueuedProposals is far more than peers send unless Raft has stopped
+	// taking entries. Those that are dropped get resent.
+	maxQueuedProposals = 1 << 14
+)
+
+// leader gathers proposals into entries. It is reset when the lead changes.
+type leader struct {
+	queue []*wire.Proposal
+	// newest keeps a resent proposal from being put in the log again.
+	newest [Size + 1]struct{ life, seq uint64 }
+	// tickAt is zero in a new leader, whose first entry is therefore a tick.
+	tickAt, entryAt time.Duration
+}
+
+func (r *Replica) enqueue(proposal *wire.Proposal) {
+	newest := &r.leader.newest[proposal.Replica]
+	if !r.leading() || len(r.leader.queue) >= maxQueuedProposals || newest.life == proposal.Life && newest.seq >= proposal.Seq {
+		return
+	}
+	newest.life, newest.seq = proposal.Life, proposal.Seq
+	r.leader.queue = append(r.leader.queue, proposal)
+}
+
+// lead proposes one entry, if one is due.
+func (r *Replica) lead() {
+	l := &r.leader
+	tick := r.now >= l.tickAt
+	if !r.leading() || r.logIsFull() || !tick && len(l.queue) == 0 {
+		return
+	}
+	if r.now < l.entryAt && r.status.GetCommit() < r.log.last().index {
+		return
+	}
+	entry := &wire.Entry{StampUs: r.clockUS}
+	if tick {
+		if entry.TickMs = r.medianClockMS(); entry.TickMs <= 0 {
+			return // Nothing is admitted by a stale time, or by one clock's word.
+		}
+		if !r.Settings.EqualVT(r.engine.Settings()) {
+			entry.Settings = r.Settings
+		}
+	}
+	taken := 0
+	for bytes := 0; taken < len(l.queue) && bytes < maxEntryBytes; taken++ {
+		bytes += l.queue[taken].SizeVT()
+	}
+	entry.Proposals = l.queue[:taken]
+	if r.node.Propose(wire.Marshal(entry)) != nil {
+		return // The lead is being handed over, or too much is uncommitted.
+	}
+	l.queue = slices.Delete(l.queue, 0, taken)
+	l.entryAt = r.now + entrySpacing
+	if tick {
+		l.tickAt = r.now + TickInterval
+	}
+}
+
+// medianClockMS returns zero unless three replicas have given the time lately.
+func (r *Replica) medianClockMS() int64 {
+	clocks := []int64{r.clockUS / 1000}
+	for _, peer := range r.heard() {
+		clocks = append(clocks, peer.pulse.ClockMs+(r.now-peer.pulseAt).Milliseconds())
+	}
+	if len(clocks) < quorum {
+		return 0
+	}
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2]
+}

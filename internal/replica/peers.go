@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"unidose/internal/wire"
+)
+
+// pulsesPerElection is how many pulses in a row a leader must miss to be replaced.
+const pulsesPerElection = 8
+
+// A peer is what a replica knows of another, and has ready to send to it.
+type peer struct {
+	life uint64
+	// pulse is its latest, or nil.
+	pulse   *wire.Pulse
+	pulseAt time.Duration
+
+	raft []*raftpb.Message
+	out  *wire.PeerMessage
+}
+
+func (r *Replica) pulseInterval() time.Duration { return r.Election / pulsesPerElection }
+
+// others yields every peer with its id.
+func (r *Replica) others() iter.Seq2[uint64, *peer] {
+	return func(yield func(uint64, *peer) bool) {
+		for id := uint64(1); id <= Size; id++ {
+			if id != r.ID && !yield(id, &r.peers[id]) {
+				return
+			}
+		}
+	}
+}
+
+// heard yields the peers that have pulsed lately.
+func (r *Replica) heard() iter.Seq2[uint64, *peer] {
+	return func(yield func(uint64, *peer) bool) {
+		for id, peer := range r.others() {
+			if peer.pulse != nil && r.now-peer.pulseAt <= r.Election && !yield(id, peer) {
+				return
+			}
+		}
+	}
+}
+
+// FromPeer takes a message from the replica whose certificate has that id. The
+// message is the replica's to keep.
+func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
+	peer := &r.peers[id]
+	if peer.life != message.Life {
+		peer.life, peer.pulse = message.Life, nil
+	}
+	forThisLife := message.ForLife == r.Life
+	for _, encoded := range message.Raft {
+		m := &raftpb.Message{}
+		if proto.Unmarshal(encoded, m) == nil && m.GetFrom() == id && m.GetTo() == r.ID && m.GetTerm() != 0 {
+			r.stepPeer(m, forThisLife)
+		}
+	}
+	for _, proposal := range message.Proposals {
+		if proposal.Replica == id {
+			r.enqueue(proposal)
+		}
+	}
+	if pulse := message.Pulse; pulse != nil {
+		peer.pulse, peer.pulseAt = pulse, r.now
+		if forThisLife {
+			r.takeProbeAnswer(id, pulse)
+		}
+		if id == r.status.Lead && !pulse.Leading && pulse.Term >= r.status.GetTerm() {
+			r.loseLeader()
+		}
+	}
+}
+
+// PeerLost says that the connection to a peer broke. It is only a hint, but it
+// lets an election start at once when a leader's process dies.
+func (r *Replica) PeerLost(id uint64) {
+	r.peers[id].pulse = nil
+	r.node.ReportUnreachable(id)
+	if id == r.status.Lead {
+		r.loseLeader()
+	}
+}
+
+// pulse does what is done at every beat.
+func (r *Replica) pulse() {
+	if r.leading() {
+		r.node.Tick()
+		r.closeSilentEpochs()
+		r.handOver()
+	}
+	r.compareDigests()
+	r.askToRejoin()
+
+	last, silent := r.log.last(), r.silentOwners()
+	digests := slices.Clone(r.applier.digests)
+	for _, peer := range r.others() {
+		peer.outgoing().Pulse = &wire.Pulse{
+			ClockMs: r.clockUS / 1000, Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
+			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
+			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(),
+			SilentOwners: silent, Digests: digests,
+		}
+	}
+}
+
+func (p *peer) outgoing() *wire.PeerMessage {
+	if p.out == nil {
+		p.out = &wire.PeerMessage{}
+	}
+	return p.out
+}
+
+// addressPeers puts all that is ready for a peer into one message.
+func (r *Replica) addressPeers() {
+	for id, peer := range r.others() {
+		for _, m := range peer.raft {
+			out := peer.outgoing()
+			out.Raft = append(out.Raft, encodeRaft(m))
+		}
+		if out := peer.out; out != nil {
+			out.Life, out.ForLife = r.Life, peer.life
+			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
+		}
+		clear(peer.raft)
+		peer.raft, peer.out = peer.raft[:0], nil
+	}
+}

@@ -1,0 +1,186 @@
+// Package replica is the pure core of a replica: it agrees on a log with its
+// peers, feeds the committed entries to the engine, votes for the engine's calls
+// and answers clients.
+//
+// It has no I/O, clock or goroutine. Its owner tells it the time with Advance
+// and what has happened with the other methods, then calls Flush and carries out
+// the Effects. Package replicad does that with sockets and disks, and package
+// sim with a seed.
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"unidose/internal/engine"
+	"unidose/internal/wire"
+)
+
+const (
+	// Size is the number of replicas in a cell. Their ids are 1 to Size.
+	Size   = 5
+	quorum = 3
+
+	// TickInterval is how often a leader puts the time into the log.
+	TickInterval = 100 * time.Millisecond
+)
+
+// Config is what a replica is told when it starts.
+type Config struct {
+	ID    uint64
+	Cell  string
+	Rules engine.Rules
+	// Settings go into the log whenever this replica leads and the cell's differ.
+	Settings *wire.Settings
+	// Life must be random, and new at every start.
+	Life uint64
+	// Election is how long a leader may be silent, and Silence how long a shim may.
+	Election, Silence time.Duration
+	// KeepLogBytes is how much log to keep for peers that fall behind.
+	KeepLogBytes int
+	Logger       raft.Logger
+}
+
+// Saved is what a replica finds when it starts. A blank disk has only Disk.
+type Saved struct {
+	Head *wire.LogHead
+	// Entries are those after the head's base, up to its last index.
+	Entries    []*raftpb.Entry
+	Checkpoint *wire.Checkpoint
+	// Disk holds the writes of every checkpoint up to that one.
+	Disk engine.Disk
+	// Marker is the one kept outside the disk, if there is one.
+	Marker *wire.Marker
+}
+
+// Replica is not safe for concurrent use.
+type Replica struct {
+	Config
+	random *rand.Rand
+	// now only goes forward, from zero at the start. clockUS is the wall clock,
+	// which may be wrong.
+	now     time.Duration
+	clockUS int64
+
+	node *raft.RawNode
+	// status is the node's, as of the last look.
+	status raft.BasicStatus
+	log    *log
+	disk   engine.Disk
+	engine *engine.Engine
+
+	peers    [Size + 1]peer
+	pulseAt  time.Duration
+	trust    trust
+	election election
+	proposer proposer
+	leader   leader
+	applier  applier
+	clients  clients
+	shims    []*shimLink
+
+	effects Effects
+}
+
+// New starts a replica from its disk.
+func New(config Config, saved Saved) (*Replica, error) {
+	r := &Replica{Config: config, disk: saved.Disk, random: rand.New(rand.NewPCG(config.Life, config.ID))}
+	var err error
+	if r.log, err = openLog(saved); err != nil {
+		return nil, err
+	}
+	if err := r.restore(saved.Checkpoint); err != nil {
+		return nil, err
+	}
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: config.ID, Storage: r.log, Applied: r.applier.index, Logger: config.Logger,
+		HeartbeatTick: 1, ElectionTick: pulsesPerElection - 1,
+		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 32 << 20,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("starting raft: %w", err)
+	}
+	r.status = r.node.BasicStatus()
+	r.trust = newTrust(saved)
+	r.proposer.reports = map[uint64]bool{}
+	r.clients.watching = map[uint64][]*Request{}
+	r.postponeCampaign()
+	return r, nil
+}
+
+// Advance gives the time since New, and the wall clock. With nothing else to do
+// it should be called, and then Flush, every few milliseconds.
+func (r *Replica) Advance(now time.Duration, clock time.Time) {
+	r.now, r.clockUS = now, clock.UnixMicro()
+}
+
+// Flush does all the work that is due, and returns what the owner must now do.
+// The effects are valid until the next call of any method.
+func (r *Replica) Flush() Effects {
+	r.watchLeader()
+	r.drainRaft()
+	r.apply()
+	r.serveClients()
+	pulse := r.now >= r.pulseAt
+	if pulse {
+		r.pulseAt = r.now + r.pulseInterval()
+		r.pulse()
+	}
+	r.propose()
+	r.lead()
+	r.drainRaft()
+	r.vote(pulse)
+	r.addressPeers()
+	r.writeLog()
+
+	effects := r.effects
+	r.effects.reset()
+	if err := r.engine.Err(); err != nil {
+		return Effects{Stop: err}
+	}
+	if effects.Stop != nil {
+		return Effects{Stop: effects.Stop}
+	}
+	return effects
+}
+
+// The roles of the contract's status.
+const (
+	Leader     = "leader"
+	Follower   = "follower"
+	Recovering = "recovering"
+)
+
+// Status is a replica's own view.
+type Status struct {
+	Role string
+	// Serving says whether it would take an order now.
+	Serving       bool
+	Trusted       bool
+	Term, Applied uint64
+	// Leader is the id of the leader, or zero.
+	Leader uint64
+}
+
+// Status returns the replica's own view.
+func (r *Replica) Status() Status {
+	status := Status{
+		Role: Follower, Serving: r.serving(), Trusted: r.trust.trusted,
+		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead,
+	}
+	if !r.trust.trusted || r.behind() {
+		status.Role = Recovering
+	} else if r.leading() {
+		status.Role = Leader
+	}
+	return status
+}
+
+// Engine returns the state as far as this replica has applied it, which may be
+// stale. For an answer that respects real time, use a Request.
+func (r *Replica) Engine() *engine.Engine { return r.engine }

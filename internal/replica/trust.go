@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"unidose/internal/wire"
+)
+
+// trust guards Raft against a disk that is empty or old, and so has forgotten
+// votes and acknowledgments.
+//
+// A replica starts suspect, unless its marker proves the disk current. A suspect
+// follows the leader but counts for nothing. It is trusted once it has applied
+// a proposal of its own life: that entry is later than all it can have forgotten.
+//
+// With too few trusted replicas to commit that entry, a suspect asks all four
+// peers how far they have got, and from then on counts as if it had promised that
+// much itself: its floor.
+type trust struct {
+	trusted   bool
+	inherited *wire.Marker
+	rejoinAt  time.Duration
+
+	// round numbers the probes. It is zero once trusted.
+	round            uint64
+	answered         [Size + 1]bool
+	current, earlier floor
+	// floor is nil until the suspect may count.
+	floor *floor
+}
+
+type floor struct {
+	term uint64
+	log  entryID
+}
+
+func (f floor) join(other floor) floor {
+	if f.log.before(other.log) {
+		f.log = other.log
+	}
+	f.term = max(f.term, other.term)
+	return f
+}
+
+func newTrust(saved Saved) trust {
+	marker, onDisk := saved.Marker, saved.Head.GetMarker()
+	if marker == nil || onDisk == nil {
+		return trust{round: 1}
+	}
+	// The disk may be one sync ahead of the marker, and that sync may have been
+	// the first of a new life. No message that rested on it has left.
+	if onDisk.Life == marker.Life && onDisk.Syncs >= marker.Syncs || marker.EqualVT(saved.Head.Inherited) {
+		return trust{trusted: true, inherited: marker}
+	}
+	return trust{round: 1}
+}
+
+// Vouch is the operator's word that this replica's disk is current.
+func (r *Replica) Vouch() { r.becomeTrusted() }
+
+func (r *Replica) becomeTrusted() {
+	if !r.trust.trusted {
+		r.trust = trust{trusted: true}
+		r.log.dirty = true // The next sync leaves a marker.
+		r.pulseAt = r.now
+	}
+}
+
+// askToRejoin proposes nothing, in the name of this life.
+func (r *Replica) askToRejoin() {
+	if !r.trust.trusted && r.status.Lead != raft.None && r.now >= r.trust.rejoinAt {
+		r.trust.rejoinAt = r.now + TickInterval
+		r.sendProposal(r.newProposal(nil))
+	}
+}
+
+// takeProbeAnswer works toward a floor, which takes two whole rounds.
+//
+// One is not enough. We ask A, who lacks entry e. A then acknowledges e, and the
+// leader commits it with its own copy and the acknowledgment that we have
+// forgotten. The leader loses its disk, and only then do we ask it. No answer
+// has e. But whatever a lost leader committed, it did so before it answered the
+// first round, so the second finds it.
+func (r *Replica) takeProbeAnswer(id uint64, pulse *wire.Pulse) {
+	t := &r.trust
+	if t.trusted || pulse.AnswersProbe != t.round {
+		return
+	}
+	t.answered[id] = true
+	t.current = t.current.join(floor{pulse.Term, entryID{pulse.LastTerm, pulse.LastIndex}})
+	trustedPeers := 0
+	for id, peer := range r.others() {
+		if !t.answered[id] {
+			return
+		}
+		if peer.pulse.GetTrusted() {
+			trustedPeers++
+		}
+	}
+
+	found := t.current.join(t.earlier)
+	if t.floor != nil {
+		// The best log may since have been lost with its disk, uncommitted. Any two
+		// rounds give a safe floor, so keep the newest or nobody could be elected.
+		t.floor.log = found.log
+	} else if t.round >= 2 && trustedPeers < quorum {
+		t.floor = &found
+		// Any message of that term makes Raft adopt it, and so ignore older leaders.
+		if found.term > r.node.BasicStatus().GetTerm() {
+			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.ID, Term: new(found.term)})
+		}
+	}
+	t.round++
+	t.answered, t.earlier, t.current = [Size + 1]bool{}, t.current, floor{}
+	if t.round == 2 {
+		r.pulseAt = r.now
+	}
+}
+
+func (t *trust) mayCampaign(last entryID) bool {
+	return t.trusted || t.floor != nil && !last.before(t.floor.log)
+}
+
+func (t *trust) mayVoteFor(m *raftpb.Message) bool {
+	if !t.mayCampaign(entryID{m.GetLogTerm(), m.GetIndex()}) {
+		return false
+	}
+	// We may already have voted in any term up to the floor's.
+	return t.trusted || m.GetType() == raftpb.MsgPreVote || m.GetTerm() > t.floor.term
+}
+
+// limitAck reports whether a response may be sent. A suspect acknowledges only
+// what is committed already, which lets it catch up and can commit nothing.
+func (t *trust) limitAck(m *raftpb.Message, status raft.BasicStatus) bool {
+	if t.trusted || m.GetType() != raftpb.MsgAppResp || m.GetReject() {
+		return true
+	}
+	if m.GetTerm() != status.GetTerm() {
+		return false
+	}
+	if t.floor == nil {
+		m.Index = new(min(m.GetIndex(), status.GetCommit()))
+	}
+	return true
+}

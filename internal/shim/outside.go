@@ -1,0 +1,138 @@
+package shim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"unidose/internal/wire"
+)
+
+const (
+	// busyCalls unanswered in a row are not bad luck: the system has gone silent.
+	busyCalls = 16
+	// A connection that went silent is kept, because a late reply is the only
+	// thing that can clear a doubt without anyone's help.
+	maxConnections = 16
+	// lateReplyTime is how long a reply is waited for.
+	lateReplyTime = 10 * time.Minute
+)
+
+// outside is the shim's connections to the outside system.
+type outside struct {
+	// current is the one that open epochs use. It is nil between connections.
+	current     *connection
+	connections []*connection
+	dialed      uint64
+	dialing     bool
+	dialAt      time.Duration
+	sweepAt     time.Duration
+	// wasSilent says that the system has not replied since it fell silent.
+	wasSilent bool
+}
+
+type connection struct {
+	number     uint64
+	unanswered map[string]sentCall
+	// unheard calls have been sent since the last reply, the first at unheardSince.
+	unheard      int
+	unheardSince time.Duration
+}
+
+type sentCall struct {
+	cell     *cell
+	sentAt   time.Duration
+	settling bool
+}
+
+func (s *Shim) dial() {
+	if o := &s.outside; o.current == nil && !o.dialing && !s.leaving && s.now >= o.dialAt {
+		o.dialed++
+		o.dialing, s.effects.Dial = true, o.dialed
+	}
+}
+
+// Connected says that a Dial has succeeded.
+func (s *Shim) Connected(number uint64) {
+	o := &s.outside
+	o.dialing, o.current = false, &connection{number: number, unanswered: map[string]sentCall{}}
+	if len(o.connections) == maxConnections {
+		s.hangUp(slices.MinFunc(o.connections, func(a, b *connection) int { return len(a.unanswered) - len(b.unanswered) }))
+	}
+	o.connections = append(o.connections, o.current)
+}
+
+// Disconnected says that a Dial has failed or a connection has ended.
+func (s *Shim) Disconnected(number uint64) {
+	o := &s.outside
+	if number == o.dialed {
+		o.dialing, o.dialAt = false, s.now+s.Silence/pulsesPerSilence
+		s.abandonCurrent()
+	}
+	o.connections = slices.DeleteFunc(o.connections, func(conn *connection) bool { return conn.number == number })
+}
+
+// abandonCurrent ends the epochs with their connection: calls on the next one
+// could pass those that are still on their way on this.
+func (s *Shim) abandonCurrent() {
+	s.outside.current = nil
+	for _, c := range s.cells {
+		c.closeEpoch(false)
+	}
+}
+
+func (s *Shim) hangUp(conn *connection) {
+	s.effects.HangUp = append(s.effects.HangUp, conn.number)
+	s.outside.connections = slices.DeleteFunc(s.outside.connections, func(other *connection) bool { return other == conn })
+}
+
+func (s *Shim) send(c *cell, vote *wire.Vote) {
+	settling := len(vote.Request) == 0
+	conn := s.outside.current
+	conn.unanswered[vote.Call] = sentCall{c, s.now, settling}
+	if conn.unheard++; conn.unheard == 1 {
+		conn.unheardSince = s.now
+	}
+	s.effects.On, s.effects.Forward = conn.number, append(s.effects.Forward, vote)
+}
+
+// FromOutside takes a reply, or with no body the word that a call is void.
+func (s *Shim) FromOutside(number uint64, reply *wire.Reply) {
+	o := &s.outside
+	i := slices.IndexFunc(o.connections, func(conn *connection) bool { return conn.number == number })
+	if i < 0 {
+		return
+	}
+	conn := o.connections[i]
+	call, asked := conn.unanswered[reply.Call]
+	if !asked || len(reply.Body) == 0 && !call.settling {
+		return
+	}
+	delete(conn.unanswered, reply.Call)
+	conn.unheard, o.wasSilent = 0, false
+	call.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
+}
+
+// watchOutside gives up on a connection that takes calls and returns nothing.
+// Every further call would end in doubt, where one held back is merely late.
+func (s *Shim) watchOutside() {
+	o := &s.outside
+	if conn := o.current; conn != nil && conn.unheard > 0 {
+		if quiet := s.now - conn.unheardSince; quiet > s.Call || quiet > s.Silence && conn.unheard >= busyCalls {
+			o.wasSilent = true
+			s.abandonCurrent()
+		}
+	}
+	sweep := s.now >= o.sweepAt
+	if sweep {
+		o.sweepAt = s.now + lateReplyTime/10
+	}
+	for _, conn := range slices.Clone(o.connections) {
+		if sweep {
+			maps.DeleteFunc(conn.unanswered, func(_ string, call sentCall) bool { return s.now-call.sentAt > lateReplyTime })
+		}
+		if conn != o.current && len(conn.unanswered) == 0 {
+			s.hangUp(conn)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+// Package shim is the pure core of a shim: it stands in front of one outside
+// system, forwards a call once three replicas have voted for the same bytes, and
+// keeps the reply until the cell has committed it.
+//
+// It never sends a call twice, and needs no disk to be sure of that. A call is
+// bound to one epoch, an epoch belongs to one life of one shim, and within it the
+// calls are numbered, so a counter in memory drops every later copy.
+//
+// Like package replica, it has no I/O, clock or goroutine.
+package shim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"unidose/internal/wire"
+)
+
+const (
+	cellSize = 5
+	quorum   = 3
+	// pulsesPerSilence is how many pulses in a row must go missing to close an epoch.
+	pulsesPerSilence = 20
+)
+
+// Config is what a shim is told when it starts.
+type Config struct {
+	Name, System    string
+	Cells           []string
+	Ordered, Settle bool
+	// Life must be random, and new at every start.
+	Life [2]uint64
+	// Silence is how long replicas, or a busy system, may say nothing before the
+	// epoch is closed. Call is how long one call may take.
+	Silence, Call time.Duration
+}
+
+// Effects is what a shim asks of its owner.
+type Effects struct {
+	// Dial, unless zero, numbers a connection to make to the outside system. The
+	// owner then calls Connected or Disconnected.
+	Dial uint64
+	// Forward is to be written to connection On, in order and at most once.
+	On      uint64
+	Forward []*wire.Vote
+	// HangUp has the connections to close.
+	HangUp   []uint64
+	Replicas []ToReplica
+	// Journal, unless nil, is to replace the one on the disk. Nothing waits for it.
+	Journal []*wire.Journal_Cell
+	// Dissent is for a person to look into.
+	Dissent []Dissent
+}
+
+// ToReplica is a message for the replica of that cell and id.
+type ToReplica struct {
+	Cell    int
+	To      uint64
+	Message *wire.FromShim
+}
+
+// Dissent is a vote that differs from the one that three replicas cast.
+type Dissent struct {
+	Cell          int
+	Replica       uint64
+	Epoch, Number uint64
+}
+
+// Shim is not safe for concurrent use. Cells are named by their index in Config.
+type Shim struct {
+	Config
+	random  *rand.Rand
+	now     time.Duration
+	pulseAt time.Duration
+	cells   []*cell
+	outside outside
+	leaving bool
+	// journaled says that the journal is not empty.
+	journaled bool
+	effects   Effects
+}
+
+// New starts a shim. What its journal holds did happen, however old it is, so it
+// is reported again. What it lacks proves nothing.
+func New(config Config, journal []*wire.Journal_Cell) *Shim {
+	s := &Shim{Config: config, random: rand.New(rand.NewPCG(config.Life[0], config.Life[1])), journaled: len(journal) > 0}
+	for i, name := range config.Cells {
+		c := &cell{shim: s, index: i}
+		for _, saved := range journal {
+			if saved.Name == name {
+				c.outbox.unsent = saved.Commands
+			}
+		}
+		s.cells = append(s.cells, c)
+	}
+	return s
+}
+
+// Advance gives the time since New. With nothing else to do it should be called,
+// and then Flush, every few milliseconds.
+func (s *Shim) Advance(now time.Duration) { s.now = now }
+
+// Flush does all the work that is due, and returns what the owner must now do.
+func (s *Shim) Flush() Effects {
+	pulse := s.now >= s.pulseAt
+	if pulse {
+		s.pulseAt = s.now + s.Silence/pulsesPerSilence
+		s.watchOutside()
+	}
+	s.dial()
+	for _, c := range s.cells {
+		c.tendEpoch()
+		c.forward()
+		c.report(pulse)
+	}
+	if pulse {
+		s.journal()
+	}
+	effects := s.effects
+	s.effects = Effects{}
+	return effects
+}
+
+// Leave prepares for a planned stop: the shim closes its epochs, so that a
+// standby can open the next, and sees its last calls through.
+func (s *Shim) Leave() { s.leaving = true }
+
+// Drained reports whether a shim that is leaving can stop and leave no doubt.
+func (s *Shim) Drained() bool {
+	for _, c := range s.cells {
+		if c.epoch != nil || !c.outbox.empty() {
+			return false
+		}
+	}
+	for _, conn := range s.outside.connections {
+		for _, call := range conn.unanswered {
+			if s.now-call.sentAt < s.Call {
+				return false
+			}
+		}
+	}
+	return true
+}
