@@ -9,16 +9,11 @@ import (
 	"time"
 
 	"github.com/segmentio/encoding/json"
-	"golang.org/x/sync/errgroup"
 
 	"unidose/client"
 	"unidose/internal/alarm"
 	"unidose/internal/history"
 )
-
-// maxInFlight bounds the player's memory. An event beyond it is not sent, and
-// goes into the history as an attempt that got no answer.
-const maxInFlight = 250_000
 
 // Player sends events at their times, however the earlier ones fare.
 type Player struct {
@@ -88,8 +83,8 @@ func (p *play) dispatch(ctx context.Context, events iter.Seq[Event]) error {
 	defer alarm.Close()
 	defer context.AfterFunc(ctx, alarm.Close)()
 
-	var inFlight errgroup.Group
-	inFlight.SetLimit(maxInFlight)
+	senders := newSenders(func(e Event) { p.send(ctx, e) })
+	defer senders.wait()
 	for event := range events {
 		if early := time.Until(p.timeAt(event.AtMS)); early > 0 {
 			alarm.Set(early)
@@ -101,11 +96,11 @@ func (p *play) dispatch(ctx context.Context, events iter.Seq[Event]) error {
 		if event.isOrder() {
 			p.tally.sent.Add(1)
 		}
-		if !inFlight.TryGo(func() error { p.send(ctx, event); return nil }) {
+		if !senders.take(event) {
 			p.shed(event)
 		}
 	}
-	return inFlight.Wait()
+	return nil
 }
 
 func (p *play) timeAt(ms float64) time.Time {
