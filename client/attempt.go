@@ -1,23 +1,19 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/segmentio/encoding/json"
+
+	"unidose/client/h2"
 )
 
-const (
-	// attemptTimeout is for a replica that answers pings but not the request. A
-	// healthy one answers within 10 s, if only to say "pending".
-	attemptTimeout = 15 * time.Second
-	maxBodyBytes   = 64 << 20
-)
+// attemptTimeout is for a replica that answers pings but not the request. A
+// healthy one answers within 10 s, if only to say "pending".
+const attemptTimeout = 15 * time.Second
 
 // Attempt is one HTTP exchange, or the finding that no replica could be asked.
 type Attempt struct {
@@ -29,7 +25,7 @@ type Attempt struct {
 	Body []byte
 	Err  error
 
-	header http.Header
+	location, retryAfterSeconds string
 }
 
 type observerKey struct{}
@@ -48,50 +44,22 @@ func observed(ctx context.Context, attempt Attempt) Attempt {
 	return attempt
 }
 
-type request struct {
-	method, path string
-	body         []byte
-}
-
-func newRequest(method, path string, in any) (r request, err error) {
-	r = request{method: method, path: path}
+func (c *Client) newRequest(method, path string, in any) (r h2.Request, err error) {
+	r = h2.Request{Method: method, Path: path, Authorization: c.authorization}
 	if in != nil {
-		r.body, err = json.Marshal(in)
+		r.Body, err = json.Marshal(in)
 	}
 	return r, err
 }
 
-var jsonContentType = []string{"application/json"}
-
-// attempt sends the request exactly once.
-func (c *Client) attempt(ctx context.Context, to *replica, conn *http.ClientConn, r request) Attempt {
-	attempt := Attempt{Replica: to.address, Start: time.Now()}
-	limited, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	req, err := http.NewRequestWithContext(limited, r.method, "https://"+to.address+r.path, bytes.NewReader(r.body))
-	if err == nil {
-		req.Header["Authorization"] = c.authorization
-		if r.body != nil {
-			req.Header["Content-Type"] = jsonContentType
-		}
-		err = attempt.exchange(conn, req)
-	}
-	attempt.Err = err
-	return observed(ctx, attempt)
-}
-
-func (a *Attempt) exchange(conn *http.ClientConn, req *http.Request) error {
-	response, err := conn.RoundTrip(req)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
-	if err != nil {
-		return err
-	}
-	a.HTTP, a.Body, a.header = response.StatusCode, body, response.Header
-	return nil
+// send makes one attempt.
+func send(ctx context.Context, to *replica, conn *h2.Conn, r h2.Request) Attempt {
+	start := time.Now()
+	response, err := conn.Exchange(ctx, r, attemptTimeout)
+	return observed(ctx, Attempt{
+		Replica: to.address, Start: start, HTTP: response.Status, Body: response.Body, Err: err,
+		location: response.Location, retryAfterSeconds: response.RetryAfter,
+	})
 }
 
 // decode stores a 2xx answer in out, and turns any other into an error.
@@ -115,7 +83,7 @@ func (a *Attempt) decode(out any) error {
 
 // retryAfter is the wait that the replica asked for, or a second.
 func (a *Attempt) retryAfter() time.Duration {
-	seconds, err := strconv.ParseUint(a.header.Get("Retry-After"), 10, 16)
+	seconds, err := strconv.ParseUint(a.retryAfterSeconds, 10, 16)
 	if err != nil {
 		return time.Second
 	}

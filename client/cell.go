@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"unidose/client/h2"
 )
 
 // shunFor is how long a replica that refused one request is the last choice for
@@ -49,7 +50,7 @@ func (c *cell) add(address string, connections int) *replica {
 // pick takes turns among the connected replicas that have not refused this
 // request. If there is none, the error says why one is not connected, and is
 // nil if they have all refused.
-func (c *cell) pick(refused []*replica) (_ *replica, _ *http.ClientConn, err error) {
+func (c *cell) pick(refused []*replica) (_ *replica, _ *h2.Conn, err error) {
 	first := uint(c.turn.Add(1))
 	for _, takeShunned := range [...]bool{false, true} {
 		for i := range uint(len(c.replicas)) {
@@ -57,7 +58,7 @@ func (c *cell) pick(refused []*replica) (_ *replica, _ *http.ClientConn, err err
 			if slices.Contains(refused, r) || (!takeShunned && r.shunned()) {
 				continue
 			}
-			var conn *http.ClientConn
+			var conn *h2.Conn
 			if conn, err = r.open(); err == nil {
 				return r, conn, nil
 			}
@@ -66,7 +67,7 @@ func (c *cell) pick(refused []*replica) (_ *replica, _ *http.ClientConn, err err
 	return nil, nil, err
 }
 
-func (r *replica) open() (conn *http.ClientConn, err error) {
+func (r *replica) open() (conn *h2.Conn, err error) {
 	first := uint(r.turn.Add(1))
 	for i := range uint(len(r.links)) {
 		if conn, err = r.links[(first+i)%uint(len(r.links))].open(); err == nil {

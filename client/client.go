@@ -34,7 +34,7 @@ type Options struct {
 
 // Client is safe for use by many goroutines.
 type Client struct {
-	authorization []string
+	authorization string
 	cells         []*cell
 	replicas      map[string]*replica // by HOST:PORT
 	homes         sync.Map            // hospital → *cell, as learnt from redirects
@@ -46,7 +46,7 @@ type Client struct {
 
 // New returns a client that connects in the background until it is closed.
 func New(options Options) (*Client, error) {
-	c := &Client{authorization: []string{"Bearer " + options.Token}, replicas: map[string]*replica{}}
+	c := &Client{authorization: "Bearer " + options.Token, replicas: map[string]*replica{}}
 	if len(options.Cells) == 0 {
 		return nil, errors.New("client: no cells")
 	}
@@ -55,11 +55,11 @@ func New(options Options) (*Client, error) {
 			return nil, err
 		}
 	}
-	transport := newTransport(options.TLS, cmp.Or(options.Silence, 350*time.Millisecond))
+	options.Silence = cmp.Or(options.Silence, 350*time.Millisecond)
 	c.closed, c.close = context.WithCancel(context.Background())
 	for _, replica := range c.replicas {
 		for _, link := range replica.links {
-			c.keepers.Go(func() { link.keep(c.closed, transport, replica.address) })
+			c.keepers.Go(func() { link.keep(c.closed, replica.address, options) })
 		}
 	}
 	return c, nil

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"unidose/client/h2"
 )
 
 func TestRequestsFollowTheContract(t *testing.T) {
@@ -124,8 +126,8 @@ func TestAFrozenReplicaIsLeftUntilItAnswersAgain(t *testing.T) {
 			t.Errorf("two orders, one to each replica, took %d attempts", len(attempts))
 		}
 		for _, a := range attempts {
-			if errors.Is(a.Err, context.DeadlineExceeded) {
-				t.Error("the freeze was noticed only by the request's timeout")
+			if a.Err != nil && !errors.Is(a.Err, h2.ErrSilent) {
+				t.Errorf("the freeze was not noticed as silence: %v", a.Err)
 			}
 		}
 		time.Sleep(2 * shunFor)
@@ -164,7 +166,7 @@ func FuzzAnswer(f *testing.F) {
 	f.Add(200, `{"state":"dispensed","ordered_at":"2030-01-02T03:04:05Z","replies":{"cabinet":{}}}`, "1")
 	f.Add(424, `{"status":200,"order":{"state":"failed"}}`, "-1")
 	f.Fuzz(func(t *testing.T, status int, body, retryAfter string) {
-		a := Attempt{HTTP: status, Body: []byte(body), header: http.Header{"Retry-After": {retryAfter}}}
+		a := Attempt{HTTP: status, Body: []byte(body), retryAfterSeconds: retryAfter}
 		problem, isProblem := errors.AsType[*Problem](a.decode(&Record{}))
 		if isProblem == (status/100 == 2) || (isProblem && problem.Status != status) || a.retryAfter() < minBackoff {
 			t.Errorf("got %v, and a wait of %v", problem, a.retryAfter())

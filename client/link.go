@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"net/http"
 	"sync"
 	"time"
+
+	"unidose/client/h2"
 )
 
 const (
@@ -15,29 +15,16 @@ const (
 	maxRedialGap = 400 * time.Millisecond
 )
 
-// newTransport makes connections that close themselves when the replica falls
-// silent. A replica that waits for a slow outside call still answers pings, so
-// slowness alone never causes a resend.
-func newTransport(config *tls.Config, silence time.Duration) *http.Transport {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	beforePing := silence * 2 / 7
-	return &http.Transport{
-		TLSClientConfig:    config.Clone(),
-		Protocols:          &protocols,
-		DisableCompression: true,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: beforePing, PingTimeout: silence - beforePing},
-	}
-}
-
-// link is one connection to a replica, redialled whenever it breaks. No request
-// ever waits for a dial, and a frozen replica cannot finish the TLS handshake,
-// so it gets no requests until it answers again.
+// link is one connection to a replica, redialled whenever it breaks or the
+// replica falls silent. A replica that waits for a slow outside call still
+// answers pings, so slowness alone never causes a resend. No request ever waits
+// for a dial, and a frozen replica cannot finish the handshake, so it gets no
+// requests until it answers again.
 type link struct {
 	tried chan struct{} // closed once the first dial has ended
 
 	mu   sync.Mutex
-	conn *http.ClientConn
+	conn *h2.Conn
 	err  error // why conn is nil
 }
 
@@ -46,28 +33,32 @@ func newLink() *link {
 }
 
 // open returns the connection if it can take another request.
-func (l *link) open() (*http.ClientConn, error) {
+func (l *link) open() (*h2.Conn, error) {
 	l.mu.Lock()
 	conn, err := l.conn, l.err
 	l.mu.Unlock()
-	if err == nil && (conn.Err() != nil || conn.Available() == 0) {
-		return nil, errors.New("the connection is full or closing")
+	if err == nil && !conn.Available() {
+		return nil, h2.ErrUnavailable
 	}
 	return conn, err
 }
 
-func (l *link) keep(ctx context.Context, transport *http.Transport, address string) {
+// keep returns when ctx has ended and all its connections are closed.
+func (l *link) keep(ctx context.Context, address string, options Options) {
+	var closers sync.WaitGroup
+	defer closers.Wait()
 	markTried := sync.OnceFunc(func() { close(l.tried) })
 	for gap := minRedialGap; ; gap = min(2*gap, maxRedialGap) {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := transport.NewClientConn(dialing, "https", address)
+		conn, err := h2.Dial(dialing, address, options.TLS, options.Silence)
 		cancel()
 		l.mu.Lock()
 		l.conn, l.err = conn, err
 		l.mu.Unlock()
 		markTried()
 		if err == nil {
-			hold(ctx, conn)
+			closers.Go(func() { closeWith(ctx, conn) })
+			<-conn.Retired()
 			gap = minRedialGap
 		}
 		select {
@@ -78,16 +69,10 @@ func (l *link) keep(ctx context.Context, transport *http.Transport, address stri
 	}
 }
 
-// hold keeps a connection until it breaks or ctx ends.
-func hold(ctx context.Context, conn *http.ClientConn) {
-	defer conn.Close()
-	check := time.NewTicker(minRedialGap)
-	defer check.Stop()
-	for conn.Err() == nil {
-		select {
-		case <-check.C:
-		case <-ctx.Done():
-			return
-		}
+func closeWith(ctx context.Context, conn *h2.Conn) {
+	select {
+	case <-ctx.Done():
+		conn.Close()
+	case <-conn.Closed():
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"unidose/client/h2"
 )
 
 const (
@@ -25,7 +27,7 @@ var ErrClosed = errors.New("client: closed")
 // Until ctx ends, Do resends after no answer, a 429 or a 5xx. A POST or PATCH
 // may not be safe to repeat, so it is resent only after a redirect.
 func (c *Client) Do(ctx context.Context, method, path string, in, out any) error {
-	r, err := newRequest(method, path, in)
+	r, err := c.newRequest(method, path, in)
 	if err != nil {
 		return err
 	}
@@ -50,9 +52,9 @@ func (c *Client) Do(ctx context.Context, method, path string, in, out any) error
 
 // round offers the request to one replica after another, with no pause, until
 // it is done, the cell is overloaded, or every connected replica has refused.
-func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt, done bool, err error) {
-	hospital := hospitalOf(r.path)
-	repeatable := r.method != http.MethodPost && r.method != http.MethodPatch
+func (c *Client) round(ctx context.Context, r h2.Request, rounds int) (last Attempt, done bool, err error) {
+	hospital := hospitalOf(r.Path)
+	repeatable := r.Method != http.MethodPost && r.Method != http.MethodPatch
 	var refused []*replica
 	for {
 		to, conn, err := c.home(hospital, rounds).pick(refused)
@@ -62,16 +64,17 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 			}
 			return last, false, nil
 		}
-		last = c.attempt(ctx, to, conn, r)
+		last = send(ctx, to, conn, r)
 		switch {
 		case last.HTTP == http.StatusTemporaryRedirect:
-			owner, err := c.replicaAt(last.header.Get("Location"))
+			owner, err := c.replicaAt(last.location)
 			if err != nil {
 				return last, false, fmt.Errorf("redirected: %w", err)
 			}
 			c.homes.Store(hospital, owner.cell)
 		case last.HTTP == http.StatusTooManyRequests, last.Err != nil && ctx.Err() != nil:
 			return last, !repeatable, nil
+		case errors.Is(last.Err, h2.ErrUnavailable): // it was not sent
 		case last.Err != nil, last.HTTP >= http.StatusInternalServerError:
 			to.shun()
 			if !repeatable {
@@ -86,7 +89,7 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 
 // DoAt is Do for one replica, named by its URL. It makes a single attempt.
 func (c *Client) DoAt(ctx context.Context, replicaURL, method, path string, in, out any) error {
-	r, err := newRequest(method, path, in)
+	r, err := c.newRequest(method, path, in)
 	if err != nil {
 		return err
 	}
@@ -99,7 +102,7 @@ func (c *Client) DoAt(ctx context.Context, replicaURL, method, path string, in, 
 	if err != nil {
 		return observed(ctx, Attempt{Start: time.Now(), Err: err}).Err
 	}
-	attempt := c.attempt(ctx, to, conn, r)
+	attempt := send(ctx, to, conn, r)
 	return attempt.decode(out)
 }
 

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -88,7 +89,11 @@ func (f *loadFlags) run(cmd *cobra.Command, dir string) error {
 
 	player := load.Player{Client: replicas, History: f.history, Patience: f.patience,
 		Progress: func(p load.Progress) { fmt.Fprintln(cmd.ErrOrStderr(), p) }}
+	// A collection makes sends late. The heap is small while playing, so trade
+	// memory for fewer of them.
+	usual := debug.SetGCPercent(400)
 	_, playErr := player.Play(cmd.Context(), events)
+	debug.SetGCPercent(usual)
 	if playErr != nil && cmd.Context().Err() == nil {
 		return playErr
 	}
