@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newLoadCommand(),
 		newNodesCommand(),
 		newOrderCommand(),
+		newSimCommand(),
 		newStandinCommand(),
 		newStatusCommand(),
 		newUpCommand(),

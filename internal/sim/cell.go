@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+
+	"unidose/internal/replica"
+)
+
+// maxLostDisks is how many of a cell's disks the contract lets be lost at a time.
+const maxLostDisks = 2
+
+// A cell is five replicas, and what the simulator knows that they must agree on.
+type cell struct {
+	w     *world
+	name  string
+	index int
+	// replicas are in id order, from 1.
+	replicas []*replicaNode
+	// digests has the first digest that any replica computed at each index.
+	digests map[uint64]uint64
+	// wrongClock is the one replica whose clock may jump, and liars are the two
+	// that may vote for the wrong bytes.
+	wrongClock *replicaNode
+	liars      []*replicaNode
+}
+
+func newCell(w *world, index int) *cell {
+	c := &cell{w: w, name: string(rune('a' + index)), index: index, digests: map[uint64]uint64{}}
+	for id := uint64(1); id <= replica.Size; id++ {
+		r := &replicaNode{cell: c, id: id, disk: blankDisk()}
+		r.process = w.newProcess(fmt.Sprint(c.name, id), r)
+		c.replicas = append(c.replicas, r)
+	}
+	c.wrongClock, c.liars = oneOf(w.random, c.replicas...), shuffled(w.random, c.replicas)[:2]
+	return c
+}
+
+// leader returns the replica that leads in the highest term, or nil.
+func (c *cell) leader() (leader *replicaNode) {
+	for _, r := range c.replicas {
+		if status := r.status(); status.Leader == r.id && (leader == nil || status.Term > leader.status().Term) {
+			leader = r
+		}
+	}
+	return leader
+}
+
+// leaderFirst lists the replicas in random order, but for the leader.
+func (c *cell) leaderFirst() []*replicaNode {
+	replicas, leader := shuffled(c.w.random, c.replicas), c.leader()
+	for i, r := range replicas {
+		if r == leader {
+			replicas[0], replicas[i] = r, replicas[0]
+		}
+	}
+	return replicas
+}
+
+func (c *cell) count(matches func(*replicaNode) bool) (count int) {
+	for _, r := range c.replicas {
+		if matches(r) {
+			count++
+		}
+	}
+	return count
+}
+
+func processesOf(replicas ...*replicaNode) (processes []*process) {
+	for _, r := range replicas {
+		processes = append(processes, r.process)
+	}
+	return processes
+}
+
+// checkDurable fails unless the entry that a replica has just applied is on three
+// synced disks. All that it tells clients and shims rests on such an entry. A lost
+// disk counts, since it may have held the entry when it was asked.
+func (c *cell) checkDurable(applier *replicaNode, index uint64) {
+	for _, witness := range c.replicas {
+		term := witness.disk.term(index)
+		holders := c.count(func(r *replicaNode) bool {
+			return r.diskLost || r.disk.checkpoint.GetIndex() >= index || term != 0 && r.disk.term(index) == term
+		})
+		if holders > replica.Size/2 {
+			return
+		}
+	}
+	c.w.fail("%s acted on entry %d, which is not on three synced disks", applier, index)
+}
+
+// checkDigest compares every checkpoint of every life of every replica.
+func (c *cell) checkDigest(r *replicaNode, index, digest uint64) {
+	if r.tampered {
+		return
+	}
+	if first, known := c.digests[index]; known && first != digest {
+		c.w.fail("%s has digest %016x at entry %d, where another had %016x", r, digest, index, first)
+	}
+	c.digests[index] = digest
+}

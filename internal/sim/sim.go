@@ -1,0 +1,90 @@
+// Package sim is a deterministic simulator. It runs the real cores of the
+// replicas and the shims, with the real Raft, against simulated networks, disks,
+// clocks, outside systems and clients.
+//
+// All that happens in a run follows from its seed: the settings, the traffic,
+// which kinds of fault are on and when they strike. A run ends by healing
+// everything, demanding progress and passing the audit.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	Seed uint64
+	// Err is the first check that failed.
+	Err     error
+	Reached Counts
+	// Fingerprint covers every message and answer, and when it was sent.
+	Fingerprint uint64
+}
+
+// Run plays one seed. If trace is not nil, it gets the story of the run.
+func Run(seed uint64, trace io.Writer) (result Result) {
+	w := newWorld(seed, drawSetup(seed), trace)
+	defer func() {
+		if panicked := recover(); panicked != nil {
+			w.fail("panic: %v\n%s", panicked, debug.Stack())
+		}
+		w.reached["simulated seconds"] = int(w.now / time.Second)
+		result = Result{Seed: seed, Err: w.err, Reached: w.reached, Fingerprint: w.fingerprint.Sum64()}
+	}()
+	w.logf("%+v", w.setup)
+	w.start()
+	w.playTraffic()
+	w.strikeAtRandom()
+	w.run(w.setup.storm)
+	w.finish()
+	return result
+}
+
+// Sweep plays count seeds from first on, one to a core, until ctx ends. It passes
+// each result to each, one at a time and in no fixed order.
+func Sweep(ctx context.Context, first uint64, count int, each func(Result)) {
+	var taken atomic.Int64
+	var reporting sync.Mutex
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= int64(count) && ctx.Err() == nil; n = taken.Add(1) {
+				result := Run(first+uint64(n-1), nil)
+				reporting.Lock()
+				each(result)
+				reporting.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// Counts says how often each thing of note happened. It shows whether the faults
+// bite: a check means little if no run gets to where it could fail.
+type Counts map[string]int
+
+// Add adds another run's counts.
+func (c Counts) Add(other Counts) {
+	for name, count := range other {
+		c[name] += count
+	}
+}
+
+// String lists the counts by name, one to a line.
+func (c Counts) String() string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		fmt.Fprintf(&text, "%12d  %s\n", c[name], name)
+	}
+	return text.String()
+}
