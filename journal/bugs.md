@@ -6,3 +6,9 @@ Found by `spec/rejoin.pml`, in the design (variant `STALE_VOTES`). C stands in t
 their disks while the vote is on its way, so no poll hears of term 2. C stands in term 2 again and counts the old
 vote, while M gives a new one to D, and each finds a third. The rule that closes it: a vote counts only for the life
 of the candidate that *asked* for it, not for whichever life the voter has heard from last.
+
+## Forgetting a follower's match left Raft in a joint configuration
+
+Found by the simulator's first seeds, as the panic "config is already joint". Raft takes two changes in one
+ConfChangeV2 as a joint change, which keeps the follower's progress, so a wiped follower was never caught up and the
+second try panicked. Now the follower is removed and added in two simple changes.

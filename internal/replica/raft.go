@@ -64,18 +64,17 @@ func (r *Replica) step(m *raftpb.Message) {
 }
 
 // forgetLostMatch helps a follower that has lost entries which it acknowledged.
-// Raft would never send those again. Removing and adding the follower in one
-// step, here and not through the log, resets that memory and changes nothing else.
+// Raft would never send those again. Removing the follower and at once adding it,
+// here and not through the log, resets that memory and changes nothing else: a
+// majority of four is three too. (As one change, Raft would go joint and keep it.)
 func (r *Replica) forgetLostMatch(rejection *raftpb.Message) {
 	if !r.leading() || rejection.GetTerm() != r.status.GetTerm() {
 		return
 	}
 	id := rejection.GetFrom()
 	if match := r.matches()[id]; match > 0 && rejection.GetIndex() <= match {
-		r.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{
-			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id},
-			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id},
-		}})
+		r.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+		r.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
 	}
 }
 
