@@ -12,3 +12,9 @@ of the candidate that *asked* for it, not for whichever life the voter has heard
 Found by the simulator's first seeds, as the panic "config is already joint". Raft takes two changes in one
 ConfChangeV2 as a joint change, which keeps the follower's progress, so a wiped follower was never caught up and the
 second try panicked. Now the follower is removed and added in two simple changes.
+
+## The audit's search of doses reads was exponential on a correct run
+
+Found by the simulator: with 100 orders for two patients, Porcupine ran out of its 30 s and the verdict was
+undecided. A release placed before an overlapping read that lacks it was refuted only at that read, after trying each
+subset of the orders between. The model now refuses such a release at once. It accepts the same histories.

@@ -43,63 +43,62 @@ func (h *hospital) refutes(model porcupine.Model, operations []porcupine.Operati
 	return result == porcupine.Illegal
 }
 
-// dosesModel counts a patient's doses. Doses are only ever added, so the state
-// is a string with one byte for each, 1 once it is released. An input is the
-// index of a dose to release, or what a read says of each dose.
+// An event is a read of a patient's doses, or the release of one. Doses are only
+// ever added, so a read must follow the releases that it lists, and a release the
+// reads that lack it.
+type event struct {
+	number  int
+	follows []int
+}
+
+// dosesModel's state has one byte for each event, 1 once it has happened. It
+// refuses a release that comes too early at once, and not at the read that lacks
+// it, or the search would try each subset of the orders in flight in between.
 var dosesModel = porcupine.Model{
 	Init: func() any { return "" },
 	Step: func(state, input, _ any) (bool, any) {
-		released := state.(string)
-		if dose, ok := input.(int); ok {
-			next := make([]byte, max(len(released), dose+1))
-			copy(next, released)
-			next[dose] = 1
-			return true, string(next)
-		}
-		for dose, seen := range input.([]certainty) {
-			if seen != maybe && (seen == yes) != (dose < len(released) && released[dose] == 1) {
+		happened, e := state.(string), input.(*event)
+		for _, earlier := range e.follows {
+			if earlier >= len(happened) || happened[earlier] == 0 {
 				return false, state
 			}
 		}
-		return true, state
+		next := make([]byte, max(len(happened), e.number+1))
+		copy(next, happened)
+		next[e.number] = 1
+		return true, string(next)
 	},
 }
 
 func (h *hospital) dosesOperations(doses []*order, reads []*answer) []porcupine.Operation {
 	operations := make([]porcupine.Operation, 0, len(doses)+len(reads))
+	for i, o := range doses {
+		operations = append(operations, porcupine.Operation{Input: &event{number: i}, Call: min(o.sentUS, o.endedUS), Return: o.endedUS})
+	}
 	for _, read := range reads {
 		listed := make(map[string]bool, len(read.record.Doses))
 		for _, dose := range read.record.Doses {
 			listed[dose.OrderID] = true
 		}
-		seen := make([]certainty, len(doses))
+		reading := &event{number: len(operations)}
 		for i, o := range doses {
 			if listed[o.id] {
-				seen[i] = yes
-			} else if h.recent(o, read) != yes {
-				seen[i] = maybe
+				reading.follows = append(reading.follows, i)
+			} else if h.recent(o, read) == yes {
+				postpone(&operations[i], reading, read.StartUS)
 			}
 		}
-		operations = append(operations, porcupine.Operation{Input: seen, Call: read.StartUS, Return: read.EndUS})
-	}
-	asked := len(operations)
-	for i, o := range doses {
-		operations = append(operations, releaseOperation(i, o, operations[:asked]))
+		operations = append(operations, porcupine.Operation{Input: reading, Call: read.StartUS, Return: read.EndUS})
 	}
 	return operations
 }
 
-// releaseOperation starts a release no earlier than the last read that lacks
-// it. Every linearization puts it after that read anyway, and without the hint
-// the search tries each subset of the orders that an outage kept waiting.
-func releaseOperation(dose int, o *order, reads []porcupine.Operation) porcupine.Operation {
-	callUS := o.sentUS
-	for _, read := range reads {
-		if read.Input.([]certainty)[dose] == no {
-			callUS = max(callUS, read.Call)
-		}
-	}
-	return porcupine.Operation{Input: dose, Call: min(callUS, o.endedUS), Return: o.endedUS}
+// postpone puts a release after a read that lacks it. Starting it no earlier than
+// that read rules out nothing more, and shortens a search that must fail.
+func postpone(release *porcupine.Operation, reading *event, startUS int64) {
+	e := release.Input.(*event)
+	e.follows = append(e.follows, reading.number)
+	release.Call = min(max(release.Call, startUS), release.Return)
 }
 
 // stage is how far an order has come.
