@@ -39,6 +39,8 @@ func newRootCommand() *cobra.Command {
 		newNodesCommand(),
 		newOrderCommand(),
 		newSimCommand(),
+		newReplicaCommand(),
+		newShimCommand(),
 		newStandinCommand(),
 		newStatusCommand(),
 		newUpCommand(),

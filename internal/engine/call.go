@@ -27,10 +27,13 @@ func (c *call) attemptID() string {
 		c.system.Name + ":" + strconv.Itoa(int(c.Voids)+1)
 }
 
-// SystemOf returns the system that a call's id names.
-func SystemOf(call string) string {
-	call = call[:max(0, strings.LastIndexByte(call, ':'))]
-	return call[strings.LastIndexByte(call, ':')+1:]
+// ParseCall returns the task and the system that a call's id names.
+func ParseCall(call string) (group, id, system string) {
+	var parts [5]string
+	for i := range parts {
+		parts[i], call, _ = strings.Cut(call, ":")
+	}
+	return parts[2], parts[3], parts[4]
 }
 
 func (c *call) unfinished() bool {

@@ -36,8 +36,8 @@ type Request struct {
 	// Owner is for whoever submitted it.
 	Owner any
 
-	position                    uint64
-	watching, reading, answered bool
+	position                             uint64
+	watching, reading, hurried, answered bool
 }
 
 // Answer ends a request.
@@ -92,6 +92,15 @@ func (r *Replica) Cancel(request *Request) {
 	r.answer(answer)
 }
 
+// Hurry is Cancel for a client that has waited as long as it meant to. A request
+// that is on its way into the log first gets there, so that there is more to tell.
+func (r *Replica) Hurry(request *Request) {
+	request.hurried = true
+	if request.watching || request.reading {
+		r.Cancel(request)
+	}
+}
+
 func (r *Replica) answer(answer Answer) {
 	request := answer.Request
 	if request.watching || request.reading {
@@ -117,6 +126,9 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 		request.position, request.watching = receipt.Position, true
 		c.watching[request.position] = append(c.watching[request.position], request)
 		c.waiting.Take(request.Group)
+		if request.hurried {
+			r.Cancel(request)
+		}
 	default:
 		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record})
 	}

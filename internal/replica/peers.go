@@ -54,6 +54,7 @@ func (r *Replica) heard() iter.Seq2[uint64, *peer] {
 func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	peer := &r.peers[id]
 	if peer.life != message.Life {
+		r.withdrawVotes(id)
 		peer.life, peer.pulse = message.Life, nil
 	}
 	forThisLife := message.ForLife == r.Life
@@ -76,6 +77,18 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 		if id == r.status.Lead && !pulse.Leading && pulse.Term >= r.status.GetTerm() {
 			r.loseLeader()
 		}
+	}
+}
+
+// withdrawVotes drops the unsent votes for a peer's last life. Its new one may
+// have forgotten that it stood, and must not count votes that it didn't ask for.
+func (r *Replica) withdrawVotes(id uint64) {
+	r.drainRaft()
+	isVote := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVoteResp && m.GetTo() == id }
+	r.peers[id].raft = slices.DeleteFunc(r.peers[id].raft, isVote)
+	r.log.held = slices.DeleteFunc(r.log.held, isVote)
+	if write := r.log.writing; write != nil {
+		write.held = slices.DeleteFunc(write.held, isVote)
 	}
 }
 

@@ -60,7 +60,8 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 func speaksFor(system string, command *wire.Command) bool {
 	switch kind := command.Kind.(type) {
 	case *wire.Command_Reply:
-		return engine.SystemOf(kind.Reply.Call) == system
+		_, _, called := engine.ParseCall(kind.Reply.Call)
+		return called == system
 	case *wire.Command_OpenEpoch:
 		return kind.OpenEpoch.System == system
 	case *wire.Command_CloseEpoch:

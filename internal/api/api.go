@@ -1,0 +1,84 @@
+// Package api is the HTTP front door: section 2 of the contract.
+package api
+
+import (
+	"net/http"
+	"path"
+	"strings"
+
+	"unidose/internal/access"
+	"unidose/internal/config"
+	"unidose/internal/desk"
+	"unidose/internal/replica"
+)
+
+// Node is the replica that serves the API.
+type Node interface {
+	desk.Replica
+	Status() (status replica.Status, inFlight, inDoubt int)
+	Vouch()
+}
+
+type api struct {
+	member config.Replica
+	cell   string
+	node   Node
+	desk   desk.Desk
+	keeper *access.Keeper
+}
+
+// A handler is given a caller who has shown a token. It writes only a success.
+type handler func(w http.ResponseWriter, r *http.Request, grant access.Grant) error
+
+// New returns the API of one replica of the named cell.
+func New(cell string, member config.Replica, node Node, keeper *access.Keeper) http.Handler {
+	a := &api{member: member, cell: cell, node: node, desk: desk.Desk{Replica: node}, keeper: keeper}
+	const order = "/v1/hospitals/{hospital}/orders/{order_id}"
+	mux := http.NewServeMux()
+	for pattern, methods := range map[string]methods{
+		order:                  {http.MethodPut: a.placeOrder, http.MethodGet: a.getOrder},
+		order + "/resolutions": {http.MethodPost: a.resolve},
+		"/v1/hospitals/{hospital}/patients/{patient}/doses": {http.MethodGet: a.getDoses},
+		"/v1/doubts": {http.MethodGet: a.listDoubts},
+		"/v1/status": {http.MethodGet: a.getStatus},
+		"/v1/vouch":  {http.MethodPost: a.vouch},
+		"/":          nil,
+	} {
+		mux.Handle(pattern, a.route(methods))
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The mux would redirect these, to what might be another order.
+		if escaped := r.URL.EscapedPath(); path.Clean(escaped) != escaped {
+			writeError(w, errUncleanPath)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+type methods map[string]handler
+
+func (a *api) route(methods methods) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		grant, known := a.keeper.Check(token)
+		var err error
+		switch handle := methods[r.Method]; {
+		case !known || !strings.EqualFold(scheme, "Bearer"):
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			err = errUnauthorized
+		case methods == nil:
+			err = errNoRoute
+		case handle == nil:
+			for method := range methods {
+				w.Header().Add("Allow", method)
+			}
+			err = errMethod
+		default:
+			err = handle(w, r, grant)
+		}
+		if err != nil {
+			writeError(w, err)
+		}
+	}
+}

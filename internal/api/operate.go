@@ -1,0 +1,63 @@
+package api
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+
+	"unidose/internal/access"
+	"unidose/internal/desk"
+)
+
+func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, _ access.Grant) error {
+	status, inFlight, inDoubt := a.node.Status()
+	if status.Role == "" {
+		return desk.ErrUnavailable
+	}
+	return writeJSON(w, http.StatusOK, struct {
+		Name     string `json:"name"`
+		Cell     string `json:"cell"`
+		Zone     string `json:"zone"`
+		Role     string `json:"role"`
+		Serving  bool   `json:"serving"`
+		Trusted  bool   `json:"trusted"`
+		Term     uint64 `json:"term"`
+		Applied  uint64 `json:"applied"`
+		InFlight int    `json:"in_flight"`
+		InDoubt  int    `json:"in_doubt"`
+	}{a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Trusted, status.Term, status.Applied, inFlight, inDoubt})
+}
+
+func (a *api) listDoubts(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	doubts, err := a.desk.Doubts(r.Context(), grant, r.URL.Query().Get("system"))
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, doubts)
+}
+
+func (a *api) resolve(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	body, err := readJSON(w, r)
+	if err != nil {
+		return err
+	}
+	var resolution desk.Resolution
+	if json.Unmarshal(body, &resolution) != nil {
+		return &problem{Status: http.StatusBadRequest, Detail: `the body must have "call", "why", and "reply" or "void"`}
+	}
+	if err := a.desk.Resolve(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), resolution); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) vouch(w http.ResponseWriter, _ *http.Request, grant access.Grant) error {
+	if !grant.Has(access.Admin) {
+		return desk.ErrForbidden
+	}
+	slog.Warn("an operator vouched for this replica's disk", "by", grant.Name)
+	a.node.Vouch()
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

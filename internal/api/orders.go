@@ -1,0 +1,131 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"unidose/internal/access"
+	"unidose/internal/desk"
+	"unidose/internal/engine"
+	"unidose/internal/pharmacy"
+)
+
+const maxWait = 2 * time.Minute
+
+func (a *api) placeOrder(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	hospital := r.PathValue("hospital")
+	if err := desk.Allow(grant, access.Ordering, hospital); err != nil {
+		return err
+	}
+	body, err := readJSON(w, r)
+	if err != nil {
+		return err
+	}
+	order, err := decodeOrder(hospital, r.PathValue("order_id"), body)
+	if err != nil {
+		return err
+	}
+	record, err := a.desk.Place(r.Context(), grant, order, preferredWait(r))
+	if err != nil {
+		return err
+	}
+	switch record.State {
+	case engine.Failed:
+		return &problem{Status: http.StatusFailedDependency, Detail: "the order failed, and released nothing: " + record.Reason, Order: record}
+	case pharmacy.Pending, pharmacy.InDoubt:
+		return writeJSON(w, http.StatusAccepted, record)
+	}
+	return writeJSON(w, http.StatusOK, record)
+}
+
+// decodeOrder takes the fields one by one, so that an error can name its field.
+func decodeOrder(hospital, orderID string, body []byte) (pharmacy.Order, error) {
+	order := pharmacy.Order{Hospital: hospital, OrderID: orderID}
+	if !json.Valid(body) || !strings.HasPrefix(strings.TrimSpace(string(body)), "{") {
+		return order, errNotObject
+	}
+	seen := make(map[string]bool, 8)
+	var name string
+	for t := json.NewTokenizer(body); t.Next(); {
+		if t.Depth != 1 || t.Delim != 0 && t.Delim != '{' && t.Delim != '[' {
+			continue
+		}
+		if !t.IsKey {
+			if problem := setField(&order, name, t); problem != "" {
+				return order, &pharmacy.FieldError{Field: name, Problem: problem}
+			}
+			continue
+		}
+		// Which of two quantities was meant is not ours to guess.
+		if name = string(t.String()); seen[name] {
+			return order, &pharmacy.FieldError{Field: name, Problem: "is given twice"}
+		}
+		seen[name] = true
+	}
+	return order, nil
+}
+
+func setField(order *pharmacy.Order, name string, t *json.Tokenizer) (problem string) {
+	var text *string
+	switch name {
+	case "quantity":
+		// Whatever is not a whole number becomes one that Admit refuses.
+		order.Quantity, _ = strconv.ParseInt(string(t.Value), 10, 64)
+		return ""
+	case "hospital", "order_id":
+		if !t.Value.String() || string(t.String()) != map[string]string{"hospital": order.Hospital, "order_id": order.OrderID}[name] {
+			return "differs from the one in the path"
+		}
+		return ""
+	case "patient":
+		text = &order.Patient
+	case "cabinet":
+		text = &order.Cabinet
+	case "drug":
+		text = &order.Drug
+	case "ordered_at":
+		text = &order.OrderedAt
+	default:
+		return ""
+	}
+	if t.Delim != 0 || !t.Value.String() {
+		return "must be a string"
+	}
+	*text = string(t.String())
+	return ""
+}
+
+// preferredWait reads RFC 7240's wait. As that asks, it ignores what it can't read.
+func preferredWait(r *http.Request) time.Duration {
+	for _, header := range r.Header.Values("Prefer") {
+		for preference := range strings.SplitSeq(header, ",") {
+			preference, _, _ = strings.Cut(preference, ";")
+			name, value, _ := strings.Cut(preference, "=")
+			seconds, err := strconv.ParseFloat(strings.Trim(value, ` "`), 64)
+			if strings.EqualFold(strings.TrimSpace(name), "wait") && err == nil && seconds >= 0 {
+				return time.Duration(min(seconds, maxWait.Seconds()) * float64(time.Second))
+			}
+		}
+	}
+	return desk.DefaultWait
+}
+
+func (a *api) getOrder(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	record, err := a.desk.Get(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"))
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, record)
+}
+
+func (a *api) getDoses(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	doses, err := a.desk.Doses(r.Context(), grant, r.PathValue("hospital"), r.PathValue("patient"), preferredWait(r))
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, doses)
+}

@@ -1,0 +1,123 @@
+// Package desk is the one path by which every front door places and reads
+// orders. It checks who is asking, and puts the question to the replica.
+package desk
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"unidose/internal/access"
+	"unidose/internal/engine"
+	"unidose/internal/pharmacy"
+	"unidose/internal/replica"
+	"unidose/internal/wire"
+)
+
+// Besides these, a method may return a *pharmacy.FieldError.
+var (
+	ErrForbidden   = errors.New("this token does not allow that")
+	ErrNotFound    = errors.New("there is no such order")
+	ErrTaken       = errors.New("order_id is taken by a different order")
+	ErrTooOld      = errors.New("ordered_at is too long ago for a new order")
+	ErrTooNew      = errors.New("ordered_at is too far ahead")
+	ErrNotInDoubt  = errors.New("that call is not in doubt")
+	ErrOverloaded  = errors.New("the cell, or this hospital's or this bin's share of it, is full; send it again")
+	ErrUnavailable = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
+)
+
+// DefaultWait is how long a client waits unless it says otherwise.
+const DefaultWait = 10 * time.Second
+
+// Replica is the running replica behind the desk.
+type Replica interface {
+	// Do returns the request's answer, or after wait what is known by then.
+	Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer
+}
+
+// Desk is safe for concurrent use.
+type Desk struct{ Replica Replica }
+
+// Place admits an order, unless it was admitted before, and waits for it to end.
+// After wait it returns the record as it stands.
+func (d Desk) Place(ctx context.Context, grant access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
+	if err := Allow(grant, access.Ordering, order.Hospital); err != nil {
+		return nil, err
+	}
+	admit, err := order.Admit()
+	if err != nil {
+		return nil, err
+	}
+	command := &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}
+	answer := d.Replica.Do(ctx, &replica.Request{Group: order.Hospital, Command: command}, wait)
+	if err := refusal(answer); err != nil {
+		return nil, err
+	}
+	return pharmacy.DecodeRecord(answer.Record)
+}
+
+// Get returns an order's record, in any state.
+func (d Desk) Get(ctx context.Context, grant access.Grant, hospital, orderID string) (*pharmacy.Record, error) {
+	if err := errors.Join(Allow(grant, access.Reading, hospital), pharmacy.CheckName("order_id", orderID)); err != nil {
+		return nil, err
+	}
+	var record []byte
+	err := d.read(ctx, hospital, DefaultWait, func(e *engine.Engine, _ uint64) bool {
+		record = e.Record(hospital, orderID)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	if record == nil {
+		return nil, ErrNotFound
+	}
+	return pharmacy.DecodeRecord(record)
+}
+
+// Doses returns a patient's recent doses, once the orders ahead have been heard.
+func (d Desk) Doses(ctx context.Context, grant access.Grant, hospital, patient string, wait time.Duration) (*pharmacy.Doses, error) {
+	if err := errors.Join(Allow(grant, access.Reading, hospital), pharmacy.CheckName("patient", patient)); err != nil {
+		return nil, err
+	}
+	var doses *pharmacy.Doses
+	err := d.read(ctx, hospital, wait, func(e *engine.Engine, position uint64) bool {
+		doses = pharmacy.ReadDoses(e, hospital, patient, position)
+		return doses != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return doses, nil
+}
+
+// Allow returns an error unless the grant has the role at that hospital.
+func Allow(grant access.Grant, role access.Role, hospital string) error {
+	if err := pharmacy.CheckName("hospital", hospital); err != nil {
+		return err
+	}
+	if !grant.Has(role) || !grant.Covers(hospital) {
+		return ErrForbidden
+	}
+	return nil
+}
+
+func (d Desk) read(ctx context.Context, hospital string, wait time.Duration, read func(*engine.Engine, uint64) bool) error {
+	return refusal(d.Replica.Do(ctx, &replica.Request{Group: hospital, Read: read}, wait))
+}
+
+var refusals = map[engine.Refusal]error{
+	engine.Malformed:  &pharmacy.FieldError{Field: "reply", Problem: "lacks a field that the order needs"},
+	engine.Taken:      ErrTaken,
+	engine.TooOld:     ErrTooOld,
+	engine.TooNew:     ErrTooNew,
+	engine.Overloaded: ErrOverloaded,
+	engine.NotInDoubt: ErrNotInDoubt,
+}
+
+func refusal(answer replica.Answer) error {
+	if answer.Unavailable {
+		return ErrUnavailable
+	}
+	return refusals[answer.Refusal]
+}

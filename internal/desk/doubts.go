@@ -1,0 +1,80 @@
+package desk
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+
+	"unidose/internal/access"
+	"unidose/internal/engine"
+	"unidose/internal/pharmacy"
+	"unidose/internal/replica"
+	"unidose/internal/wire"
+)
+
+// Doubt is a call that may or may not have been performed.
+type Doubt struct {
+	Call   string `json:"call"`
+	System string `json:"system"`
+	pharmacy.Order
+	Cell     string `json:"cell"`
+	Position uint64 `json:"position"`
+	// Behind has the first few orders that wait for it.
+	Behind []string `json:"behind"`
+}
+
+// Doubts lists this cell's calls in doubt at the grant's hospitals, oldest first.
+// With a system named, it lists only that system's.
+func (d Desk) Doubts(ctx context.Context, grant access.Grant, system string) ([]Doubt, error) {
+	if !grant.Has(access.Pharmacist) {
+		return nil, ErrForbidden
+	}
+	var all []engine.Doubt
+	err := d.read(ctx, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
+		all = e.Doubts()
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	doubts := []Doubt{}
+	for _, doubt := range all {
+		record, err := pharmacy.DecodeRecord(doubt.Record)
+		if err != nil {
+			return nil, err
+		}
+		if grant.Covers(record.Hospital) && (system == "" || system == doubt.System) {
+			doubts = append(doubts, Doubt{doubt.Call, doubt.System, record.Order, record.Cell, record.Position, append([]string{}, doubt.Behind...)})
+		}
+	}
+	return doubts, nil
+}
+
+// Resolution is a person's word on one call in doubt. It has either the reply
+// that the call got, or Void: the call never happened and never will.
+type Resolution struct {
+	Call  string          `json:"call"`
+	Reply json.RawMessage `json:"reply,omitempty"`
+	Void  bool            `json:"void,omitempty"`
+	Why   string          `json:"why"`
+}
+
+const maxWhyBytes = 1000
+
+// Resolve puts a resolution into the log, in the name of the grant.
+func (d Desk) Resolve(ctx context.Context, grant access.Grant, hospital, orderID string, r Resolution) error {
+	if err := Allow(grant, access.Pharmacist, hospital); err != nil {
+		return err
+	}
+	switch group, id, _ := engine.ParseCall(r.Call); {
+	case group != hospital || id != orderID:
+		return &pharmacy.FieldError{Field: "call", Problem: "is not a call of this order"}
+	case r.Void == (len(r.Reply) > 0):
+		return &pharmacy.FieldError{Field: "reply", Problem: "or void is required, and not both"}
+	case strings.TrimSpace(r.Why) == "" || len(r.Why) > maxWhyBytes:
+		return &pharmacy.FieldError{Field: "why", Problem: "is required, and may be 1000 bytes long"}
+	}
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why}
+	command := &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}
+	return refusal(d.Replica.Do(ctx, &replica.Request{Group: hospital, Command: command}, DefaultWait))
+}

@@ -1,0 +1,180 @@
+// Package replicad is the shell around package replica: it gives the core its
+// sockets, disk and clock, and decides nothing.
+package replicad
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"unidose/internal/config"
+	"unidose/internal/keys"
+	"unidose/internal/loop"
+	"unidose/internal/pharmacy"
+	"unidose/internal/replica"
+	"unidose/internal/store"
+	"unidose/internal/transport"
+	"unidose/internal/wire"
+)
+
+const keepLogBytes = 24 << 20
+
+// Node is a running replica.
+type Node struct {
+	deployment *config.Deployment
+	cell       *config.Cell
+	id         uint64
+	identity   *keys.Identity
+	store      *store.Store
+
+	// ctx ends, with the reason, when the node stops.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// workers are the goroutines that use the store.
+	workers sync.WaitGroup
+
+	logWrites        chan *replica.LogWrite
+	checkpointWrites chan checkpointWrite
+	receiving        sync.Mutex
+
+	// The rest belongs to the loop.
+	loop  *loop.Loop
+	core  *replica.Replica
+	links transport.Links
+	// logged is the last status that was written to the log.
+	logged replica.Status
+}
+
+var errStopped = errors.New("the replica was stopped")
+
+// StoreOptions says where the named replica's disk is.
+func StoreOptions(deployment *config.Deployment, member config.Replica, fail func(error)) store.Options {
+	return store.Options{Dir: member.Data, MarkerDir: deployment.MarkerDir, Deployment: deployment.ID, Name: member.Name, Fail: fail}
+}
+
+// Start starts the named replica. It runs until Close, or until it fails.
+func Start(deployment *config.Deployment, name string, identity *keys.Identity) (*Node, error) {
+	cell, id, err := deployment.Replica(name)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		deployment: deployment, cell: cell, id: id, identity: identity,
+		logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
+		loop: loop.New(), links: transport.Links{},
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	listener, err := net.Listen("tcp", config.ListenAddress(n.member(id).Peer))
+	if err != nil {
+		return nil, err
+	}
+	if err := n.openCore(); err != nil {
+		listener.Close()
+		return nil, err
+	}
+
+	started := time.Now()
+	advance := func() {
+		now := time.Now()
+		n.core.Advance(now.Sub(started), now)
+	}
+	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx, advance, n.flush)) })
+	n.workers.Go(n.writeLog)
+	n.workers.Go(n.writeCheckpoints)
+	n.connect(listener)
+	return n, nil
+}
+
+func (n *Node) member(id uint64) config.Replica { return n.cell.Replicas[id-1] }
+
+func (n *Node) openCore() error {
+	var saved replica.Saved
+	var err error
+	if n.store, saved, err = store.Open(StoreOptions(n.deployment, n.member(n.id), n.stop)); err != nil {
+		return err
+	}
+	d := n.deployment
+	n.core, err = replica.New(replica.Config{
+		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Life: rand.Uint64(),
+		Settings: &wire.Settings{
+			Total:    d.Ordering == config.OrderingTotal,
+			WindowMs: d.Orders.Window.Milliseconds(), AheadMs: d.Orders.Ahead.Milliseconds(),
+			DeadlineMs: d.Orders.Deadline.Milliseconds(), RetentionMs: d.Orders.Retention.Milliseconds(),
+			MaxInFlight: uint32(d.Orders.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
+		},
+		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
+		KeepLogBytes: keepLogBytes, Logger: raftLogger(),
+	}, saved)
+	if err != nil {
+		return errors.Join(err, n.store.Condemn(err), n.store.Close())
+	}
+	return nil
+}
+
+// flush carries out the core's effects, and waits for none of them.
+func (n *Node) flush() (more bool, err error) {
+	effects := n.core.Flush()
+	if effects.Log != nil {
+		n.logWrites <- effects.Log
+	}
+	for _, out := range effects.Peers {
+		n.links.Send(n.member(out.To).Name, out.Message)
+	}
+	for _, out := range effects.Shims {
+		n.links.Send(out.To, out.Message)
+	}
+	for _, answer := range effects.Answers {
+		answer.Request.Owner.(chan replica.Answer) <- answer
+	}
+	for _, write := range effects.Checkpoints {
+		select {
+		case n.checkpointWrites <- checkpointWrite{n.store.Generation(), write}:
+		case <-n.ctx.Done():
+		}
+	}
+	for _, send := range effects.Snapshots {
+		go n.sendSnapshot(send)
+	}
+	n.logChanges()
+	return effects.More, effects.Stop
+}
+
+func (n *Node) logChanges() {
+	status := n.core.Status()
+	status.Applied = n.logged.Applied
+	if status != n.logged {
+		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "serving", status.Serving)
+		n.logged = status
+	}
+}
+
+// Failed is closed if the node stops by itself. Close then says why.
+func (n *Node) Failed() <-chan struct{} { return n.ctx.Done() }
+
+// Leave hands over the lead if the node has it, and waits a moment for that.
+func (n *Node) Leave() {
+	n.loop.Post(n.core.Leave)
+	for range 200 {
+		if status, _, _ := n.Status(); status.Role != replica.Leader {
+			return
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+// Close stops the node. If it returns an error, the process must end.
+func (n *Node) Close() error {
+	n.stop(errStopped)
+	if why := context.Cause(n.ctx); why != errStopped {
+		// A worker may be stuck in the disk that failed.
+		return errors.Join(fmt.Errorf("replica %s stopped: %w", n.member(n.id).Name, why), n.store.Condemn(why))
+	}
+	n.workers.Wait()
+	n.receiving.Lock()
+	return n.store.Close()
+}

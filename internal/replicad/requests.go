@@ -1,0 +1,48 @@
+package replicad
+
+import (
+	"context"
+	"time"
+
+	"unidose/internal/replica"
+)
+
+// admissionGrace is how much longer than its wait an order may take to be admitted.
+const admissionGrace = 2 * time.Second
+
+// Do submits a request and returns its answer, or after wait what is known by then.
+func (n *Node) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
+	answers := make(chan replica.Answer, 1)
+	request.Owner = answers
+	n.loop.Post(func() { n.core.Submit(request) })
+
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	giveUp, abandoned := n.core.Hurry, ctx.Done()
+	for {
+		select {
+		case answer := <-answers:
+			return answer
+		case <-n.loop.Stopped():
+			return replica.Answer{Request: request, Unavailable: true}
+		case <-abandoned:
+			abandoned, giveUp = nil, n.core.Cancel
+		case <-timer.C:
+		}
+		now := giveUp
+		n.loop.Post(func() { now(request) })
+		giveUp = n.core.Cancel
+		timer.Reset(admissionGrace)
+	}
+}
+
+// Status returns the replica's own view, with its counts of orders.
+func (n *Node) Status() (status replica.Status, inFlight, inDoubt int) {
+	n.loop.Call(func() {
+		status, inFlight, inDoubt = n.core.Status(), n.core.Engine().InFlight(), n.core.Engine().InDoubt()
+	})
+	return status, inFlight, inDoubt
+}
+
+// Vouch passes on the operator's word that this replica's disk is current.
+func (n *Node) Vouch() { n.loop.Call(n.core.Vouch) }

@@ -1,0 +1,173 @@
+// Package shimd is the shell around package shim: it gives the core its sockets,
+// journal and clock, and decides nothing.
+package shimd
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"unidose/internal/config"
+	"unidose/internal/connector"
+	"unidose/internal/durable"
+	"unidose/internal/keys"
+	"unidose/internal/loop"
+	"unidose/internal/shim"
+	"unidose/internal/transport"
+	"unidose/internal/wire"
+)
+
+// maxDrain is how long a shim that is told to stop waits for its last replies.
+const maxDrain = 5 * time.Second
+
+var errDrained = errors.New("drained")
+
+type node struct {
+	ctx        context.Context
+	deployment *config.Deployment
+	system     *config.System
+	journal    *journal
+
+	loop        *loop.Loop
+	core        *shim.Shim
+	links       transport.Links
+	connections map[uint64]connector.Connection
+	// unreachable keeps a system that is down from filling the log.
+	unreachable bool
+	// leaveBy is zero until the shim is told to stop.
+	leaveBy time.Time
+}
+
+// Run runs the named shim until ctx ends, and then until its calls are answered.
+func Run(ctx context.Context, deployment *config.Deployment, name string) error {
+	system, member, err := deployment.Shim(name)
+	if err != nil {
+		return err
+	}
+	identity, err := keys.Load(deployment.Dir, name)
+	if err != nil {
+		return err
+	}
+	lock, err := durable.Lock(member.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	journal, saved, err := openJournal(member.Data, deployment.ID)
+	if err != nil {
+		return err
+	}
+	defer journal.close()
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	n := &node{
+		ctx: running, deployment: deployment, system: system, journal: journal,
+		loop: loop.New(), core: shim.New(coreConfig(deployment, system, name), saved),
+		links: transport.Links{}, connections: map[uint64]connector.Connection{},
+	}
+	n.connect(identity)
+	defer context.AfterFunc(ctx, func() { n.loop.Post(n.leave) })()
+
+	started := time.Now()
+	if err := n.loop.Run(running, func() { n.core.Advance(time.Since(started)) }, n.flush); err != errDrained {
+		return err
+	}
+	return nil
+}
+
+func coreConfig(deployment *config.Deployment, system *config.System, name string) shim.Config {
+	core := shim.Config{
+		Name: name, System: system.Name, Ordered: system.Ordered, Settle: system.Settle,
+		Life:    [2]uint64{rand.Uint64(), rand.Uint64()},
+		Silence: deployment.Timing.Silence.Duration, Call: deployment.Timing.Call.Duration,
+	}
+	for _, cell := range deployment.Cells {
+		core.Cells = append(core.Cells, cell.Name)
+	}
+	return core
+}
+
+// connect dials every replica. A vote counts for the name that was dialled, which
+// the replica's certificate has to prove.
+func (n *node) connect(identity *keys.Identity) {
+	for cell := range n.deployment.Cells {
+		for i, member := range n.deployment.Cells[cell].Replicas {
+			id := uint64(i + 1)
+			go transport.Keep(n.ctx, identity, member.Name, member.Peer, func(conn *transport.Conn) {
+				transport.Attend(n.loop, n.links, conn,
+					func(message *wire.ToShim) { n.core.FromReplica(cell, id, message) },
+					func() { n.core.ReplicaLost(cell, id) })
+			})
+		}
+	}
+}
+
+func (n *node) replicaName(cell int, id uint64) string {
+	return n.deployment.Cells[cell].Replicas[id-1].Name
+}
+
+func (n *node) leave() {
+	n.core.Leave()
+	n.leaveBy = time.Now().Add(maxDrain)
+}
+
+// flush carries out the core's effects, and waits for none of them.
+func (n *node) flush() (more bool, err error) {
+	effects := n.core.Flush()
+	if len(effects.Forward) > 0 {
+		n.connections[effects.On].Send(effects.Forward)
+	}
+	for _, out := range effects.Replicas {
+		n.links.Send(n.replicaName(out.Cell, out.To), out.Message)
+	}
+	for _, number := range effects.HangUp {
+		if connection := n.connections[number]; connection != nil {
+			connection.Close()
+		}
+	}
+	if effects.Dial != 0 {
+		go n.attendOutside(effects.Dial)
+	}
+	if effects.Journal != nil {
+		n.journal.replace(effects.Journal)
+	}
+	for _, dissent := range effects.Dissent {
+		slog.Error("a replica voted for different bytes, and was outvoted",
+			"replica", n.replicaName(dissent.Cell, dissent.Replica), "epoch", dissent.Epoch, "number", dissent.Number)
+	}
+	if !n.leaveBy.IsZero() && (n.core.Drained() || time.Now().After(n.leaveBy)) {
+		return false, errDrained
+	}
+	return false, nil
+}
+
+// attendOutside makes one connection to the outside system and reads it to its end.
+func (n *node) attendOutside(number uint64) {
+	connection, err := connector.DialLines(n.ctx, n.system.Address)
+	if err == nil {
+		defer connection.Close()
+		defer context.AfterFunc(n.ctx, connection.Close)()
+		n.loop.Post(func() {
+			slog.Info("connected to the outside system", "address", n.system.Address)
+			n.connections[number], n.unreachable = connection, false
+			n.core.Connected(number)
+		})
+	}
+	for err == nil {
+		var reply *wire.Reply
+		if reply, err = connection.Receive(); err == nil {
+			n.loop.Post(func() { n.core.FromOutside(number, reply) })
+		}
+	}
+	n.loop.Post(func() {
+		if !n.unreachable {
+			slog.Warn("lost a connection to the outside system", "address", n.system.Address, "error", err)
+		}
+		n.unreachable = true
+		delete(n.connections, number)
+		n.core.Disconnected(number)
+	})
+}

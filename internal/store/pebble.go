@@ -1,0 +1,73 @@
+package store
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const cacheBytes = 128 << 20
+
+func (s *Store) options() *pebble.Options {
+	return &pebble.Options{
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		Cache:              s.cache,
+		Logger:             pebbleLogger{s.Fail},
+		EventListener: &pebble.EventListener{
+			// Pebble would retry for ever on a full disk.
+			BackgroundError: func(err error) { s.Fail(fmt.Errorf("the disk failed: %w", err)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.Fail(blame(info.Details)) },
+		},
+	}
+}
+
+// The log is read only at a start, and soon deleted, so compressing it is waste.
+func (s *Store) logOptions() *pebble.Options {
+	options := s.options()
+	options.MemTableSize = 8 << 20
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return options
+}
+
+// Nearly every order looks up an id that is not there, which filters make cheap.
+func (s *Store) stateOptions() *pebble.Options {
+	options := s.options()
+	options.MemTableSize = 32 << 20
+	options.L0StopWritesThreshold = 24
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 2 }
+	for i := range options.Levels {
+		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[i].IndexBlockSize = 64 << 10
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	return options
+}
+
+type pebbleLogger struct{ fail func(error) }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (pebbleLogger) Errorf(format string, args ...any) {
+	slog.Error("pebble: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return: the write that called it would pass for a success.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.fail(fmt.Errorf("the disk failed: "+format, args...))
+	select {}
+}
+
+// get returns a copy of the value, or nil.
+func get(db *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
+	if err == pebble.ErrNotFound {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, blame(err)
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}

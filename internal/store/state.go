@@ -1,0 +1,58 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"unidose/internal/engine"
+	"unidose/internal/replica"
+	"unidose/internal/wire"
+)
+
+// No key of the engine's begins with a zero byte.
+var checkpointKey = []byte("\x00checkpoint")
+
+// Get implements engine.Disk.
+func (s *Store) Get(key string) ([]byte, error) { return get(s.state, []byte(key)) }
+
+// Generation changes when a snapshot is installed.
+func (s *Store) Generation() uint64 { return s.generation }
+
+// WriteCheckpoint syncs a checkpoint that was taken in that generation. It drops
+// one from an earlier generation, which a snapshot has overtaken.
+func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite) error {
+	s.swap.RLock()
+	defer s.swap.RUnlock()
+	if generation != s.generation {
+		return nil
+	}
+	batch := s.state.NewBatch()
+	defer batch.Close()
+	err := batch.Set(checkpointKey, wire.Marshal(write.Checkpoint), nil)
+	// Pebble inserts keys fastest in order. The engine is still reading its slice.
+	writes := slices.SortedFunc(slices.Values(write.Writes), func(a, b engine.Write) int { return strings.Compare(a.Key, b.Key) })
+	for _, w := range writes {
+		if w.Value == nil {
+			err = errors.Join(err, batch.Delete([]byte(w.Key), nil))
+		} else {
+			err = errors.Join(err, batch.Set([]byte(w.Key), w.Value, nil))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// readCheckpoint returns nil if none was ever written.
+func readCheckpoint(state *pebble.DB) (*wire.Checkpoint, error) {
+	encoded, err := get(state, checkpointKey)
+	if encoded == nil {
+		return nil, err
+	}
+	checkpoint := &wire.Checkpoint{}
+	return checkpoint, checkpoint.UnmarshalVT(encoded)
+}

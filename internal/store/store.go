@@ -1,0 +1,185 @@
+// Package store is a replica's disk. Its data folder holds
+//
+//	label   whose disk this is, and in which format
+//	log/    the Raft log, synced before anything is acknowledged
+//	state/  the latest checkpoint, with the records and charts under it
+//
+// The log and the state are two Pebble databases, so that a sync of the small
+// one never queues behind the large one, and a snapshot can replace the state whole.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"unidose/internal/durable"
+	"unidose/internal/replica"
+)
+
+// Options say where a replica's disk is.
+type Options struct {
+	Dir, MarkerDir   string
+	Deployment, Name string
+	// Fail is told of an error in the background. The process must then end,
+	// without Close: after a failed sync, nobody knows what the disk holds.
+	Fail func(error)
+}
+
+// Store is an open disk. One goroutine may write the log, one may write
+// checkpoints, and one may call Get and Install.
+type Store struct {
+	Options
+	lock   *os.File
+	marker *marker
+
+	log     *pebble.DB
+	logBase uint64
+
+	// swap is held to replace state, and shared by those who must not see that.
+	swap  sync.RWMutex
+	state *pebble.DB
+	cache *pebble.Cache
+	// generation counts the snapshots installed.
+	generation uint64
+}
+
+const (
+	logFolder      = "log"
+	stateFolder    = "state"
+	replacedFolder = "state.replaced"
+	transferFolder = "transfer"
+	damagedFolder  = "damaged"
+	// These files are left by a replica that had to stop.
+	damagedFile  = "DAMAGED"
+	divergedFile = "DIVERGED"
+)
+
+// Open opens a disk and returns what is on it. A damaged disk is set aside, and
+// the replica starts blank.
+func Open(options Options) (*Store, replica.Saved, error) {
+	lock, err := durable.Lock(options.Dir)
+	if err != nil {
+		return nil, replica.Saved{}, err
+	}
+	s := &Store{Options: options, lock: lock, cache: pebble.NewCache(cacheBytes)}
+	s.marker = newMarker(options.MarkerDir, options.Deployment+"-"+options.Name)
+	saved, err := s.load()
+	if errors.Is(err, replica.ErrDamaged) {
+		slog.Error("setting the disk aside, to catch up from the peers", "error", err, "kept_in", s.path(damagedFolder))
+		if err = errors.Join(s.closeDatabases(), s.setAside()); err == nil {
+			saved, err = s.load()
+		}
+	}
+	if err != nil {
+		return nil, replica.Saved{}, errors.Join(err, s.Close())
+	}
+	return s, saved, nil
+}
+
+func (s *Store) path(name ...string) string {
+	return filepath.Join(append([]string{s.Dir}, name...)...)
+}
+
+func (s *Store) load() (saved replica.Saved, err error) {
+	if why, err := os.ReadFile(s.path(divergedFile)); err == nil {
+		return saved, fmt.Errorf("%s; keep %s for study, and start again with an empty folder", why, s.Dir)
+	}
+	if why, err := os.ReadFile(s.path(damagedFile)); err == nil {
+		return saved, fmt.Errorf("%w, as found earlier: %s", replica.ErrDamaged, why)
+	}
+	if err := s.checkLabel(); err != nil {
+		return saved, err
+	}
+	if err := s.undoTransfers(); err != nil {
+		return saved, err
+	}
+	if err := s.loadDatabases(&saved); err != nil {
+		return saved, blame(err)
+	}
+	saved.Disk, saved.Marker = s, s.marker.read()
+	return saved, nil
+}
+
+func (s *Store) loadDatabases(saved *replica.Saved) (err error) {
+	defer func() {
+		if panicked := recover(); panicked != nil {
+			err = fmt.Errorf("reading it panicked: %v", panicked)
+		}
+	}()
+	if s.log, err = pebble.Open(s.path(logFolder), s.logOptions()); err != nil {
+		return err
+	}
+	if s.state, err = pebble.Open(s.path(stateFolder), s.stateOptions()); err != nil {
+		return err
+	}
+	if saved.Head, saved.Entries, err = s.readLog(); err != nil {
+		return err
+	}
+	saved.Checkpoint, err = readCheckpoint(s.state)
+	return err
+}
+
+// blame takes an error for damage, unless it is the machine's: a full disk or a
+// wrong permission is no reason to throw data away.
+func blame(err error) error {
+	if _, ok := errors.AsType[syscall.Errno](err); err == nil || ok && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", replica.ErrDamaged, err)
+}
+
+// setAside moves everything into one folder, in place of the last damaged disk.
+// The note of the damage goes last, so that a crash half way only starts it over.
+func (s *Store) setAside() error {
+	if err := s.Condemn(replica.ErrDamaged); err != nil {
+		return err
+	}
+	if err := errors.Join(s.marker.write(nil), os.RemoveAll(s.path(damagedFolder)), os.Mkdir(s.path(damagedFolder), 0o700)); err != nil {
+		return err
+	}
+	for _, name := range []string{logFolder, stateFolder, replacedFolder, labelFile, damagedFile} {
+		if err := os.Rename(s.path(name), s.path(damagedFolder, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return durable.SyncFolder(s.Dir)
+}
+
+// Condemn makes sure that a disk which proved damaged or diverged is not used
+// again. It does nothing for any other reason to stop.
+func (s *Store) Condemn(why error) error {
+	switch {
+	case errors.Is(why, replica.ErrDiverged):
+		return durable.Replace(s.path(divergedFile), strings.NewReader(why.Error()))
+	case errors.Is(why, replica.ErrDamaged):
+		return durable.Replace(s.path(damagedFile), strings.NewReader(why.Error()))
+	}
+	return nil
+}
+
+// Close releases the disk, once nothing is using it.
+func (s *Store) Close() error {
+	s.swap.Lock()
+	defer s.swap.Unlock()
+	defer s.cache.Unref()
+	return errors.Join(s.closeDatabases(), s.marker.close(), s.lock.Close())
+}
+
+func (s *Store) closeDatabases() (err error) {
+	for _, db := range []**pebble.DB{&s.log, &s.state} {
+		if *db != nil {
+			err = errors.Join(err, (*db).Close())
+			*db = nil
+		}
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"unidose/internal/keys"
+	"unidose/internal/wire"
+)
+
+// Protocol says what a connection is for, and in which version of the wire
+// format. The two ends agree on it in the TLS handshake, or fail to connect.
+type Protocol string
+
+var (
+	// Messages connections last, and both ends pulse on them.
+	Messages = Protocol(fmt.Sprintf("unidose/%d", wire.Version))
+	// Snapshot connections carry one snapshot.
+	Snapshot = Protocol(fmt.Sprintf("unidose-snapshot/%d", wire.Version))
+)
+
+func (p Protocol) idle() time.Duration {
+	if p == Snapshot {
+		return time.Minute // Either end may be waiting for its disk.
+	}
+	return 3 * time.Second
+}
+
+const (
+	handshakeTimeout = 2 * time.Second
+	maxHandshakes    = 256
+	minRedialGap     = 20 * time.Millisecond
+	maxRedialGap     = 200 * time.Millisecond
+)
+
+// Dial connects to the node with that name, at that address.
+func Dial(ctx context.Context, identity *keys.Identity, name, address string, protocol Protocol) (*Conn, error) {
+	config := identity.Dialing(name)
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(protocol)}, true
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: config}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(conn.(*tls.Conn), protocol.idle()), nil
+}
+
+// Keep calls handle with one connection to a node after another, until ctx ends.
+func Keep(ctx context.Context, identity *keys.Identity, name, address string, handle func(*Conn)) {
+	for gap := minRedialGap; ctx.Err() == nil; gap = min(2*gap, maxRedialGap) {
+		conn, err := Dial(ctx, identity, name, address, Messages)
+		if err == nil {
+			conn.use(ctx, handle)
+			gap = minRedialGap
+		} else if gap < maxRedialGap && 2*gap >= maxRedialGap {
+			slog.Warn("cannot connect, and will keep trying", "to", name, "error", err)
+		}
+		select {
+		case <-time.After(gap):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Serve calls handle with each connection from a node of this deployment, until
+// ctx ends. Anyone else is turned away during the handshake.
+func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, handle func(*Conn)) {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	config := identity.Accepting()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot)}, true
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		raw, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(minRedialGap) // Out of file descriptors, most likely.
+			continue
+		}
+		handshakes <- struct{}{}
+		go func() {
+			conn, err := accept(ctx, raw, config)
+			<-handshakes
+			if err != nil {
+				raw.Close()
+				return
+			}
+			conn.use(ctx, handle)
+		}()
+	}
+}
+
+func accept(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn := tls.Server(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	protocol := Protocol(conn.ConnectionState().NegotiatedProtocol)
+	if protocol == "" {
+		return nil, errors.New("no protocol was named")
+	}
+	return newConn(conn, protocol.idle()), nil
+}
+
+func (c *Conn) use(ctx context.Context, handle func(*Conn)) {
+	defer c.Close()
+	defer context.AfterFunc(ctx, c.Close)()
+	handle(c)
+}
