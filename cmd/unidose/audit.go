@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"unidose/internal/audit"
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/load"
 )
 
 func newAuditCommand() *cobra.Command {
@@ -36,7 +35,7 @@ that no history explains is a violation. Their times must come from one clock.`,
 			if err != nil {
 				return err
 			}
-			evidence, err := readEvidence(deployment, append(histories, args[1:]...), logs)
+			evidence, err := load.ReadEvidence(deployment, append(histories, args[1:]...), logs)
 			if err != nil {
 				return err
 			}
@@ -60,50 +59,4 @@ that no history explains is a violation. Their times must come from one clock.`,
 	flags.BoolVar(&asJSON, "json", false, "print the whole report as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("history"))
 	return command
-}
-
-// readEvidence loads the histories and each system's log: the file named in
-// logs, or else its stand-in's.
-func readEvidence(deployment *config.Deployment, histories []string, logs map[string]string) (audit.Evidence, error) {
-	evidence := audit.Evidence{
-		Actions:   map[string][]history.Action{},
-		Window:    deployment.Orders.Window.Duration,
-		Retention: deployment.Orders.Retention.Duration,
-		Total:     deployment.Ordering == "total",
-	}
-	for name := range logs {
-		if _, err := deployment.System(name); err != nil {
-			return evidence, err
-		}
-	}
-	// Histories first: a log must hold every action that an answer shows.
-	for _, path := range histories {
-		attempts, err := history.Read[history.Attempt](path)
-		if err != nil {
-			return evidence, err
-		}
-		evidence.Attempts = append(evidence.Attempts, attempts...)
-	}
-	actions := make([][]history.Action, len(deployment.Systems))
-	var readers errgroup.Group
-	for i, system := range deployment.Systems {
-		readers.Go(func() (err error) {
-			path, named := logs[system.Name]
-			if !named && system.Standin == nil {
-				return fmt.Errorf("%[1]s has no stand-in: name its log with --log %[1]s=FILE", system.Name)
-			} else if !named {
-				path = system.ActionLog()
-			}
-			actions[i], err = history.Read[history.Action](path)
-			return err
-		})
-	}
-	err := readers.Wait()
-	for i, system := range deployment.Systems {
-		evidence.Actions[system.Name] = actions[i]
-		if system.Name == "cabinet" && system.Standin != nil && logs[system.Name] == "" {
-			evidence.Stock = system.Standin.Stock
-		}
-	}
-	return evidence, err
 }
