@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,18 @@ func (c *Client) Do(ctx context.Context, method, path string, in, out any) error
 	if err != nil {
 		return err
 	}
+	return c.resend(ctx, request{Request: r, repeatable: method != http.MethodPost && method != http.MethodPatch}, out)
+}
+
+// A request says where it may be sent, and how often.
+type request struct {
+	h2.Request
+	repeatable bool
+	// cell is nil where the path decides.
+	cell *cell
+}
+
+func (c *Client) resend(ctx context.Context, r request, out any) error {
 	for rounds, backoff := 0, minBackoff; ; rounds, backoff = rounds+1, min(backoff*3/2, maxBackoff) {
 		last, done, err := c.round(ctx, r, rounds)
 		if err != nil {
@@ -52,19 +65,18 @@ func (c *Client) Do(ctx context.Context, method, path string, in, out any) error
 
 // round offers the request to one replica after another, with no pause, until
 // it is done, the cell is overloaded, or every connected replica has refused.
-func (c *Client) round(ctx context.Context, r h2.Request, rounds int) (last Attempt, done bool, err error) {
+func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt, done bool, err error) {
 	hospital := hospitalOf(r.Path)
-	repeatable := r.Method != http.MethodPost && r.Method != http.MethodPatch
 	var refused []*replica
 	for {
-		to, conn, err := c.home(hospital, rounds).pick(refused)
+		to, conn, err := cmp.Or(r.cell, c.home(hospital, rounds)).pick(refused)
 		if to == nil {
 			if len(refused) == 0 {
 				last = observed(ctx, Attempt{Start: time.Now(), Err: err})
 			}
 			return last, false, nil
 		}
-		last = send(ctx, to, conn, r)
+		last = send(ctx, to, conn, r.Request)
 		switch {
 		case last.HTTP == http.StatusTemporaryRedirect:
 			owner, err := c.replicaAt(last.location)
@@ -73,11 +85,11 @@ func (c *Client) round(ctx context.Context, r h2.Request, rounds int) (last Atte
 			}
 			c.homes.Store(hospital, owner.cell)
 		case last.HTTP == http.StatusTooManyRequests, last.Err != nil && ctx.Err() != nil:
-			return last, !repeatable, nil
+			return last, !r.repeatable, nil
 		case errors.Is(last.Err, h2.ErrUnavailable): // it was not sent
 		case last.Err != nil, last.HTTP >= http.StatusInternalServerError:
 			to.shun()
-			if !repeatable {
+			if !r.repeatable {
 				return last, true, nil
 			}
 		default:

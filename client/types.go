@@ -46,6 +46,8 @@ type Record struct {
 	DailyTotal int    `json:"daily_total,omitempty"`
 	// Replies holds each outside system's reply, as the system gave it.
 	Replies map[string]json.RawMessage `json:"replies"`
+	// Resolutions holds what people said of this order's calls in doubt.
+	Resolutions []Resolved `json:"resolutions,omitempty"`
 }
 
 // Doses is what a patient was given in the last 24 hours, by orders up to a

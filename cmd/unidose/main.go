@@ -34,17 +34,21 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAuditCommand(),
 		newDemoCommand(),
+		newDoubtsCommand(),
 		newInitCommand(),
 		newKeysCommand(),
 		newLoadCommand(),
 		newNodesCommand(),
 		newOrderCommand(),
-		newSimCommand(),
+		newReconcileCommand(),
 		newReplicaCommand(),
+		newResolveCommand(),
 		newShimCommand(),
+		newSimCommand(),
 		newStandinCommand(),
 		newStatusCommand(),
 		newUpCommand(),
+		newVouchCommand(),
 	)
 	return root
 }

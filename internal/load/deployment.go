@@ -10,11 +10,16 @@ import (
 // Connect returns a client for every cell of a deployment, with its token and
 // that many connections to each replica.
 func Connect(deployment *config.Deployment, connections int) (*client.Client, error) {
-	trust, err := keys.Trusting(deployment.Dir)
+	token, err := access.Token(deployment.Dir)
 	if err != nil {
 		return nil, err
 	}
-	token, err := access.Token(deployment.Dir)
+	return ConnectAs(deployment, token, connections)
+}
+
+// ConnectAs is Connect with another token.
+func ConnectAs(deployment *config.Deployment, token string, connections int) (*client.Client, error) {
+	trust, err := keys.Trusting(deployment.Dir)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Doubt is a call that may or may not have been performed.
+type Doubt struct {
+	Call   string `json:"call"`
+	System string `json:"system"`
+	Order
+	Cell     string `json:"cell"`
+	Position uint64 `json:"position"`
+	// Behind has the first few orders that wait for it.
+	Behind []string `json:"behind"`
+}
+
+// Resolution settles one call in doubt. It has either the reply that the call
+// got, or Void: the call never happened and never will.
+type Resolution struct {
+	Call  string          `json:"call"`
+	Reply json.RawMessage `json:"reply,omitempty"`
+	Void  bool            `json:"void,omitempty"`
+	Why   string          `json:"why"`
+}
+
+// Resolved is a resolution as an order's record keeps it.
+type Resolved struct {
+	Call      string    `json:"call"`
+	Performed bool      `json:"performed"`
+	By        string    `json:"by"`
+	Why       string    `json:"why"`
+	At        time.Time `json:"at"`
+}
+
+// ErrNotInDoubt means that a resolution changed nothing, perhaps because an
+// earlier copy of it had already taken effect.
+var ErrNotInDoubt = errors.New("that call is not in doubt")
+
+// Doubts lists a system's calls in doubt, or with "" every system's, cell by
+// cell and oldest first. It respects real time, and so waits for every cell.
+func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {
+	r, err := c.newRequest(http.MethodGet, "/v1/doubts?system="+url.QueryEscape(system), nil)
+	if err != nil {
+		return nil, err
+	}
+	byCell := make([][]Doubt, len(c.cells))
+	asking, ctx := errgroup.WithContext(ctx)
+	for i, cell := range c.cells {
+		asking.Go(func() error { return c.resend(ctx, request{Request: r, repeatable: true, cell: cell}, &byCell[i]) })
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(byCell...), nil
+}
+
+// Resolve settles a call of that order in the name of the client's token. It is
+// safe to repeat: an id names one attempt, which leaves doubt only once.
+func (c *Client) Resolve(ctx context.Context, hospital, orderID string, resolution Resolution) error {
+	r, err := c.newRequest(http.MethodPost, orderPath(hospital, orderID)+"/resolutions", &resolution)
+	if err != nil {
+		return err
+	}
+	err = c.resend(ctx, request{Request: r, repeatable: true}, nil)
+	if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusConflict {
+		return ErrNotInDoubt
+	}
+	return err
+}
+
+// Vouch tells the running replica at that URL, once, that its disk is current.
+func (c *Client) Vouch(ctx context.Context, replicaURL string) error {
+	return c.DoAt(ctx, replicaURL, http.MethodPost, "/v1/vouch", nil, nil)
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"unidose/client"
+	"unidose/internal/access"
+	"unidose/internal/config"
+	"unidose/internal/load"
+)
+
+// An operation is a command's work on the deployment named by its first argument.
+type operation func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error
+
+// operate makes cmd run the operation, with the flags that all operations share.
+func operate(cmd *cobra.Command, run operation) {
+	tokenFile := cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
+	patience := cmd.Flags().Duration("patience", time.Minute, "how long to keep trying")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		deployment, err := config.Load(args[0])
+		if err != nil {
+			return err
+		}
+		token, err := readToken(deployment, *tokenFile)
+		if err != nil {
+			return err
+		}
+		replicas, err := load.ConnectAs(deployment, token, 1)
+		if err != nil {
+			return err
+		}
+		defer replicas.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), *patience)
+		defer cancel()
+		return run(ctx, deployment, replicas)
+	}
+}
+
+func readToken(deployment *config.Deployment, file string) (string, error) {
+	if file == "" {
+		return access.Token(deployment.Dir)
+	}
+	text, err := os.ReadFile(file)
+	return strings.TrimSpace(string(text)), err
+}
