@@ -18,3 +18,10 @@ second try panicked. Now the follower is removed and added in two simple changes
 Found by the simulator: with 100 orders for two patients, Porcupine ran out of its 30 s and the verdict was
 undecided. A release placed before an overlapping read that lacks it was refuted only at that read, after trying each
 subset of the orders between. The model now refuses such a release at once. It accepts the same histories.
+
+## A disk rolled back by one sync could pass for current
+
+Suspected on reading, and shown by the simulator's "rollback to the marker" ambush in 15 of 3,000 seeds. A replica
+crashes between a sync and its marker, restarts trusted, and acknowledges the synced entry with no new write. The
+marker still names the sync before, so a copy of that older disk starts trusted, without an entry that it helped to
+commit. Now a replica that starts trusted syncs, and so moves its marker, before it acknowledges or votes.

@@ -107,6 +107,9 @@ func New(config Config, saved Saved) (*Replica, error) {
 	}
 	r.status = r.node.BasicStatus()
 	r.trust = newTrust(saved)
+	// The disk may be a sync ahead of its marker. Nothing may rest on that sync
+	// until a marker covers it, or the older disk would pass for current.
+	r.log.dirty = r.log.dirty || r.trust.trusted
 	r.proposer.reports = map[uint64]bool{}
 	r.clients.watching = map[uint64][]*Request{}
 	r.postponeCampaign()
