@@ -58,6 +58,30 @@ func blackoutWithLostDisks(w *world) {
 	})
 }
 
+// rollbackToMarker lets three replicas commit alone. One crashes between a sync
+// and its marker, runs for a moment, and returns with the disk that the marker
+// describes.
+func rollbackToMarker(w *world) {
+	replicas := w.anyCell().leaderFirst()
+	r := replicas[1]
+	w.undo(w.isolate(processesOf(replicas[3:]...)...))
+	var watch func()
+	watch = func() {
+		if r.logWrite == nil {
+			w.later(ms, watch)
+			return
+		}
+		marked := r.disk.clone()
+		r.crash()
+		r.start()
+		w.later(w.between(0, 100*ms), func() {
+			r.swapDisk(marked)
+			r.start()
+		})
+	}
+	watch()
+}
+
 // deadSender lets calls pile up in a connection, and then kills their shim.
 func deadSender(w *world) {
 	s := w.anySystem()

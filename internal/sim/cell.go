@@ -18,6 +18,8 @@ type cell struct {
 	replicas []*replicaNode
 	// digests has the first digest that any replica computed at each index.
 	digests map[uint64]uint64
+	// applied is the furthest that any replica has got.
+	applied uint64
 	// wrongClock is the one replica whose clock may jump, and liars are the two
 	// that may vote for the wrong bytes.
 	wrongClock *replicaNode
@@ -72,20 +74,21 @@ func processesOf(replicas ...*replicaNode) (processes []*process) {
 	return processes
 }
 
-// checkDurable fails unless the entry that a replica has just applied is on three
-// synced disks. All that it tells clients and shims rests on such an entry. A lost
-// disk counts, since it may have held the entry when it was asked.
-func (c *cell) checkDurable(applier *replicaNode, index uint64) {
+// checkDurable fails unless an entry that was applied is on three synced disks.
+// All that clients and shims are told rests on such entries. A lost disk may have
+// held the entry, so it counts, unless its marker has passed it off as current.
+func (c *cell) checkDurable(index uint64) {
+	c.applied = max(c.applied, index)
 	for _, witness := range c.replicas {
 		term := witness.disk.term(index)
 		holders := c.count(func(r *replicaNode) bool {
-			return r.diskLost || r.disk.checkpoint.GetIndex() >= index || term != 0 && r.disk.term(index) == term
+			return r.diskLost && !r.passedAsCurrent || r.disk.checkpoint.GetIndex() >= index || term != 0 && r.disk.term(index) == term
 		})
 		if holders > replica.Size/2 {
 			return
 		}
 	}
-	c.w.fail("%s acted on entry %d, which is not on three synced disks", applier, index)
+	c.w.fail("cell %s acted on entry %d, which is not on three synced disks", c.name, index)
 }
 
 // checkDigest compares every checkpoint of every life of every replica.

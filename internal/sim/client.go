@@ -92,7 +92,7 @@ func (w *world) decodeRecord(encoded []byte) *pharmacy.Record {
 type order struct {
 	history.Request
 	cell *cell
-	// status is that of the latest attempt, and record the latest that came back.
+	// status is that of the latest attempt, and record the latest up to the final one.
 	status int
 	record *pharmacy.Record
 	// final says that its client has no more reason to resend it.
@@ -136,16 +136,19 @@ func (w *world) respondToPut(o *order, answer *replica.Answer) (status int, body
 	default:
 		w.fail("order %s met refusal %d", o.OrderID, answer.Refusal)
 	}
-	o.record = w.decodeRecord(answer.Record)
-	switch o.record.State {
+	record := w.decodeRecord(answer.Record)
+	if !o.final {
+		o.record = record
+	}
+	switch record.State {
 	case pharmacy.Dispensed, pharmacy.Rejected:
-		return http.StatusOK, o.record
+		return http.StatusOK, record
 	case engine.Failed:
-		return http.StatusFailedDependency, map[string]any{"order": o.record}
+		return http.StatusFailedDependency, map[string]any{"order": record}
 	case pharmacy.InDoubt:
 		w.reached["order seen in doubt"]++
 	}
-	return http.StatusAccepted, o.record
+	return http.StatusAccepted, record
 }
 
 // place resends the order, to any replica, until it is final.

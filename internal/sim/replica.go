@@ -33,6 +33,8 @@ type replicaNode struct {
 
 	// diskLost lasts from a wipe or a rollback until it is trusted and has synced.
 	diskLost bool
+	// passedAsCurrent says that it started trusted on this disk.
+	passedAsCurrent bool
 	// hurt says that it counts toward a minority of faults, and struck that the
 	// fault is still on.
 	hurt, struck   bool
@@ -57,8 +59,9 @@ func (r *replicaNode) boot() {
 		return
 	}
 	r.core, r.last = core, core.Status()
-	if r.last.Trusted {
+	if r.passedAsCurrent = r.last.Trusted; r.passedAsCurrent {
 		w.reached["replica trusted by its marker"]++
+		r.cell.checkDurable(r.cell.applied)
 	}
 }
 
@@ -119,7 +122,7 @@ func (r *replicaNode) observe(status replica.Status) {
 	w, was := r.w, r.last
 	r.last = status
 	if status.Applied > was.Applied {
-		r.cell.checkDurable(r, status.Applied)
+		r.cell.checkDurable(status.Applied)
 	}
 	if status.Leader == r.id && (was.Leader != r.id || was.Term != status.Term) {
 		w.reached["leader elected"]++

@@ -67,6 +67,9 @@ func drawSetup(seed uint64) setup {
 
 	s := defaultSetup()
 	s.minority, s.total = oneIn(6), oneIn(5)
+	if oneIn(16) {
+		s.cells++
+	}
 	s.stock = oneOf(random, 5, 30, 1000)
 	s.keepLogBytes = oneOf(random, 1, 2<<10, 16<<10, 1<<20)
 	s.hop, s.sync, s.busy = oneOf(random, 200*us, 2*ms, 10*ms), oneOf(random, 200*us, 2*ms, 20*ms), oneOf(random, 0, 200*us, 3*ms)

@@ -109,7 +109,7 @@ func (r *replicaNode) swapDisk(other *disk) {
 	r.crash()
 	if r.cell.count(func(peer *replicaNode) bool { return peer.diskLost && peer != r }) < maxLostDisks {
 		r.w.logf("%s gets a disk with head {%v}", r, other.head)
-		r.disk, r.diskLost = other.clone(), true
+		r.disk, r.diskLost, r.passedAsCurrent = other.clone(), true, false
 	}
 }
 

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"io"
+	"log"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"unidose/internal/pharmacy"
+	"unidose/internal/wire"
+)
+
+func TestAVoteGoesOnlyToTheLifeThatAskedForIt(t *testing.T) {
+	const candidate, askingLife = 2, 7
+	for heardLife, want := range map[uint64]bool{askingLife: true, askingLife + 1: false} {
+		voter, err := New(Config{
+			ID: 1, Rules: pharmacy.Rules{}, Life: 1, Election: time.Second,
+			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		}, Saved{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		voter.Vouch()
+		ask := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(uint64(candidate)), To: &voter.ID, Term: new(uint64(1))}
+		voter.FromPeer(candidate, &wire.PeerMessage{Life: askingLife, Raft: [][]byte{encodeRaft(ask)}})
+		voter.Flush()
+
+		// The voter hears from the candidate again while its vote is being synced.
+		voter.FromPeer(candidate, &wire.PeerMessage{Life: heardLife})
+		voter.LogWritten()
+
+		voted := false
+		for _, out := range voter.Flush().Peers {
+			for _, encoded := range out.Message.Raft {
+				m := &raftpb.Message{}
+				voted = voted || proto.Unmarshal(encoded, m) == nil && m.GetType() == raftpb.MsgVoteResp
+			}
+		}
+		if voted != want {
+			t.Errorf("life %d asked, and life %d got the vote: %v", askingLife, heardLife, voted)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+)
+
+var seeds = flag.Int("seeds", seedsPerCore*runtime.GOMAXPROCS(0), "how many fresh seeds to run")
+
+func TestFreshSeeds(t *testing.T) {
+	first, reached := rand.Uint64N(1<<48), Counts{}
+	Sweep(t.Context(), first, *seeds, func(result Result) {
+		reached.Add(result.Reached)
+		if result.Err != nil {
+			t.Errorf("seed %[1]d failed %[2]v\nreplay it with: unidose sim --seed %[1]d --trace", result.Seed, result.Err)
+		}
+	})
+	t.Logf("%d seeds from %d reached:\n%v", *seeds, first, reached)
+}
+
+func TestASeedReplaysExactlyWithOrWithoutATrace(t *testing.T) {
+	fingerprints := map[uint64]bool{}
+	var results []Result
+	Sweep(t.Context(), rand.Uint64N(1<<48), seedsPerCore, func(result Result) { results = append(results, result) })
+	for _, first := range results {
+		again := Run(first.Seed, io.Discard)
+		if again.Fingerprint != first.Fingerprint || !maps.Equal(again.Reached, first.Reached) {
+			t.Errorf("seed %d ran differently the second time", first.Seed)
+		}
+		fingerprints[first.Fingerprint] = true
+	}
+	if len(fingerprints) != len(results) {
+		t.Errorf("%d seeds left only %d fingerprints", len(results), len(fingerprints))
+	}
+}
