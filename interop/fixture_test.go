@@ -1,0 +1,133 @@
+//go:build interop
+
+package interop
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"unidose/client"
+	"unidose/internal/access"
+	"unidose/internal/audit"
+	"unidose/internal/cluster"
+	"unidose/internal/config"
+	"unidose/internal/history"
+	"unidose/internal/keys"
+	"unidose/internal/layout"
+	"unidose/internal/load"
+)
+
+// patience bounds every wait.
+const patience = 2 * time.Minute
+
+// tools is where scripts/interop puts node_modules and jars.
+const tools = "../.interop"
+
+// binary is the unidose executable under test.
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "unidose-interop-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "unidose")
+	if output, err := exec.Command("go", "build", "-o", binary, "unidose/cmd/unidose").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("building unidose: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+// A site is a running deployment of one cell, each node its own process.
+type site struct {
+	*cluster.Cluster
+	deployment *config.Deployment
+	client     *client.Client
+	// token allows everything, and caFile is what clients must trust.
+	token, caFile string
+}
+
+// startSite returns a site that serves until the test ends. Each change is made
+// to the configuration before any node starts.
+func startSite(t *testing.T, changes ...func(*config.Deployment)) *site {
+	t.Helper()
+	basePort, release, err := cluster.ReservePorts(1)
+	succeed(t, err)
+	t.Cleanup(release)
+	d, err := layout.Init(t.TempDir(), layout.Options{BasePort: basePort})
+	succeed(t, err)
+	d.MarkerDir = filepath.Join(d.Dir, "markers")
+	for _, change := range changes {
+		change(d)
+	}
+	succeed(t, d.Save())
+
+	s := &site{Cluster: cluster.New(d, cluster.Options{Binary: binary}), deployment: d, caFile: keys.CAFile(d.Dir)}
+	t.Cleanup(func() { succeed(t, s.Close()) })
+	s.token, err = access.Token(d.Dir)
+	succeed(t, err)
+	succeed(t, s.StartAll())
+	succeed(t, s.WaitServing(patient(t)))
+	s.client, err = load.Connect(d, 1)
+	succeed(t, err)
+	t.Cleanup(s.client.Close)
+	return s
+}
+
+func (s *site) replicas() []config.Replica { return s.deployment.Cells[0].Replicas }
+
+// leader waits for the cell to have one.
+func (s *site) leader(t *testing.T) config.Replica {
+	t.Helper()
+	name, err := s.Leader(patient(t), s.deployment.Cells[0].Name)
+	succeed(t, err)
+	cell, id, err := s.deployment.Replica(name)
+	succeed(t, err)
+	return cell.Replicas[id-1]
+}
+
+// audit fails the test unless the attempts, which must name every order that was
+// placed, and the stand-ins' logs keep every promise.
+func (s *site) audit(t *testing.T, attempts []history.Attempt) {
+	t.Helper()
+	evidence, err := load.ReadEvidence(s.deployment, nil, nil)
+	succeed(t, err)
+	evidence.Attempts = attempts
+	if report := audit.Check(evidence); !report.OK() {
+		t.Errorf("the audit did not pass:\n%v", report)
+	}
+}
+
+// run returns what a command printed, and fails the test if the command fails.
+func run(t *testing.T, name string, args ...string) string {
+	t.Helper()
+	var stderr strings.Builder
+	command := exec.CommandContext(patient(t), name, args...)
+	command.Stderr = &stderr
+	stdout, err := command.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s%s", name, err, stdout, &stderr)
+	}
+	return string(stdout)
+}
+
+// patient returns a context that ends with our patience.
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
