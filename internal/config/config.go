@@ -24,6 +24,8 @@ type Deployment struct {
 	// MarkerDir holds each replica's marker. It must be outside every data
 	// folder, on a file system that does not outlive the boot.
 	MarkerDir string `toml:"marker_dir"`
+	// KeepLogBytes is how much log a replica keeps for peers that fall behind.
+	KeepLogBytes int `toml:"keep_log_bytes"`
 }
 
 // Orders holds the settings that decide what happens to an order.

@@ -18,8 +18,9 @@ func SystemNames() []string {
 // id, cells or systems.
 func Defaults() Deployment {
 	return Deployment{
-		Ordering:  OrderingLanes,
-		MarkerDir: "/dev/shm/unidose",
+		Ordering:     OrderingLanes,
+		MarkerDir:    "/dev/shm/unidose",
+		KeepLogBytes: 24 << 20,
 		Orders: Orders{
 			Window:      Duration{24 * time.Hour},
 			Ahead:       Duration{5 * time.Minute},

@@ -22,6 +22,8 @@ const (
 	year = 365 * 24 * time.Hour
 	// maxInFlightLimit keeps a typing slip from lifting the bound on memory.
 	maxInFlightLimit = 1 << 20
+	minKeepLogBytes  = 16 << 10
+	maxKeepLogBytes  = 1 << 30
 )
 
 // Validate reports every setting that is missing or unsafe, each by name.
@@ -30,6 +32,8 @@ func (d *Deployment) Validate() error {
 	v.name("id", d.ID)
 	v.require(d.Ordering == OrderingLanes || d.Ordering == OrderingTotal,
 		"ordering: %q is neither %q nor %q", d.Ordering, OrderingLanes, OrderingTotal)
+	v.require(minKeepLogBytes <= d.KeepLogBytes && d.KeepLogBytes <= maxKeepLogBytes,
+		"keep_log_bytes: %d is not between %d and %d", d.KeepLogBytes, minKeepLogBytes, maxKeepLogBytes)
 	v.orders(d.Orders)
 	v.timing(d.Timing)
 	v.require(len(d.Cells) > 0, "cell: there must be at least one")

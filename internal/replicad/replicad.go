@@ -22,8 +22,6 @@ import (
 	"unidose/internal/wire"
 )
 
-const keepLogBytes = 24 << 20
-
 // Node is a running replica.
 type Node struct {
 	deployment *config.Deployment
@@ -108,7 +106,7 @@ func (n *Node) openCore() error {
 			MaxInFlight: uint32(d.Orders.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
 		},
 		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
-		KeepLogBytes: keepLogBytes, Logger: raftLogger(),
+		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
 	}, saved)
 	if err != nil {
 		return errors.Join(err, n.store.Condemn(err), n.store.Close())
