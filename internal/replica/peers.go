@@ -20,8 +20,6 @@ type peer struct {
 	// pulse is its latest, or nil.
 	pulse   *wire.Pulse
 	pulseAt time.Duration
-	// askedTerm is the term in which this life of it has asked for our vote.
-	askedTerm uint64
 
 	raft []*raftpb.Message
 	out  *wire.PeerMessage
@@ -57,7 +55,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	peer := &r.peers[id]
 	if peer.life != message.Life {
 		r.withdrawVotes(id)
-		peer.life, peer.pulse, peer.askedTerm = message.Life, nil, 0
+		peer.life, peer.pulse = message.Life, nil
 	}
 	forThisLife := message.ForLife == r.Life
 	for _, encoded := range message.Raft {
@@ -137,10 +135,6 @@ func (p *peer) outgoing() *wire.PeerMessage {
 func (r *Replica) addressPeers() {
 	for id, peer := range r.others() {
 		for _, m := range peer.raft {
-			// The candidate may have restarted while our vote waited for its sync.
-			if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && m.GetTerm() != peer.askedTerm {
-				continue
-			}
 			out := peer.outgoing()
 			out.Raft = append(out.Raft, encodeRaft(m))
 		}

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"io"
-	"log"
+	stdlog "log"
 	"testing"
 	"time"
 
@@ -19,7 +19,7 @@ func TestAVoteGoesOnlyToTheLifeThatAskedForIt(t *testing.T) {
 	for heardLife, want := range map[uint64]bool{askingLife: true, askingLife + 1: false} {
 		voter, err := New(Config{
 			ID: 1, Rules: pharmacy.Rules{}, Life: 1, Election: time.Second,
-			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+			Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 		}, Saved{})
 		if err != nil {
 			t.Fatal(err)

@@ -26,9 +26,6 @@ func (r *Replica) stepPeer(m *raftpb.Message, forThisLife bool) {
 		if !r.trust.mayVoteFor(m) {
 			return
 		}
-		if m.GetType() == raftpb.MsgVote {
-			r.peers[m.GetFrom()].askedTerm = m.GetTerm()
-		}
 	case raftpb.MsgTimeoutNow:
 		if !r.trust.trusted {
 			return
