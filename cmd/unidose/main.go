@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newAuditCommand(),
+		newChaosCommand(),
 		newDemoCommand(),
 		newDoubtsCommand(),
 		newInitCommand(),

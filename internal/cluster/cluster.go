@@ -29,6 +29,8 @@ type Cluster struct {
 type Options struct {
 	// Binary is the path of the unidose executable.
 	Binary string
+	// DirOf, if set, gives each node a copy of the deployment's folder to run from.
+	DirOf func(name string) string
 	// OnExit, if set, is told of each node that ends without being asked to. It
 	// may be called from several goroutines at once.
 	OnExit func(name string, err error)
@@ -36,9 +38,15 @@ type Options struct {
 
 // New returns a cluster with nothing running. The caller must Close it.
 func New(d *config.Deployment, options Options) *Cluster {
+	nodes := d.Nodes(options.Binary)
+	if options.DirOf != nil {
+		for _, node := range nodes {
+			node.Command[slices.Index(node.Command, d.Dir)] = options.DirOf(node.Name)
+		}
+	}
 	return &Cluster{
 		deployment: d,
-		nodes:      d.Nodes(options.Binary),
+		nodes:      nodes,
 		onExit:     options.OnExit,
 		latest:     map[string]*process{},
 	}

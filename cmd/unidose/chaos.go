@@ -1,0 +1,88 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/chaos"
+	"unidose/internal/config"
+)
+
+type chaosFlags struct {
+	chaos.Options
+	faults, abilities string
+}
+
+func newChaosCommand() *cobra.Command {
+	var f chaosFlags
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Attack a fresh deployment under load, and audit it",
+		Long: `Run a fresh deployment on loopback under load, and inflict overlapping faults
+drawn from a seed: kills, pauses, stops, power cuts, partitions, lost and damaged
+disks, and outside systems that hang, reset, restart and lose replies. It needs no
+root. Where there is no settle, it also plays the operator.
+
+The run passes if no node exits by itself, the cells serve after every healing,
+every order ends, acknowledged orders can be read back, and the audit is clean.
+With settle, no doubt may outlive a healing by 5 s. With --faults replicas, no
+order may fail. A run that fails keeps its folder.`,
+		Example: `  unidose chaos --rate 3000 --count 200
+  unidose chaos --abilities neither --standby --seed 7
+  unidose chaos --faults replicas`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&f.Seed, "seed", 0, "the seed of the faults and the traffic (default: a fresh one)")
+	flags.Float64Var(&f.Rate, "rate", 500, "new orders a second")
+	flags.IntVar(&f.Faults, "count", 50, "how many faults")
+	flags.IntVar(&f.Round, "round", 25, "heal everything after this many faults")
+	flags.DurationVar(&f.Gap, "gap", time.Second, "the mean time from one fault to the next")
+	flags.StringVar(&f.faults, "faults", "all", "all, or replicas: only two of a cell's replicas at a time")
+	flags.StringVar(&f.abilities, "abilities", "both", "of the outside systems: both, ordered, settle or neither")
+	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
+	flags.IntVar(&f.Cells, "cells", 1, "how many cells")
+	flags.BoolVar(&f.Standby, "standby", false, "give every system a second shim")
+	flags.StringVar(&f.Dir, "dir", "", "run in this new folder, and keep it (default: a temporary one)")
+	return cmd
+}
+
+func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
+	f.Ordered, f.Settle = f.abilities == "both" || f.abilities == "ordered", f.abilities == "both" || f.abilities == "settle"
+	if !f.Ordered && !f.Settle && f.abilities != "neither" {
+		return errors.New("--abilities must be both, ordered, settle or neither")
+	}
+	if f.Minority = f.faults == "replicas"; !f.Minority && f.faults != "all" {
+		return errors.New("--faults must be all or replicas")
+	}
+	if !cmd.Flags().Changed("seed") {
+		f.Seed = uint64(rand.Uint32())
+	}
+	if f.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	temporary := f.Dir == ""
+	if temporary {
+		if f.Dir, err = os.MkdirTemp("", "unidose-chaos-"); err != nil {
+			return err
+		}
+	}
+	f.Log = cmd.ErrOrStderr()
+	fmt.Fprintf(f.Log, "--seed %d, in %s\n", f.Seed, f.Dir)
+
+	report, err := chaos.Run(cmd.Context(), f.Options)
+	fmt.Fprint(cmd.OutOrStdout(), report)
+	if err != nil {
+		return fmt.Errorf("%w\nThat was --seed %d, and the evidence is in %s", err, f.Seed, f.Dir)
+	}
+	if temporary {
+		return os.RemoveAll(f.Dir)
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+package chaos
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// With settle, a run asserts on speed, so that is left to `unidose chaos`.
+func TestPromisesHoldUnderFaultsWithNoHelpFromTheOutsideSystems(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a whole deployment")
+	}
+	binary := filepath.Join(t.TempDir(), "unidose")
+	if output, err := exec.Command("go", "build", "-o", binary, "unidose/cmd/unidose").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	report, err := Run(t.Context(), Options{
+		Binary: binary, Dir: t.TempDir(), Log: t.Output(),
+		Seed: 1, Rate: 100, Faults: 20, Round: 20, Gap: 600 * time.Millisecond, Cells: 1,
+	})
+	t.Log(report)
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,111 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+)
+
+func kill(s *strike) error { return s.outage(s.cluster.Kill, s.start) }
+func stop(s *strike) error { return s.outage(s.cluster.Stop, s.start) }
+
+func pause(s *strike) error { return s.outage(s.cluster.Pause, s.cluster.Resume) }
+
+func (s *strike) outage(begin, end func(name string) error) error {
+	if err := s.each(begin); err != nil {
+		return err
+	}
+	s.hold()
+	return s.each(end)
+}
+
+// cutPower is a crash of which nobody is told, and which the marker doesn't
+// survive. Writes that were not synced do: only the simulator drops those.
+func cutPower(s *strike) error {
+	heal := s.network.cut(slices.Concat(s.routes()))
+	err := s.each(func(name string) error { return errors.Join(s.cluster.Kill(name), os.RemoveAll(s.markerDir(name))) })
+	s.hold()
+	heal()
+	return errors.Join(err, s.each(s.start))
+}
+
+// routes lists those from and to the targets.
+func (s *strike) routes() (out, in []route) {
+	for _, target := range s.targets {
+		for _, other := range s.nodes {
+			if !slices.Contains(s.targets, other) {
+				out, in = append(out, route{target.Name, other.Name}), append(in, route{other.Name, target.Name})
+			}
+		}
+	}
+	return out, in
+}
+
+func (s *strike) partition(routes []route) error {
+	defer s.network.cut(routes)()
+	s.hold()
+	return nil
+}
+
+// No partition stands between a replica and the clients, so a stale one is still
+// asked for reads.
+func isolate(s *strike) error { return s.partition(slices.Concat(s.routes())) }
+
+func isolateOneWay(s *strike) error {
+	out, in := s.routes()
+	return s.partition(oneOf(s.random, out, in))
+}
+
+// cutSomeRoutes leaves nodes that disagree about who can be reached.
+func cutSomeRoutes(s *strike) error {
+	var routes []route
+	for _, target := range s.targets {
+		for _, other := range s.nodes {
+			out := route{target.Name, other.Name}
+			routes = append(routes, oneOf(s.random, nil, nil, []route{out}, []route{out.back()}, []route{out, out.back()})...)
+		}
+	}
+	return s.partition(routes)
+}
+
+func reset(s *strike) error {
+	s.network.reset(s.targets[0].Name)
+	return nil
+}
+
+func loseReplies(s *strike) error {
+	share := oneOf(s.random, 0.01, 0.1, 1)
+	defer s.network.loseLines(s.targets[0].Name, func() bool { return s.random.Float64() < share })()
+	s.hold()
+	return nil
+}
+
+func (s *strike) start(name string) error { return s.startNode(s.ctx, name) }
+
+// startNode waits for a stand-in to read its log, since until then the system is
+// still down. The product's own nodes get no such allowance.
+func (r *rig) startNode(ctx context.Context, name string) error {
+	if err := r.cluster.Start(name); err != nil {
+		return err
+	}
+	system, err := r.deployment.Standin(name)
+	if err != nil {
+		return nil
+	}
+	return eventually(ctx, recoveryLimit, func(ctx context.Context) error {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", system.Address)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		// It listens at once, but hangs up on us only when it serves.
+		if err = conn.(*net.TCPConn).CloseWrite(); err == nil {
+			_, err = io.Copy(io.Discard, conn)
+		}
+		return err
+	})
+}
