@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newSimCommand(),
 		newStandinCommand(),
 		newStatusCommand(),
+		newTokenCommand(),
 		newUpCommand(),
 		newVouchCommand(),
 	)

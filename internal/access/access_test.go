@@ -5,9 +5,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
-func succeed(t *testing.T, err error) {
+func succeed(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -29,7 +30,7 @@ func TestFirstTokenAllowsEverythingAndReplicasHoldOnlyItsDigest(t *testing.T) {
 			t.Errorf("%+v does not allow %s anywhere", grant, role)
 		}
 	}
-	for _, wrong := range []string{"", token + "x", digest(token)} {
+	for _, wrong := range []string{"", token + "x", hexDigest(token)} {
 		if grant, ok := keeper.Check(wrong); ok || grant.Covers("h1") || grant.Has(Reading) {
 			t.Errorf("%q was accepted", wrong)
 		}
@@ -60,15 +61,15 @@ func TestIssuedTokenAllowsOnlyWhatItNames(t *testing.T) {
 	}
 }
 
-var goodEntry = fmt.Sprintf("[[token]]\nname = 'n'\nsha256 = %q\nhospitals = ['h1']\nroles = ['admin']\n", digest("t"))
+var goodEntry = fmt.Sprintf("[[token]]\nname = 'n'\nsha256 = %q\nhospitals = ['h1']\nroles = ['admin']\n", hexDigest("t"))
 
 func TestBadEntriesAreRefusedByName(t *testing.T) {
 	for want, text := range map[string]string{
 		"unknown setting token.expires": goodEntry + "expires = 1",
 		`"root" is not one of`:          strings.Replace(goodEntry, "admin", "root", 1),
 		"hospitals is empty":            strings.Replace(goodEntry, "'h1'", "", 1),
-		"hex digits":                    strings.Replace(goodEntry, digest("t"), "t", 1),
-		"empty token":                   strings.Replace(goodEntry, digest("t"), digest(""), 1),
+		"hex digits":                    strings.Replace(goodEntry, hexDigest("t"), "t", 1),
+		"empty token":                   strings.Replace(goodEntry, hexDigest("t"), hexDigest(""), 1),
 		"already in use":                goodEntry + strings.Replace(goodEntry, "'n'", "'m'", 1),
 	} {
 		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
@@ -82,9 +83,61 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		entries, err := parse(text)
 		for _, e := range entries {
-			if err == nil && (len(e.SHA256) != 64 || e.SHA256 == digest("")) {
+			if err == nil && (len(e.SHA256) != 64 || e.SHA256 == hexDigest("")) {
 				t.Errorf("accepted %+v", e)
 			}
 		}
 	})
+}
+
+func TestRunningKeeperFollowsIssueAndRevoke(t *testing.T) {
+	dir := t.TempDir()
+	succeed(t, Init(dir))
+	keeper := must(Load(dir))
+	go keeper.Watch(t.Context())
+
+	t.Setenv("SUDO_USER", "asha")
+	token := must(Issue(dir, "ward", []string{"h1"}, []Role{Reading}))
+	eventually(t, "the new token is accepted", func() bool { return accepts(keeper, token) })
+	t.Setenv("SUDO_USER", "ben")
+	succeed(t, Revoke(dir, "ward"))
+	eventually(t, "the revoked token is refused", func() bool { return !accepts(keeper, token) })
+
+	if ward := must(List(dir))[1]; !strings.HasPrefix(ward.Issued.By, "asha@") || !strings.HasPrefix(ward.Revoked.By, "ben@") {
+		t.Errorf("got %+v and %+v, want who issued and who revoked", ward.Issued, ward.Revoked)
+	}
+	if _, err := Issue(dir, "ward", []string{"h1"}, []Role{Reading}); err == nil {
+		t.Error("a revoked token's name was used again")
+	}
+}
+
+func TestBrokenFileLeavesTheLastGoodOneInForce(t *testing.T) {
+	dir := t.TempDir()
+	succeed(t, Init(dir))
+	keeper := must(Load(dir))
+	succeed(t, os.WriteFile(entriesFile(dir), []byte("[[tok"), 0o600))
+	if keeper.reload() == nil || !accepts(keeper, must(Token(dir))) {
+		t.Error("want an error, and the first token still accepted")
+	}
+}
+
+func accepts(keeper *Keeper, token string) bool {
+	_, ok := keeper.Check(token)
+	return ok
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

@@ -3,9 +3,9 @@ package access
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,26 +13,31 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"unidose/internal/durable"
 )
 
-const fileHeader = `# The client tokens that replicas accept, read when a replica starts. To revoke
-# one, delete its entry on every replica and restart them one at a time.
-#   sha256      the token's digest; the token itself is not kept here
-#   hospitals   the hospitals that it is good for, or ["*"] for all
-#   roles       any of ordering, reading, pharmacist, admin
+const fileHeader = `# The client tokens that replicas accept, written by "unidose token". A running
+# replica follows its own copy, so put every change on every replica's machine.
+# Only a token's digest is kept. A revoked token stays, so that its name, which
+# records may hold, never comes to mean someone else.
+
 `
 
 var digestPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 type file struct {
-	Entries []entry `toml:"token"`
+	Entries []Entry `toml:"token"`
 }
 
-type entry struct {
-	Name      string   `toml:"name"`
-	SHA256    string   `toml:"sha256"`
-	Hospitals []string `toml:"hospitals"`
-	Roles     []Role   `toml:"roles"`
+// Entry is what is kept of one token.
+type Entry struct {
+	Name      string   `toml:"name" json:"name"`
+	SHA256    string   `toml:"sha256" json:"-"`
+	Hospitals []string `toml:"hospitals" json:"hospitals"`
+	Roles     []Role   `toml:"roles" json:"roles"`
+	Issued    Act      `toml:"issued,inline" json:"issued"`
+	Revoked   *Act     `toml:"revoked,inline,omitempty" json:"revoked,omitempty"`
 }
 
 func entriesFile(dir string) string { return filepath.Join(dir, "tokens.toml") }
@@ -52,52 +57,81 @@ func Init(dir string) error {
 	return os.WriteFile(tokenFile(dir), []byte(token+"\n"), 0o600)
 }
 
-// Token returns the token that Init made.
+// Token returns the token with which commands act: $UNIDOSE_TOKEN, so that each
+// person can act in their own name, or else the one that Init made.
 func Token(dir string) (string, error) {
+	if token := os.Getenv("UNIDOSE_TOKEN"); token != "" {
+		return token, nil
+	}
 	text, err := os.ReadFile(tokenFile(dir))
 	return strings.TrimSpace(string(text)), err
 }
 
-// Issue makes a token and records its digest under a name not yet in use. The
-// token itself is returned and kept nowhere. A replica accepts it from its next
-// start. Calls for one dir must not overlap.
+// Issue makes a token and records its digest under a name never used before. The
+// token itself is returned and kept nowhere.
 func Issue(dir, name string, hospitals []string, roles []Role) (token string, err error) {
-	entries, text, err := readEntries(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		text = []byte(fileHeader)
-	} else if err != nil {
-		return "", err
-	}
 	token = "unidose_" + rand.Text()
-	added := entry{Name: name, SHA256: digest(token), Hospitals: hospitals, Roles: roles}
-	if err := validate(append(entries, added)); err != nil {
-		return "", err
-	}
-	addedText, err := toml.Marshal(file{Entries: []entry{added}})
+	err = change(dir, func(entries []Entry) ([]Entry, error) {
+		return append(entries, Entry{Name: name, SHA256: hexDigest(token), Hospitals: hospitals, Roles: roles, Issued: ActNow()}), nil
+	})
 	if err != nil {
 		return "", err
 	}
-	// Adding to the old text keeps the operator's comments.
-	draft := entriesFile(dir) + ".new"
-	if err := os.WriteFile(draft, slices.Concat(text, []byte("\n"), addedText), 0o600); err != nil {
-		return "", err
-	}
-	return token, os.Rename(draft, entriesFile(dir))
+	return token, nil
 }
 
-func readEntries(dir string) (entries []entry, text []byte, err error) {
-	text, err = os.ReadFile(entriesFile(dir))
-	if err != nil {
-		return nil, nil, err
-	}
-	entries, err = parse(text)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", entriesFile(dir), err)
-	}
-	return entries, text, nil
+// Revoke ends the named token for good.
+func Revoke(dir, name string) error {
+	return change(dir, func(entries []Entry) ([]Entry, error) {
+		i := slices.IndexFunc(entries, func(e Entry) bool { return e.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no token named %q", name)
+		}
+		if entries[i].Revoked == nil {
+			entries[i].Revoked = new(ActNow())
+		}
+		return entries, nil
+	})
 }
 
-func parse(text []byte) ([]entry, error) {
+// List returns every token that was ever issued, oldest first.
+func List(dir string) ([]Entry, error) {
+	text, err := os.ReadFile(entriesFile(dir))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", entriesFile(dir), err)
+	}
+	return entries, nil
+}
+
+// change holds a lock, or else an issue could undo the revocation beside it.
+func change(dir string, edit func([]Entry) ([]Entry, error)) error {
+	lock, err := durable.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	entries, err := List(dir)
+	if err != nil {
+		return err
+	}
+	if entries, err = edit(entries); err != nil {
+		return err
+	}
+	if err := validate(entries); err != nil {
+		return err
+	}
+	text, err := toml.Marshal(file{entries})
+	if err != nil {
+		return err
+	}
+	return durable.Replace(entriesFile(dir), strings.NewReader(fileHeader+string(text)))
+}
+
+func parse(text []byte) ([]Entry, error) {
 	var f file
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
@@ -109,7 +143,7 @@ func parse(text []byte) ([]entry, error) {
 	return f.Entries, validate(f.Entries)
 }
 
-func validate(entries []entry) error {
+func validate(entries []Entry) error {
 	names, digests := map[string]bool{}, map[string]bool{}
 	for _, e := range entries {
 		if err := e.validate(); err != nil {
@@ -123,23 +157,25 @@ func validate(entries []entry) error {
 	return nil
 }
 
-func (e entry) validate() error {
+func (e Entry) validate() error {
 	switch {
 	case e.Name == "":
 		return errors.New("name is missing")
+	case strings.Contains(e.Name, ":"):
+		return errors.New("a name with a colon would pass for the subject of a JWT")
 	case !digestPattern.MatchString(e.SHA256):
 		return errors.New("sha256 must be 64 lower-case hex digits")
-	case e.SHA256 == digest(""):
+	case e.SHA256 == hexDigest(""):
 		return errors.New("sha256 is that of an empty token, which would let anyone in")
 	case len(e.Hospitals) == 0:
 		return errors.New("hospitals is empty")
 	case len(e.Roles) == 0:
 		return errors.New("roles is empty")
 	}
-	for _, role := range e.Roles {
-		if !slices.Contains(AllRoles(), role) {
-			return fmt.Errorf("roles: %q is not one of %v", role, AllRoles())
-		}
-	}
-	return nil
+	return checkRoles(e.Roles)
+}
+
+func (e Entry) digest() digest {
+	sum, _ := hex.DecodeString(e.SHA256) // validated
+	return digest(sum)
 }

@@ -53,7 +53,7 @@ func (a *api) resolve(w http.ResponseWriter, r *http.Request, grant access.Grant
 }
 
 func (a *api) vouch(w http.ResponseWriter, _ *http.Request, grant access.Grant) error {
-	if !grant.Has(access.Admin) {
+	if !grant.Operates() {
 		return desk.ErrForbidden
 	}
 	slog.Warn("an operator vouched for this replica's disk", "by", grant.Name)

@@ -21,6 +21,9 @@ type Deployment struct {
 	Cells    []Cell   `toml:"cell"`
 	Systems  []System `toml:"system"`
 
+	FHIR    FHIR     `toml:"fhir"`
+	Issuers []Issuer `toml:"issuer"`
+
 	// MarkerDir holds each replica's marker. It must be outside every data
 	// folder, on a file system that does not outlive the boot.
 	MarkerDir string `toml:"marker_dir"`
@@ -51,6 +54,14 @@ type Timing struct {
 	Silence Duration `toml:"silence"`
 	// Call is how long a call may go unanswered before it is in doubt.
 	Call Duration `toml:"call"`
+}
+
+// FHIR holds the settings of the FHIR front door.
+type FHIR struct {
+	// DrugSystem, if set, is the only code system in which a drug is looked for.
+	DrugSystem string `toml:"drug_system"`
+	// RequireAuthoredOn refuses an order that carries no date of its own.
+	RequireAuthoredOn bool `toml:"require_authored_on"`
 }
 
 // Cell is five replicas and one Raft group.

@@ -33,6 +33,7 @@ func (d *Deployment) Save() error {
 
 func (d *Deployment) render() ([]byte, error) {
 	tmpl, err := template.New("").Funcs(template.FuncMap{
+		"quote":    quote,
 		"path":     func(path string) string { return quote(d.relative(path)) },
 		"duration": func(d Duration) string { return quote(compact(d)) },
 	}).Parse(fileTemplate)

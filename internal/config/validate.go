@@ -42,6 +42,7 @@ func (d *Deployment) Validate() error {
 	}
 	v.systems(d.Systems)
 	v.folders(d)
+	v.issuers(d.Issuers)
 	return errors.Join(v.problems...)
 }
 

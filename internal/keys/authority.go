@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -8,11 +9,14 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"time"
+
+	"unidose/internal/durable"
 )
 
 const (
@@ -81,6 +85,16 @@ func (a *Authority) Issue(name string, hosts ...string) error {
 	return write(nodeFile(a.dir, name), append(certificate, key...))
 }
 
+// Note adds to keys/issued.log that this person is issuing certificates.
+func (a *Authority) Note(by string) error {
+	log, err := os.OpenFile(filepath.Join(a.dir, "keys", "issued.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(log, time.Now().UTC().Format(time.RFC3339), by)
+	return errors.Join(err, log.Sync(), log.Close())
+}
+
 // generate makes a key and its certificate, both as PEM. With no signer, the
 // certificate signs itself.
 func generate(template *x509.Certificate, signer *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
@@ -109,5 +123,6 @@ func write(path string, text []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o600)
+	// A running node must not read half a file.
+	return durable.Replace(path, bytes.NewReader(text))
 }

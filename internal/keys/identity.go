@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 )
 
 // CAFile returns the path of the PEM certificate that clients must trust.
@@ -22,53 +24,59 @@ func caKeyFile(dir string) string { return filepath.Join(dir, "keys", "ca.key") 
 
 func nodeFile(dir, name string) string { return filepath.Join(dir, "keys", "nodes", name+".pem") }
 
-// Identity is one node's certificate and the authority that it trusts. Each
-// method returns a fresh configuration, which the caller may change.
+// Identity is one node's certificate and the authority that it trusts. It follows
+// their files, so new connections use a new certificate with no restart, and
+// open ones are left alone. Each method returns a fresh configuration, which the
+// caller may change before its first use.
 type Identity struct {
-	certificate tls.Certificate
-	roots       *x509.CertPool
+	dir, name string
+
+	mu     sync.Mutex
+	latest credentials
+	readAt time.Time
+	// problem is why the last reading failed, if it did.
+	problem string
 }
 
 // Load reads the identity of the named node of the deployment in dir.
 func Load(dir, name string) (*Identity, error) {
-	roots, err := loadRoots(dir)
+	latest, err := readCredentials(dir, name)
 	if err != nil {
 		return nil, err
 	}
-	file := nodeFile(dir, name)
-	certificate, err := tls.LoadX509KeyPair(file, file)
-	if err != nil {
-		return nil, fmt.Errorf("loading the key of %s, which `unidose keys` makes: %w", name, err)
-	}
-	if owner := certificate.Leaf.Subject.CommonName; owner != name {
-		return nil, fmt.Errorf("%s belongs to %s, not to %s", file, owner, name)
-	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
-		return nil, fmt.Errorf("%s: %w", file, err)
-	}
-	return &Identity{certificate: certificate, roots: roots}, nil
+	return &Identity{dir: dir, name: name, latest: latest, readAt: time.Now()}, nil
 }
 
 // Accepting configures an internal port: it accepts only nodes of this
 // deployment. PeerName tells which one connected.
 func (id *Identity) Accepting() *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.certificate},
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		ClientCAs:    id.roots,
+	return id.listening(&tls.Config{
+		MinVersion: tls.VersionTLS13,
+		ClientAuth: tls.RequireAndVerifyClientCert,
 		// No dialer resumes a session, so tickets would only be unread bytes.
 		SessionTicketsDisabled: true,
-	}
+	})
 }
 
-// Dialing configures a connection to the internal port of the named node, and
+// listening gives each handshake the credentials of that moment.
+func (id *Identity) listening(base *tls.Config) *tls.Config {
+	base.Certificates = id.current().certificates
+	base.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		config, current := base.Clone(), id.current()
+		config.Certificates, config.ClientCAs = current.certificates, current.roots
+		return config, nil
+	}
+	return base
+}
+
+// Dialing configures one connection to the internal port of the named node, and
 // to no other, at whatever address.
 func (id *Identity) Dialing(peerName string) *tls.Config {
+	current := id.current()
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.certificate},
-		RootCAs:      id.roots,
+		Certificates: current.certificates,
+		RootCAs:      current.roots,
 		ServerName:   peerName,
 		// ServerName alone would also accept a replica whose host is called
 		// peerName.
@@ -84,11 +92,7 @@ func (id *Identity) Dialing(peerName string) *tls.Config {
 // Serving configures the client API, for HTTP/2 and HTTP/1.1. Clients bring a
 // token rather than a certificate.
 func (id *Identity) Serving() *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS12,
-		Certificates: []tls.Certificate{id.certificate},
-		NextProtos:   []string{"h2", "http/1.1"},
-	}
+	return id.listening(&tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}})
 }
 
 // PeerName returns the name of the node at the other end of a connection, or ""

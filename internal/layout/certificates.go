@@ -4,16 +4,20 @@ import (
 	"net"
 	"slices"
 
+	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/keys"
 )
 
 // IssueKeys gives every replica and shim a new key and certificate from the
 // deployment's authority, for the hosts now in its configuration. Earlier
-// certificates stay valid, so nodes can be restarted one at a time.
+// certificates stay valid, so nodes can take up the new ones at any time.
 func IssueKeys(d *config.Deployment) error {
 	authority, err := keys.LoadAuthority(d.Dir)
 	if err != nil {
+		return err
+	}
+	if err := authority.Note(access.ActNow().By); err != nil {
 		return err
 	}
 	for _, cell := range d.Cells {

@@ -42,10 +42,11 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err != nil {
 		return err
 	}
-	keeper, err := access.Load(deployment.Dir)
+	keeper, err := access.Load(deployment.Dir, deployment.Issuers...)
 	if err != nil {
 		return err
 	}
+	go keeper.Watch(ctx)
 	node, err := replicad.Start(deployment, name, identity)
 	if err != nil {
 		return err

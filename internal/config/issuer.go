@@ -1,0 +1,39 @@
+package config
+
+import "net/url"
+
+// Issuer is an identity provider whose JWTs replicas accept. The file's comments
+// explain each setting. Its paths are as written: relative ones start at Dir.
+type Issuer struct {
+	Name     string `toml:"name"`
+	Issuer   string `toml:"issuer"`
+	Audience string `toml:"audience"`
+
+	JWKSFile string `toml:"jwks_file"`
+	JWKSURL  string `toml:"jwks_url"`
+	CAFile   string `toml:"ca_file"`
+
+	// Hospitals and Roles are the most that its tokens can be given.
+	Hospitals []string `toml:"hospitals"`
+	Roles     []string `toml:"roles"`
+
+	NameClaim      string `toml:"name_claim"`
+	RolesClaim     string `toml:"roles_claim"`
+	HospitalsClaim string `toml:"hospitals_claim"`
+}
+
+func (v *validator) issuers(issuers []Issuer) {
+	for _, i := range issuers {
+		at := "issuer " + i.Name + ": "
+		v.name("issuer.name", i.Name)
+		v.unique("issuer.name", "issuer", i.Name)
+		v.require(i.Issuer != "", "%sissuer is missing", at)
+		v.unique(at+"issuer", "iss", i.Issuer)
+		v.require(i.Audience != "", "%saudience is missing, so a token meant for any other service would do", at)
+		v.require((i.JWKSFile == "") != (i.JWKSURL == ""), "%sneeds jwks_file or jwks_url, and not both", at)
+		address, err := url.Parse(i.JWKSURL)
+		v.require(i.JWKSURL == "" || err == nil && address.Scheme == "https", "%sjwks_url must start with https://", at)
+		v.require(len(i.Hospitals) > 0, "%shospitals is empty", at)
+		v.require(len(i.Roles) > 0, "%sroles is empty", at)
+	}
+}
