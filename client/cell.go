@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +21,9 @@ import (
 const shunFor = 250 * time.Millisecond
 
 type cell struct {
-	replicas []*replica
-	turn     atomic.Uint32
+	replicas  []*replica
+	turn      atomic.Uint32
+	connected sync.Once
 }
 
 type replica struct {
@@ -103,8 +105,9 @@ func addressOf(text string) (string, error) {
 
 func (c *Client) replicaAt(text string) (*replica, error) {
 	address, err := addressOf(text)
-	if err == nil && c.replicas[address] == nil {
+	known := c.directory.Load().replicas[address]
+	if err == nil && known == nil {
 		err = fmt.Errorf("client: %s is not among this client's replicas", address)
 	}
-	return c.replicas[address], err
+	return known, err
 }

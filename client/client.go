@@ -13,13 +13,16 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Options says where a deployment is and how to reach it.
 type Options struct {
-	// Cells lists, for every cell, the https://HOST:PORT of each replica.
+	// Cells lists, for one cell or more, the https://HOST:PORT of each replica. The
+	// client learns of the others when it is redirected.
 	Cells [][]string
 	Token string
 	// TLS holds the deployment's certificate authority.
@@ -35,9 +38,15 @@ type Options struct {
 // Client is safe for use by many goroutines.
 type Client struct {
 	authorization string
-	cells         []*cell
-	replicas      map[string]*replica // by HOST:PORT
-	homes         sync.Map            // hospital → *cell, as learnt from redirects
+	options       Options
+	directory     atomic.Pointer[directory]
+	homes         sync.Map // hospital → *cell, as learnt from redirects
+
+	// changing is held to replace the directory, and to start or stop connecting.
+	changing sync.Mutex
+	// learning lets one redirected request ask for the placement, and others wait.
+	learning sync.Mutex
+	askedAt  time.Time
 
 	closed  context.Context
 	close   context.CancelFunc
@@ -46,55 +55,44 @@ type Client struct {
 
 // New returns a client that connects in the background until it is closed.
 func New(options Options) (*Client, error) {
-	c := &Client{authorization: "Bearer " + options.Token, replicas: map[string]*replica{}}
 	if len(options.Cells) == 0 {
 		return nil, errors.New("client: no cells")
 	}
+	options.Connections = cmp.Or(max(options.Connections, 0), 2)
+	options.Silence = cmp.Or(options.Silence, 350*time.Millisecond)
+	given := &directory{replicas: map[string]*replica{}}
 	for _, urls := range options.Cells {
-		if err := c.addCell(urls, cmp.Or(max(options.Connections, 0), 2)); err != nil {
+		if _, err := given.addCell(urls, options.Connections); err != nil {
 			return nil, err
 		}
 	}
-	options.Silence = cmp.Or(options.Silence, 350*time.Millisecond)
+	if len(given.replicas) != len(slices.Concat(options.Cells...)) {
+		return nil, errors.New("client: a replica is listed twice")
+	}
+	c := &Client{authorization: "Bearer " + options.Token, options: options}
+	c.directory.Store(given)
 	c.closed, c.close = context.WithCancel(context.Background())
-	for _, replica := range c.replicas {
-		for _, link := range replica.links {
-			c.keepers.Go(func() { link.keep(c.closed, replica.address, options) })
-		}
+	for _, cell := range given.cells {
+		c.connect(cell)
 	}
 	return c, nil
-}
-
-func (c *Client) addCell(urls []string, connections int) error {
-	if len(urls) == 0 {
-		return errors.New("client: a cell has no replicas")
-	}
-	cell := newCell()
-	for _, text := range urls {
-		address, err := addressOf(text)
-		if err != nil {
-			return err
-		}
-		if c.replicas[address] != nil {
-			return fmt.Errorf("client: %s is listed twice", text)
-		}
-		c.replicas[address] = cell.add(address, connections)
-	}
-	c.cells = append(c.cells, cell)
-	return nil
 }
 
 // Warm waits until every connection has been tried once, or ctx ends. It is
 // optional, and keeps handshakes out of the first requests' waits.
 func (c *Client) Warm(ctx context.Context) {
-	for _, replica := range c.replicas {
-		replica.warm(ctx)
+	for _, cell := range c.directory.Load().cells[:len(c.options.Cells)] {
+		for _, replica := range cell.replicas {
+			replica.warm(ctx)
+		}
 	}
 }
 
 // Close ends the connections, and with them any request in progress.
 func (c *Client) Close() {
+	c.changing.Lock()
 	c.close()
+	c.changing.Unlock()
 	c.keepers.Wait()
 }
 

@@ -52,9 +52,10 @@ func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {
 	if err != nil {
 		return nil, err
 	}
-	byCell := make([][]Doubt, len(c.cells))
+	cells := c.directory.Load().cells
+	byCell := make([][]Doubt, len(cells))
 	asking, ctx := errgroup.WithContext(ctx)
-	for i, cell := range c.cells {
+	for i, cell := range cells {
 		asking.Go(func() error { return c.resend(ctx, request{Request: r, repeatable: true, cell: cell}, &byCell[i]) })
 	}
 	if err := asking.Wait(); err != nil {

@@ -69,7 +69,7 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 	hospital := hospitalOf(r.Path)
 	var refused []*replica
 	for {
-		to, conn, err := cmp.Or(r.cell, c.home(hospital, rounds)).pick(refused)
+		to, conn, err := c.connect(cmp.Or(r.cell, c.home(hospital, rounds))).pick(refused)
 		if to == nil {
 			if len(refused) == 0 {
 				last = observed(ctx, Attempt{Start: time.Now(), Err: err})
@@ -79,11 +79,9 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 		last = send(ctx, to, conn, r.Request)
 		switch {
 		case last.HTTP == http.StatusTemporaryRedirect:
-			owner, err := c.replicaAt(last.location)
-			if err != nil {
-				return last, false, fmt.Errorf("redirected: %w", err)
+			if err := c.follow(ctx, hospital, to, last.location); err != nil {
+				return last, false, err
 			}
-			c.homes.Store(hospital, owner.cell)
 		case last.HTTP == http.StatusTooManyRequests, last.Err != nil && ctx.Err() != nil:
 			return last, !r.repeatable, nil
 		case errors.Is(last.Err, h2.ErrUnavailable): // it was not sent
@@ -109,6 +107,7 @@ func (c *Client) DoAt(ctx context.Context, replicaURL, method, path string, in, 
 	if err != nil {
 		return err
 	}
+	c.connect(to.cell)
 	to.warm(ctx)
 	conn, err := to.open()
 	if err != nil {
@@ -116,18 +115,6 @@ func (c *Client) DoAt(ctx context.Context, replicaURL, method, path string, in, 
 	}
 	attempt := send(ctx, to, conn, r)
 	return attempt.decode(out)
-}
-
-// home is the hospital's cell, or else a guess. The guess changes each round, so
-// that one dead cell cannot hide the way to the others.
-func (c *Client) home(hospital string, rounds int) *cell {
-	if hospital == "" {
-		return c.cells[0]
-	}
-	if home, known := c.homes.Load(hospital); known {
-		return home.(*cell)
-	}
-	return c.cells[rounds%len(c.cells)]
 }
 
 func hospitalOf(path string) string {

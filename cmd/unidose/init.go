@@ -8,12 +8,14 @@ import (
 
 	"unidose/internal/config"
 	"unidose/internal/layout"
+	"unidose/internal/load"
 )
 
 func newInitCommand() *cobra.Command {
 	var (
 		options layout.Options
 		outside []string
+		traffic = load.FreshTraffic()
 	)
 	cmd := &cobra.Command{
 		Use:   "init DIR",
@@ -35,6 +37,10 @@ stand-in. Edit DIR/unidose.toml to move nodes to other machines.`,
 				}
 				options.Outside = append(options.Outside, system)
 			}
+			if err := traffic.Validate(); err != nil {
+				return err
+			}
+			options.Weights = traffic.Weights()
 			d, err := layout.Init(args[0], options)
 			if err != nil {
 				return err
@@ -47,6 +53,8 @@ stand-in. Edit DIR/unidose.toml to move nodes to other machines.`,
 	flags := cmd.Flags()
 	flags.IntVar(&options.BasePort, "base-port", layout.DefaultBasePort, "first port; each cell takes 100")
 	flags.IntVar(&options.Cells, "cells", 1, "number of cells of five replicas")
+	flags.IntVar(&traffic.Hospitals, "hospitals", traffic.Hospitals, "spread h001 up to this one evenly over the cells, as load weighs them")
+	flags.Float64Var(&traffic.Skew, "skew", traffic.Skew, "the Zipf exponent of those hospitals")
 	flags.StringVar(&options.Ordering, "ordering", config.OrderingLanes, "lanes or total")
 	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `SYSTEM=HOST:PORT[,ordered][,settle]`; repeatable")
 	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby")

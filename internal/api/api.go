@@ -17,6 +17,8 @@ type Node interface {
 	desk.Replica
 	Status() (status replica.Status, inFlight, inDoubt int)
 	Vouch()
+	// Deployment is the configuration as it is now, with any cells added since the start.
+	Deployment() *config.Deployment
 }
 
 type api struct {
@@ -39,10 +41,11 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 		order:                  {http.MethodPut: a.placeOrder, http.MethodGet: a.getOrder},
 		order + "/resolutions": {http.MethodPost: a.resolve},
 		"/v1/hospitals/{hospital}/patients/{patient}/doses": {http.MethodGet: a.getDoses},
-		"/v1/doubts": {http.MethodGet: a.listDoubts},
-		"/v1/status": {http.MethodGet: a.getStatus},
-		"/v1/vouch":  {http.MethodPost: a.vouch},
-		"/":          nil,
+		"/v1/doubts":    {http.MethodGet: a.listDoubts},
+		"/v1/placement": {http.MethodGet: a.getPlacement},
+		"/v1/status":    {http.MethodGet: a.getStatus},
+		"/v1/vouch":     {http.MethodPost: a.vouch},
+		"/":             nil,
 	} {
 		mux.Handle(pattern, a.route(methods))
 	}
@@ -78,7 +81,7 @@ func (a *api) route(methods methods) http.HandlerFunc {
 			err = handle(w, r, grant)
 		}
 		if err != nil {
-			writeError(w, err)
+			writeError(w, a.redirect(w, r, err))
 		}
 	}
 }

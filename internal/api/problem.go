@@ -36,6 +36,7 @@ var statuses = map[error]int{
 	desk.ErrForbidden:   http.StatusForbidden,
 	desk.ErrNotFound:    http.StatusNotFound,
 	desk.ErrNotInDoubt:  http.StatusConflict,
+	desk.ErrOutOfStep:   http.StatusConflict,
 	desk.ErrTaken:       http.StatusUnprocessableEntity,
 	desk.ErrTooOld:      http.StatusUnprocessableEntity,
 	desk.ErrTooNew:      http.StatusUnprocessableEntity,

@@ -14,7 +14,8 @@ import (
 	"unidose/internal/wire"
 )
 
-// Besides these, a method may return a *pharmacy.FieldError.
+// Besides these, a method may return a *pharmacy.FieldError or an
+// *ElsewhereError.
 var (
 	ErrForbidden   = errors.New("this token does not allow that")
 	ErrNotFound    = errors.New("there is no such order")
@@ -22,6 +23,7 @@ var (
 	ErrTooOld      = errors.New("ordered_at is too long ago for a new order")
 	ErrTooNew      = errors.New("ordered_at is too far ahead")
 	ErrNotInDoubt  = errors.New("that call is not in doubt")
+	ErrOutOfStep   = errors.New("the move is not at the stage for that")
 	ErrOverloaded  = errors.New("the cell, or this hospital's or this bin's share of it, is full; send it again")
 	ErrUnavailable = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
 )
@@ -49,7 +51,9 @@ func (d Desk) Place(ctx context.Context, grant access.Grant, order pharmacy.Orde
 		return nil, err
 	}
 	command := &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}
-	answer := d.Replica.Do(ctx, &replica.Request{Group: order.Hospital, Command: command}, wait)
+	answer := hold(ctx, wait, func(wait time.Duration) replica.Answer {
+		return d.Replica.Do(ctx, &replica.Request{Group: order.Hospital, Command: command}, wait)
+	})
 	if err := refusal(answer); err != nil {
 		return nil, err
 	}
@@ -102,8 +106,11 @@ func Allow(grant access.Grant, role access.Role, hospital string) error {
 	return nil
 }
 
+// read reads a hospital that this cell owns, or with "" the cell itself.
 func (d Desk) read(ctx context.Context, hospital string, wait time.Duration, read func(*engine.Engine, uint64) bool) error {
-	return refusal(d.Replica.Do(ctx, &replica.Request{Group: hospital, Read: read}, wait))
+	return refusal(hold(ctx, wait, func(wait time.Duration) replica.Answer {
+		return d.Replica.Do(ctx, &replica.Request{Group: hospital, Read: read, OwnedOnly: hospital != ""}, wait)
+	}))
 }
 
 var refusals = map[engine.Refusal]error{
@@ -113,11 +120,16 @@ var refusals = map[engine.Refusal]error{
 	engine.TooNew:     ErrTooNew,
 	engine.Overloaded: ErrOverloaded,
 	engine.NotInDoubt: ErrNotInDoubt,
+	engine.Moving:     ErrUnavailable,
+	engine.OutOfStep:  ErrOutOfStep,
 }
 
 func refusal(answer replica.Answer) error {
 	if answer.Unavailable {
 		return ErrUnavailable
+	}
+	if answer.Refusal == engine.Elsewhere {
+		return &ElsewhereError{answer.Cell}
 	}
 	return refusals[answer.Refusal]
 }

@@ -13,6 +13,8 @@ type Receipt struct {
 	// flight, or else its record, an encoded wire.Task.
 	Position uint64
 	Record   []byte
+	// Owner is the cell to ask, after Elsewhere.
+	Owner string
 }
 
 // Refusal says why a command changed nothing.
@@ -29,6 +31,12 @@ const (
 	// Overloaded: the cell, the group's share of it, or one of the lanes is full.
 	Overloaded
 	NotInDoubt
+	// Elsewhere: another cell owns the group.
+	Elsewhere
+	// Moving: the group is between two cells, for a moment.
+	Moving
+	// OutOfStep: the move is not at the stage for that step.
+	OutOfStep
 )
 
 const (
@@ -41,6 +49,9 @@ const (
 )
 
 func (e *Engine) admit(admit *wire.Admit) Receipt {
+	if refusal := e.Serves(admit.Group); refusal != Accepted {
+		return Receipt{Refusal: refusal, Owner: e.Owner(admit.Group)}
+	}
 	program, err := e.rules.Start(admit.Request)
 	if err != nil {
 		return Receipt{Refusal: Malformed}
@@ -48,8 +59,11 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if receipt, known := e.resend(admit, program); known {
 		return receipt
 	}
+	if e.stage(admit.Group) == wire.Move_FROZEN {
+		return Receipt{Refusal: Moving}
+	}
 	plan := program.Plan()
-	if refusal := e.checkDate(plan.DatedNS); refusal != Accepted {
+	if refusal := e.checkDate(admit.Group, plan.DatedNS); refusal != Accepted {
 		return Receipt{Refusal: refusal}
 	}
 	if !e.share.Room(admit.Group, int(e.state.Settings.GetMaxInFlight())) || e.anyLaneFull(admit.Group, plan) {
@@ -90,12 +104,12 @@ func (e *Engine) resend(admit *wire.Admit, program Program) (receipt Receipt, kn
 
 // checkDate is what makes it safe to forget a record: by then a resend is too
 // old. The second bound holds even if the window has since been widened.
-func (e *Engine) checkDate(datedNS int64) Refusal {
+func (e *Engine) checkDate(group string, datedNS int64) Refusal {
 	const nsPerMS = int64(time.Millisecond)
 	state, settings := e.state, e.state.Settings
 	switch {
 	case datedNS < (state.NowMs-settings.GetWindowMs())*nsPerMS,
-		datedNS <= (state.ForgottenMs+settings.GetAheadMs())*nsPerMS:
+		datedNS <= (e.forgottenMS(group)+settings.GetAheadMs())*nsPerMS:
 		return TooOld
 	case datedNS > (state.NowMs+settings.GetAheadMs())*nsPerMS:
 		return TooNew

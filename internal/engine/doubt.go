@@ -37,6 +37,9 @@ func (c *call) canBeOvertaken() bool {
 }
 
 func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
+	if group, _, _ := ParseCall(resolve.GetReply().GetCall()); e.Serves(group) == Elsewhere {
+		return Receipt{Refusal: Elsewhere, Owner: e.Owner(group)}
+	}
 	call := e.bound[resolve.GetReply().GetCall()]
 	if call == nil || !call.inDoubt() {
 		return Receipt{Refusal: NotInDoubt}

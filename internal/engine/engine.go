@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"unidose/internal/fair"
+	"unidose/internal/placement"
 	"unidose/internal/wire"
 )
 
@@ -25,6 +26,8 @@ type Engine struct {
 	state   *wire.EngineState
 	systems []*system
 	stampUS int64
+	// founding is kept in the table.
+	founding *placement.Founding
 
 	// Everything below follows from the saved state, and Restore rebuilds it.
 	tasks  btree.Map[uint64, *Task]
@@ -56,6 +59,7 @@ func (e *Engine) Begin(entry *wire.Entry) {
 	if entry.Settings != nil {
 		e.configure(entry.Settings)
 	}
+	e.found(entry.Placement)
 	if entry.TickMs != 0 {
 		e.tick(entry.TickMs)
 	}
@@ -76,6 +80,8 @@ func (e *Engine) Apply(command *wire.Command) Receipt {
 		e.forwarded(kind.Forwarded)
 	case *wire.Command_Resolve:
 		return e.resolve(kind.Resolve)
+	case *wire.Command_Move:
+		return Receipt{Refusal: e.moveStep(kind.Move)}
 	}
 	return Receipt{}
 }

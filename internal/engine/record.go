@@ -22,16 +22,21 @@ func indexKey(group, id string) string { return "i" + group + "/" + id }
 // end turns a decided task into a record.
 func (e *Engine) end(task *Task) {
 	task.EndedMs = e.state.NowMs
-	record := wire.Marshal(task.Task)
-	e.state.LastSlot++
-	slot := slotKey(e.state.LastSlot)
-	e.table.set(slot, record)
-	e.table.set(indexKey(task.Group, task.Id), []byte(slot))
-
+	record := e.file(task.Task)
 	e.tasks.Delete(task.Position)
 	delete(e.byName, taskName{task.Group, task.Id})
 	e.share.Release(task.Group)
 	e.ended = append(e.ended, Ended{task.Position, record})
+}
+
+// file puts a record in the next slot, and returns it encoded.
+func (e *Engine) file(record *wire.Task) []byte {
+	encoded := wire.Marshal(record)
+	e.state.LastSlot++
+	slot := slotKey(e.state.LastSlot)
+	e.table.set(slot, encoded)
+	e.table.set(indexKey(record.Group, record.Id), []byte(slot))
+	return encoded
 }
 
 func (e *Engine) storedRecord(group, id string) []byte {
@@ -72,7 +77,9 @@ func (e *Engine) expire(limit int) {
 			return
 		}
 		e.oldest.program.Forget(e.Store(record.Group))
-		e.table.set(indexKey(record.Group, record.Id), nil)
+		if !record.Superseded {
+			e.table.set(indexKey(record.Group, record.Id), nil)
+		}
 		e.table.set(slot, nil)
 		state.ExpiredSlot++
 		state.ForgottenMs = max(state.ForgottenMs, record.EndedMs)

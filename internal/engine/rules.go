@@ -1,5 +1,7 @@
 package engine
 
+import "unidose/internal/wire"
+
 // Rules say what tasks mean. Like the engine, they must be deterministic.
 type Rules interface {
 	// Systems lists the outside systems. Elsewhere a system is its index here.
@@ -27,6 +29,9 @@ type Program interface {
 	// Run takes the task from the top as far as it can go. It is called again
 	// whenever that may be further, so its steps must bear repeating.
 	Run(task *Task) Outcome
+	// Adopt puts in the store what the task left in another cell's, going by its
+	// record. Here that counts as done at the position given.
+	Adopt(record *wire.Task, position uint64, store Store)
 	// Forget removes what the task left in the store, now that its record expires.
 	Forget(store Store)
 }

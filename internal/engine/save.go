@@ -18,6 +18,11 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 	if err := e.state.UnmarshalVT(saved); err != nil {
 		return nil, fmt.Errorf("decoding the engine: %w", err)
 	}
+	if len(saved) > 0 {
+		if err := e.restoreFounding(); err != nil {
+			return nil, err
+		}
+	}
 	for i, described := range rules.Systems() {
 		epoch := &wire.Epoch{}
 		if i < len(e.state.Epochs) {

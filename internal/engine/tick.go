@@ -30,6 +30,7 @@ func (e *Engine) tick(nowMS int64) {
 			e.trySettle(call)
 		}
 	}
+	e.thaw()
 	e.expire(expiriesPerTick)
 }
 

@@ -43,6 +43,9 @@ type Options struct {
 	Outside []Outside
 	// Standby gives every system a second shim.
 	Standby bool
+	// Weights has the share of the orders that each known hospital is expected to
+	// send. They are spread evenly by it, and all others by a hash.
+	Weights map[string]float64
 }
 
 // Init makes a deployment in dir, which may exist but must not hold one. Options
@@ -62,7 +65,11 @@ func Init(dir string, options Options) (*config.Deployment, error) {
 	if err := makeDataFolders(d); err != nil {
 		return nil, err
 	}
-	if _, err := keys.NewAuthority(dir); err != nil {
+	authority, err := keys.NewAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := writePlacement(d, authority, options.Weights); err != nil {
 		return nil, err
 	}
 	if err := IssueKeys(d); err != nil {

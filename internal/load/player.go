@@ -46,6 +46,9 @@ func (p Player) Play(ctx context.Context, events iter.Seq[Event]) (Progress, err
 		return Progress{}, err
 	}
 	p.Client.Warm(ctx)
+	if p.Client.Cells() > 1 {
+		_ = p.Client.LearnPlacement(ctx) // Without it, each hospital's first order is redirected.
+	}
 	run := &play{Player: p, start: time.Now(), history: file}
 
 	playing, stop := context.WithCancel(ctx)

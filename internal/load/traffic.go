@@ -139,6 +139,15 @@ func (g *generator) roundGapMS() float64 {
 // toMicrosecond rounds down, so that a trace file is short and still in order.
 func toMicrosecond(ms float64) float64 { return math.Floor(ms*1000) / 1000 }
 
+// Weights returns each hospital's share of the traffic, up to a common factor.
+func (t Traffic) Weights() map[string]float64 {
+	weights := make(map[string]float64, t.Hospitals)
+	for k := range t.Hospitals {
+		weights[hospitalName(t.FirstHospital+k)] = zipfWeight(k, t.Skew)
+	}
+	return weights
+}
+
 func hospitalName(number int) string { return fmt.Sprintf("h%03d", number) }
 
 // round returns the next patient's orders.

@@ -10,10 +10,12 @@ import (
 // running totals of the weights. (rand.Zipf needs an exponent above 1.)
 type zipf []float64
 
+func zipfWeight(k int, exponent float64) float64 { return math.Pow(float64(k+1), -exponent) }
+
 func newZipf(n int, exponent float64) zipf {
 	totals, total := make(zipf, n), 0.0
 	for k := range totals {
-		total += math.Pow(float64(k+1), -exponent)
+		total += zipfWeight(k, exponent)
 		totals[k] = total
 	}
 	return totals

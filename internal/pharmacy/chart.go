@@ -40,12 +40,19 @@ func (o *order) recentDoses(task *engine.Task) []*wire.Dose {
 	return dosesSince(store, o.Patient, task.Position, o.OrderedAtNs-store.WindowNS())
 }
 
-func (o *order) chartDose(task *engine.Task) {
-	store := task.Store()
+func (o *order) chartDose(store engine.Store, orderID string, position uint64) {
 	writeChart(store, o.Patient, append(readChart(store, o.Patient), &wire.Dose{
-		Position: task.Position, OrderId: task.Id, Drug: o.Drug, Quantity: o.Quantity,
+		Position: position, OrderId: orderID, Drug: o.Drug, Quantity: o.Quantity,
 		OrderedAt: o.OrderedAt, OrderedAtNs: o.OrderedAtNs,
 	}))
+}
+
+// Adopt implements engine.Program. An order that released a dose always ends
+// dispensed, so a hospital's charts follow from its records.
+func (o *order) Adopt(record *wire.Task, position uint64, store engine.Store) {
+	if record.Result == Dispensed {
+		o.chartDose(store, record.Id, position)
+	}
 }
 
 // Forget implements engine.Program. Retention outlasts every dose's use, so the

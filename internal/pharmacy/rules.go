@@ -61,7 +61,7 @@ func (o *order) Run(task *engine.Task) engine.Outcome {
 		return rejected("out_of_stock")
 	}
 	if task.HoldsSubject {
-		o.chartDose(task)
+		o.chartDose(task.Store(), task.Id, task.Position)
 		task.LeaveSubject()
 	}
 

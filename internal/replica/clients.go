@@ -33,6 +33,8 @@ type Request struct {
 	// Read is given the position of the last task ahead of the request, and is
 	// called after each entry until it returns true. It must not change the engine.
 	Read func(e *engine.Engine, position uint64) (done bool)
+	// OwnedOnly refuses the Read, as an Admit would be, unless the cell owns Group.
+	OwnedOnly bool
 	// Owner is for whoever submitted it.
 	Owner any
 
@@ -49,6 +51,8 @@ type Answer struct {
 	// Record is an Admit's task, an encoded wire.Task. If the request was
 	// cancelled, the task may not have ended.
 	Record []byte
+	// Cell is the one to ask, after engine.Elsewhere.
+	Cell string
 }
 
 type clients struct {
@@ -117,7 +121,9 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 	case request.answered:
 	case request.Read != nil && len(c.reading) >= maxReading:
 		// Let it try, since most reads need not wait.
-		r.answer(Answer{Request: request, Unavailable: !request.Read(r.engine, r.engine.LastPosition())})
+		if request.position = r.engine.LastPosition(); !r.tryRead(request) {
+			r.answer(Answer{Request: request, Unavailable: true})
+		}
 	case request.Read != nil:
 		request.position, request.reading = r.engine.LastPosition(), true
 		c.reading = append(c.reading, request)
@@ -130,7 +136,7 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 			r.Cancel(request)
 		}
 	default:
-		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record})
+		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record, Cell: receipt.Owner})
 	}
 }
 
@@ -142,13 +148,21 @@ func (r *Replica) answerWatchers(ended engine.Ended) {
 }
 
 func (r *Replica) retryReads() {
-	r.clients.reading = slices.DeleteFunc(r.clients.reading, func(request *Request) bool {
-		if !request.Read(r.engine, request.position) {
-			return false
-		}
-		r.answer(Answer{Request: request})
-		return true
-	})
+	r.clients.reading = slices.DeleteFunc(r.clients.reading, r.tryRead)
+}
+
+// tryRead asks who owns the group at the moment of reading, and not of entering
+// the log: it may have moved on, and its new cell have acknowledged an order.
+func (r *Replica) tryRead(request *Request) (answered bool) {
+	answer := Answer{Request: request}
+	if request.OwnedOnly {
+		answer.Refusal, answer.Cell = r.engine.Serves(request.Group), r.engine.Owner(request.Group)
+	}
+	if answer.Refusal == engine.Accepted && !request.Read(r.engine, r.engine.ReadPosition(request.Group, request.position)) {
+		return false
+	}
+	r.answer(answer)
+	return true
 }
 
 func (r *Replica) serving() bool {

@@ -54,6 +54,9 @@ func (r *Replica) lead() {
 		if !r.Settings.EqualVT(r.engine.Settings()) {
 			entry.Settings = r.Settings
 		}
+		if r.engine.Founding() == nil {
+			entry.Placement = r.Placement
+		}
 	}
 	taken := 0
 	for bytes := 0; taken < len(l.queue) && bytes < maxEntryBytes; taken++ {

@@ -36,6 +36,8 @@ type Config struct {
 	Rules engine.Rules
 	// Settings go into the log whenever this replica leads and the cell's differ.
 	Settings *wire.Settings
+	// Placement goes into the log if the cell has none yet.
+	Placement *wire.Placement
 	// Life must be random, and new at every start.
 	Life uint64
 	// Election is how long a leader may be silent, and Silence how long a shim may.

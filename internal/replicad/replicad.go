@@ -10,10 +10,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"unidose/internal/config"
 	"unidose/internal/keys"
+	"unidose/internal/layout"
 	"unidose/internal/loop"
 	"unidose/internal/pharmacy"
 	"unidose/internal/replica"
@@ -25,6 +27,7 @@ import (
 // Node is a running replica.
 type Node struct {
 	deployment *config.Deployment
+	latest     atomic.Pointer[config.Deployment]
 	cell       *config.Cell
 	id         uint64
 	identity   *keys.Identity
@@ -84,21 +87,30 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx, advance, n.flush)) })
 	n.workers.Go(n.writeLog)
 	n.workers.Go(n.writeCheckpoints)
+	n.latest.Store(deployment)
+	go deployment.Watch(n.ctx, n.latest.Store)
 	n.connect(listener)
 	return n, nil
 }
 
+// Deployment returns the configuration as its file now has it. The node itself
+// goes by the one that it started with.
+func (n *Node) Deployment() *config.Deployment { return n.latest.Load() }
+
 func (n *Node) member(id uint64) config.Replica { return n.cell.Replicas[id-1] }
 
 func (n *Node) openCore() error {
+	founding, err := layout.ReadPlacement(n.deployment)
+	if err != nil {
+		return err
+	}
 	var saved replica.Saved
-	var err error
 	if n.store, saved, err = store.Open(StoreOptions(n.deployment, n.member(n.id), n.stop)); err != nil {
 		return err
 	}
 	d := n.deployment
 	n.core, err = replica.New(replica.Config{
-		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Life: rand.Uint64(),
+		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Placement: founding, Life: rand.Uint64(),
 		Settings: &wire.Settings{
 			Total:    d.Ordering == config.OrderingTotal,
 			WindowMs: d.Orders.Window.Milliseconds(), AheadMs: d.Orders.Ahead.Milliseconds(),

@@ -30,6 +30,8 @@ type Entry struct {
 	StampUs int64 `protobuf:"varint,1,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
 	// Settings change results, so they too pass through the log.
 	Settings *Settings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Only the first in the log counts.
+	Placement *Placement `protobuf:"bytes,12,opt,name=placement,proto3" json:"placement,omitempty"`
 	// Unless zero, a tick: the median of at least three replicas' clocks.
 	TickMs        int64       `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
 	Proposals     []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
@@ -77,6 +79,13 @@ func (x *Entry) GetStampUs() int64 {
 func (x *Entry) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Entry) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
 	}
 	return nil
 }
@@ -267,6 +276,7 @@ type Command struct {
 	//	*Command_CloseEpoch
 	//	*Command_Forwarded
 	//	*Command_Resolve
+	//	*Command_Move
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -363,6 +373,15 @@ func (x *Command) GetResolve() *Resolve {
 	return nil
 }
 
+func (x *Command) GetMove() *MoveStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -391,6 +410,10 @@ type Command_Resolve struct {
 	Resolve *Resolve `protobuf:"bytes,6,opt,name=resolve,proto3,oneof"`
 }
 
+type Command_Move struct {
+	Move *MoveStep `protobuf:"bytes,12,opt,name=move,proto3,oneof"`
+}
+
 func (*Command_Admit) isCommand_Kind() {}
 
 func (*Command_Reply) isCommand_Kind() {}
@@ -402,6 +425,8 @@ func (*Command_CloseEpoch) isCommand_Kind() {}
 func (*Command_Forwarded) isCommand_Kind() {}
 
 func (*Command_Resolve) isCommand_Kind() {}
+
+func (*Command_Move) isCommand_Kind() {}
 
 // Admit asks for a task. Its id is unique within its group.
 type Admit struct {
@@ -824,10 +849,11 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\aunidose\"\x9b\x01\n" +
+	"\tlog.proto\x12\aunidose\x1a\x0fplacement.proto\"\xcd\x01\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12-\n" +
-	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x17\n" +
+	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
+	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\"\xdf\x01\n" +
 	"\bSettings\x12\x14\n" +
@@ -844,7 +870,7 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xb0\x02\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xd9\x02\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x123\n" +
@@ -853,7 +879,8 @@ const file_log_proto_rawDesc = "" +
 	"\vclose_epoch\x18\x04 \x01(\v2\x13.unidose.CloseEpochH\x00R\n" +
 	"closeEpoch\x122\n" +
 	"\tforwarded\x18\x05 \x01(\v2\x12.unidose.ForwardedH\x00R\tforwarded\x12,\n" +
-	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolveB\x06\n" +
+	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12'\n" +
+	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04moveB\x06\n" +
 	"\x04kind\"G\n" +
 	"\x05Admit\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x0e\n" +
@@ -913,23 +940,27 @@ var file_log_proto_goTypes = []any{
 	(*CloseEpoch)(nil), // 7: unidose.CloseEpoch
 	(*Forwarded)(nil),  // 8: unidose.Forwarded
 	(*Resolve)(nil),    // 9: unidose.Resolve
+	(*Placement)(nil),  // 10: unidose.Placement
+	(*MoveStep)(nil),   // 11: unidose.MoveStep
 }
 var file_log_proto_depIdxs = []int32{
 	1,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	2,  // 1: unidose.Entry.proposals:type_name -> unidose.Proposal
-	3,  // 2: unidose.Proposal.commands:type_name -> unidose.Command
-	4,  // 3: unidose.Command.admit:type_name -> unidose.Admit
-	5,  // 4: unidose.Command.reply:type_name -> unidose.Reply
-	6,  // 5: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	7,  // 6: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	8,  // 7: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	9,  // 8: unidose.Command.resolve:type_name -> unidose.Resolve
-	5,  // 9: unidose.Resolve.reply:type_name -> unidose.Reply
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	2,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
+	3,  // 3: unidose.Proposal.commands:type_name -> unidose.Command
+	4,  // 4: unidose.Command.admit:type_name -> unidose.Admit
+	5,  // 5: unidose.Command.reply:type_name -> unidose.Reply
+	6,  // 6: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	7,  // 7: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	8,  // 8: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	9,  // 9: unidose.Command.resolve:type_name -> unidose.Resolve
+	11, // 10: unidose.Command.move:type_name -> unidose.MoveStep
+	5,  // 11: unidose.Resolve.reply:type_name -> unidose.Reply
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -937,6 +968,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_placement_proto_init()
 	file_log_proto_msgTypes[3].OneofWrappers = []any{
 		(*Command_Admit)(nil),
 		(*Command_Reply)(nil),
@@ -944,6 +976,7 @@ func file_log_proto_init() {
 		(*Command_CloseEpoch)(nil),
 		(*Command_Forwarded)(nil),
 		(*Command_Resolve)(nil),
+		(*Command_Move)(nil),
 	}
 	file_log_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

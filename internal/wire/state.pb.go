@@ -174,7 +174,9 @@ type EngineState struct {
 	// The latest epoch of each system.
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// In position order.
-	Tasks         []*Task `protobuf:"bytes,9,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Tasks []*Task `protobuf:"bytes,9,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// The groups that have been part of a move, in order of name.
+	Groups        []*Group `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *EngineState) GetEpochs() []*Epoch {
 func (x *EngineState) GetTasks() []*Task {
 	if x != nil {
 		return x.Tasks
+	}
+	return nil
+}
+
+func (x *EngineState) GetGroups() []*Group {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -450,10 +459,14 @@ type Task struct {
 	// A number that the rules worked out and must not work out again.
 	Memo int64 `protobuf:"varint,10,opt,name=memo,proto3" json:"memo,omitempty"`
 	// One for each system.
-	Calls         []*Call    `protobuf:"bytes,11,rep,name=calls,proto3" json:"calls,omitempty"`
-	Result        string     `protobuf:"bytes,12,opt,name=result,proto3" json:"result,omitempty"`
-	Reason        string     `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
-	Resolutions   []*Resolve `protobuf:"bytes,14,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	Calls       []*Call    `protobuf:"bytes,11,rep,name=calls,proto3" json:"calls,omitempty"`
+	Result      string     `protobuf:"bytes,12,opt,name=result,proto3" json:"result,omitempty"`
+	Reason      string     `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
+	Resolutions []*Resolve `protobuf:"bytes,14,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// The record came from another cell.
+	Copied bool `protobuf:"varint,20,opt,name=copied,proto3" json:"copied,omitempty"`
+	// A later record has its id.
+	Superseded    bool `protobuf:"varint,21,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +597,20 @@ func (x *Task) GetResolutions() []*Resolve {
 		return x.Resolutions
 	}
 	return nil
+}
+
+func (x *Task) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+func (x *Task) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 type Call struct {
@@ -928,14 +955,14 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\tlog.proto\"z\n" +
+	"\vstate.proto\x12\aunidose\x1a\tlog.proto\x1a\x0fplacement.proto\"z\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
-	"\x06engine\x18\x05 \x01(\fR\x06engine\"\xbe\x02\n" +
+	"\x06engine\x18\x05 \x01(\fR\x06engine\"\xe6\x02\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12\x14\n" +
@@ -945,7 +972,8 @@ const file_state_proto_rawDesc = "" +
 	"\fexpired_slot\x18\x06 \x01(\x04R\vexpiredSlot\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12&\n" +
 	"\x06epochs\x18\b \x03(\v2\x0e.unidose.EpochR\x06epochs\x12#\n" +
-	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\"\xf2\x01\n" +
+	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12&\n" +
+	"\x06groups\x18\f \x03(\v2\x0e.unidose.GroupR\x06groups\"\xf2\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -958,7 +986,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\x8f\x03\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xc7\x03\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -975,7 +1003,11 @@ const file_state_proto_rawDesc = "" +
 	"\x05calls\x18\v \x03(\v2\r.unidose.CallR\x05calls\x12\x16\n" +
 	"\x06result\x18\f \x01(\tR\x06result\x12\x16\n" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x122\n" +
-	"\vresolutions\x18\x0e \x03(\v2\x10.unidose.ResolveR\vresolutions\"\xc1\x02\n" +
+	"\vresolutions\x18\x0e \x03(\v2\x10.unidose.ResolveR\vresolutions\x12\x16\n" +
+	"\x06copied\x18\x14 \x01(\bR\x06copied\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x15 \x01(\bR\n" +
+	"superseded\"\xc1\x02\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -1041,24 +1073,26 @@ var file_state_proto_goTypes = []any{
 	(*LogHead)(nil),     // 8: unidose.LogHead
 	(*Marker)(nil),      // 9: unidose.Marker
 	(*Settings)(nil),    // 10: unidose.Settings
-	(*Resolve)(nil),     // 11: unidose.Resolve
+	(*Group)(nil),       // 11: unidose.Group
+	(*Resolve)(nil),     // 12: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
 	10, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
 	3,  // 1: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	5,  // 2: unidose.EngineState.tasks:type_name -> unidose.Task
-	4,  // 3: unidose.Epoch.stream:type_name -> unidose.Vote
-	6,  // 4: unidose.Task.calls:type_name -> unidose.Call
-	11, // 5: unidose.Task.resolutions:type_name -> unidose.Resolve
-	0,  // 6: unidose.Call.stage:type_name -> unidose.Call.Stage
-	7,  // 7: unidose.Call.binding:type_name -> unidose.Binding
-	9,  // 8: unidose.LogHead.marker:type_name -> unidose.Marker
-	9,  // 9: unidose.LogHead.inherited:type_name -> unidose.Marker
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 3: unidose.EngineState.groups:type_name -> unidose.Group
+	4,  // 4: unidose.Epoch.stream:type_name -> unidose.Vote
+	6,  // 5: unidose.Task.calls:type_name -> unidose.Call
+	12, // 6: unidose.Task.resolutions:type_name -> unidose.Resolve
+	0,  // 7: unidose.Call.stage:type_name -> unidose.Call.Stage
+	7,  // 8: unidose.Call.binding:type_name -> unidose.Binding
+	9,  // 9: unidose.LogHead.marker:type_name -> unidose.Marker
+	9,  // 10: unidose.LogHead.inherited:type_name -> unidose.Marker
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1067,6 +1101,7 @@ func file_state_proto_init() {
 		return
 	}
 	file_log_proto_init()
+	file_placement_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"unidose/internal/placement"
+)
+
+const (
+	// learnGap keeps a burst of redirects from becoming a burst of questions.
+	learnGap     = 100 * time.Millisecond
+	learnTimeout = 2 * time.Second
+)
+
+// A directory is the cells that a client knows. It is replaced, never changed.
+type directory struct {
+	cells    []*cell
+	replicas map[string]*replica // by HOST:PORT
+	// placement is nil, and named empty, until a replica has been asked.
+	placement *placement.Map
+	named     map[string]*cell
+}
+
+// addCell returns the cell that has these replicas, which it adds if need be.
+func (d *directory) addCell(urls []string, connections int) (*cell, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("client: a cell has no replicas")
+	}
+	addresses := make([]string, len(urls))
+	for i, text := range urls {
+		var err error
+		if addresses[i], err = addressOf(text); err != nil {
+			return nil, err
+		}
+		if known := d.replicas[addresses[i]]; known != nil {
+			return known.cell, nil
+		}
+	}
+	cell := newCell()
+	for _, address := range addresses {
+		d.replicas[address] = cell.add(address, connections)
+	}
+	d.cells = append(d.cells, cell)
+	return cell, nil
+}
+
+// LearnPlacement asks where the hospitals are, so that even their first requests
+// go to the right cell. It is optional: a client that is redirected does the same.
+func (c *Client) LearnPlacement(ctx context.Context) (err error) {
+	for _, cell := range c.directory.Load().cells {
+		for _, replica := range cell.replicas {
+			if err = c.learnFrom(ctx, replica); err == nil {
+				return nil
+			}
+		}
+	}
+	return err
+}
+
+// Cells counts the cells that the client knows.
+func (c *Client) Cells() int { return len(c.directory.Load().cells) }
+
+// CellOf returns the name of the cell that the hospital was in when the client
+// last learnt the placement, or "" if it never has.
+func (c *Client) CellOf(hospital string) string {
+	if where := c.directory.Load().placement; where != nil {
+		return where.Cell(hospital)
+	}
+	return ""
+}
+
+// learnFrom also adds the cells that the client was not told of. It is safe to
+// give them the token, because they must prove themselves to the same authority.
+func (c *Client) learnFrom(ctx context.Context, from *replica) error {
+	ctx, cancel := context.WithTimeout(WithObserver(ctx, func(Attempt) {}), learnTimeout)
+	defer cancel()
+	where := &placement.Map{}
+	if err := c.DoAt(ctx, "https://"+from.address, http.MethodGet, "/v1/placement", nil, where); err != nil {
+		return err
+	}
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	old := c.directory.Load()
+	next := &directory{cells: slices.Clone(old.cells), replicas: maps.Clone(old.replicas), placement: where, named: map[string]*cell{}}
+	for _, name := range slices.Sorted(maps.Keys(where.Cells)) {
+		var err error
+		if next.named[name], err = next.addCell(where.Cells[name], c.options.Connections); err != nil {
+			return err
+		}
+	}
+	c.directory.Store(next)
+	return nil
+}
+
+// follow notes the cell that a replica has sent the hospital's client to.
+func (c *Client) follow(ctx context.Context, hospital string, from *replica, location string) error {
+	c.learning.Lock()
+	defer c.learning.Unlock()
+	owner, unknown := c.replicaAt(location)
+	if unknown != nil || c.directory.Load().placement == nil && time.Since(c.askedAt) > learnGap {
+		err := c.learnFrom(ctx, from)
+		c.askedAt = time.Now()
+		if unknown != nil && err != nil && unavailable(err) {
+			return nil // Another replica will redirect it again, and may be able to say more.
+		}
+		owner, unknown = c.replicaAt(location)
+	}
+	if unknown != nil {
+		return fmt.Errorf("redirected: %w", unknown)
+	}
+	c.homes.Store(hospital, owner.cell)
+	return nil
+}
+
+func unavailable(err error) bool {
+	problem, ok := errors.AsType[*Problem](err)
+	return !ok || problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError
+}
+
+// home is the hospital's cell, or else a guess. The guess changes each round, so
+// that one dead cell cannot hide the way to the others.
+func (c *Client) home(hospital string, rounds int) *cell {
+	known := c.directory.Load()
+	if hospital == "" {
+		return known.cells[0]
+	}
+	if home, redirected := c.homes.Load(hospital); redirected {
+		return home.(*cell)
+	}
+	if known.placement != nil {
+		if home := known.named[known.placement.Cell(hospital)]; home != nil {
+			return home
+		}
+	}
+	return known.cells[rounds%len(known.cells)]
+}
+
+// connect starts a cell's connections. A cell that the client only learnt of gets
+// none until it is needed.
+func (c *Client) connect(cell *cell) *cell {
+	cell.connected.Do(func() {
+		c.changing.Lock()
+		defer c.changing.Unlock()
+		if c.closed.Err() != nil {
+			return
+		}
+		for _, replica := range cell.replicas {
+			for _, link := range replica.links {
+				c.keepers.Go(func() { link.keep(c.closed, replica.address, c.options) })
+			}
+		}
+	})
+	return cell
+}

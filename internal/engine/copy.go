@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"fmt"
+
+	"unidose/internal/wire"
+)
+
+// A scan, and the copy of what it found, run between a cell's entries. These keep
+// each to about a millisecond.
+const (
+	maxScanSlots   = 256
+	maxPageRecords = 64
+)
+
+// scan calls visit with the records in the slots after that one, until visit
+// returns false or the scan has run its length. It returns the last slot visited.
+func (e *Engine) scan(after uint64, visit func(slot uint64, record *wire.Task, encoded []byte) bool) (through uint64) {
+	through = max(after, e.state.ExpiredSlot)
+	for more, slots := true, 0; more && slots < maxScanSlots && through < e.state.LastSlot; slots++ {
+		through++
+		record, encoded := &wire.Task{}, e.table.get(slotKey(through))
+		if err := record.UnmarshalVTUnsafe(encoded); err != nil || encoded == nil {
+			e.table.fail(fmt.Errorf("the record in slot %d is missing or damaged: %v", through, err))
+			break
+		}
+		more = visit(through, record, encoded)
+	}
+	return through
+}
+
+// Page returns the next of a group's records for its destination, or nil unless
+// this cell is the source of a move of that group.
+func (e *Engine) Page(name string, after uint64) *wire.Page {
+	group := e.outgoing(e.group(name).GetMove())
+	if group == nil || after > e.state.LastSlot {
+		return nil
+	}
+	page := &wire.Page{Move: group.Move, After: after, ForgottenMs: e.forgottenMS(name)}
+	page.Through = e.scan(after, func(_ uint64, record *wire.Task, encoded []byte) bool {
+		if record.Group == name && !record.Superseded {
+			page.Records = append(page.Records, encoded)
+		}
+		return len(page.Records) < maxPageRecords
+	})
+	page.Last = page.Through == e.state.LastSlot && e.drained(name)
+	return page
+}
+
+// Export is the records of the tasks that ended in this cell, from a run of slots.
+type Export struct {
+	// Slots[i] holds Records[i], an encoded wire.Task.
+	Slots   []uint64
+	Records [][]byte
+	// Through is the last slot looked at, Last the cell's newest, and Expired the
+	// newest that is gone.
+	Through, Last, Expired uint64
+}
+
+// Export leaves out what was copied here, so that each task is exported by one cell.
+func (e *Engine) Export(after uint64) Export {
+	export := Export{Last: e.state.LastSlot, Expired: e.state.ExpiredSlot}
+	export.Through = e.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
+		if !record.Copied {
+			export.Slots, export.Records = append(export.Slots, slot), append(export.Records, encoded)
+		}
+		return true
+	})
+	return export
+}
+
+// copyPage takes a page that leaves no gap after those before it. A final record
+// is true wherever it is kept, so nothing is taken back if the move is undone, and
+// the next attempt goes on from there.
+func (e *Engine) copyPage(page *wire.Page) Refusal {
+	move := page.GetMove()
+	group := e.groupOrFounding(move.GetGroup())
+	copied := group.CopiedThrough
+	if group.CopiedFrom != move.GetFrom() {
+		copied = 0
+	}
+	if move.GetTo() != e.cell || move.From == e.cell || group.Home.Cell == e.cell ||
+		move.Version <= group.Home.Version || move.Version < group.Move.GetVersion() || page.After > copied {
+		return OutOfStep
+	}
+	records, programs, ok := e.decodePage(page)
+	if !ok {
+		return Malformed
+	}
+	for i, record := range records {
+		e.adopt(group, record, programs[i])
+	}
+	e.expire(len(records))
+
+	group.CopiedFrom, group.CopiedThrough = move.From, max(copied, page.Through)
+	group.ForgottenMs = max(group.ForgottenMs, page.ForgottenMs)
+	if page.Last {
+		group.Move = atStage(move, wire.Move_COPIED)
+	} else if !sameMove(group.Move, move) {
+		group.Move = atStage(move, wire.Move_COPYING)
+	}
+	e.keep(group)
+	return Accepted
+}
+
+func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []Program, ok bool) {
+	for _, encoded := range page.Records {
+		record := &wire.Task{}
+		if record.UnmarshalVT(encoded) != nil || record.Group != page.Move.Group ||
+			record.EndedMs == 0 || record.Superseded || len(record.Calls) != len(e.systems) {
+			return nil, nil, false
+		}
+		program, err := e.rules.Start(record.Request)
+		if err != nil {
+			return nil, nil, false
+		}
+		records, programs = append(records, record), append(programs, program)
+	}
+	return records, programs, true
+}
+
+// adopt stores another cell's record, unless this cell has it already.
+func (e *Engine) adopt(group *wire.Group, record *wire.Task, program Program) {
+	if e.state.NowMs >= record.EndedMs+e.state.Settings.GetRetentionMs() {
+		// Or a group that kept moving would keep its records for ever.
+		group.ForgottenMs = max(group.ForgottenMs, record.EndedMs)
+		return
+	}
+	if slot := e.table.get(indexKey(record.Group, record.Id)); slot != nil {
+		held, _ := e.decodeRecord(e.table.get(string(slot)))
+		if held.EndedMs >= record.EndedMs {
+			return
+		}
+		// The id expired in the other cell and was used again. When the old record
+		// expires here too, it must leave the index alone.
+		held.Superseded = true
+		e.table.set(string(slot), wire.Marshal(held))
+		e.oldest.program = nil
+	}
+	record.Copied = true
+	e.file(record)
+	program.Adopt(record, e.state.LastPosition, e.Store(record.Group))
+}
+
+// forgottenMS is when the newest of the group's records that may be gone had ended.
+func (e *Engine) forgottenMS(group string) int64 {
+	return max(e.state.ForgottenMs, e.group(group).GetForgottenMs())
+}
