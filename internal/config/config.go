@@ -88,7 +88,7 @@ type System struct {
 	Address string `toml:"address"`
 	Ordered bool   `toml:"ordered"`
 	Settle  bool   `toml:"settle"`
-	// Shims beyond the first are standbys. A shim dials the replicas, so it has
+	// Shims beyond the first are standbys. A shim dials the replicas, so it needs
 	// no address of its own.
 	Shims []Shim `toml:"shim"`
 	// Standin is set when the deployment runs its own stand-in at Address.
@@ -99,6 +99,8 @@ type System struct {
 type Shim struct {
 	Name string `toml:"name"`
 	Data string `toml:"data"`
+	// Monitor, if set, is the HOST:PORT of its metrics and health checks.
+	Monitor string `toml:"monitor"`
 }
 
 // Standin is a simulated outside system. Its abilities are its System's.

@@ -138,6 +138,9 @@ func (v *validator) systems(systems []System) {
 		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Name)
 		for _, shim := range s.Shims {
 			v.node(RoleShim, shim.Name)
+			if shim.Monitor != "" {
+				v.address("shim "+shim.Name+": monitor", shim.Monitor)
+			}
 		}
 		if s.Standin != nil {
 			v.standin(s.Standin)

@@ -83,7 +83,11 @@ func (d *demo) stay(ctx context.Context) error {
 	}
 	dir := d.deployment.Dir
 	d.say(`
-The cell stays up, under %[1]d orders a second, until Ctrl-C. In another terminal:
+The cell stays up, under %[1]d orders a second, until Ctrl-C. Its console is at
+
+  %[4]s/console/    (the certificate is the cell's own; sign in with %[2]s/token)
+
+and in another terminal:
 
   go run ./cmd/unidose status %[2]s
 

@@ -62,6 +62,14 @@ func (d Desk) Place(ctx context.Context, grant access.Grant, order pharmacy.Orde
 
 // Get returns an order's record, in any state.
 func (d Desk) Get(ctx context.Context, grant access.Grant, hospital, orderID string) (*pharmacy.Record, error) {
+	record, err := d.find(ctx, grant, hospital, orderID)
+	if err != nil {
+		return nil, err
+	}
+	return pharmacy.DecodeRecord(record)
+}
+
+func (d Desk) find(ctx context.Context, grant access.Grant, hospital, orderID string) ([]byte, error) {
 	if err := errors.Join(Allow(grant, access.Reading, hospital), pharmacy.CheckName("order_id", orderID)); err != nil {
 		return nil, err
 	}
@@ -76,7 +84,7 @@ func (d Desk) Get(ctx context.Context, grant access.Grant, hospital, orderID str
 	if record == nil {
 		return nil, ErrNotFound
 	}
-	return pharmacy.DecodeRecord(record)
+	return record, nil
 }
 
 // Doses returns a patient's recent doses, once the orders ahead have been heard.

@@ -29,6 +29,7 @@ const (
 	apiOffset     = 1
 	peerOffset    = 11
 	standinOffset = 21
+	monitorOffset = 61 // for shims, and ten more for their standbys
 )
 
 var zones = [config.CellSize]string{"z1", "z1", "z2", "z2", "z3"}
@@ -102,6 +103,9 @@ func plan(dir string, o Options) (*config.Deployment, error) {
 		system := planSystem(dir, name, basePort+standinOffset+i, seed)
 		if o.Standby {
 			system.Shims = append(system.Shims, planShim(dir, "shim-"+name+"-2"))
+		}
+		for j := range system.Shims {
+			system.Shims[j].Monitor = loopback(basePort + monitorOffset + 10*j + i)
 		}
 		d.Systems = append(d.Systems, system)
 	}

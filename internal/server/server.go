@@ -18,8 +18,13 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/api"
 	"unidose/internal/config"
+	"unidose/internal/console"
+	"unidose/internal/desk"
 	"unidose/internal/keys"
+	"unidose/internal/metrics"
 	"unidose/internal/replicad"
+	"unidose/internal/tracing"
+	"unidose/internal/vitals"
 )
 
 const (
@@ -47,16 +52,26 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		return err
 	}
 	go keeper.Watch(ctx)
-	node, err := replicad.Start(deployment, name, identity)
+	tracer, err := tracing.FromEnvironment(ctx, name)
 	if err != nil {
 		return err
 	}
+	defer tracer.Close()
+	started, err := replicad.Start(deployment, name, identity)
+	if err != nil {
+		return err
+	}
+	node := observedNode{started, metrics.NewAnswers(), tracer}
 	listener, err := net.Listen("tcp", config.ListenAddress(member.API))
 	if err != nil {
 		return errors.Join(err, node.Close())
 	}
 
-	https := newHTTPS(api.New(cell.Name, member, node, keeper), identity.Serving())
+	handler := api.New(cell.Name, member, node, keeper)
+	watch := vitals.WatchReplica(node, cell, deployment.Systems)
+	monitor := metrics.ForReplica(cell.Name, name, member.Zone, watch, node.answers)
+	page := console.New(desk.Desk{Replica: node}, watch, keeper)
+	https := newHTTPS(withOperation(tracer.Continuing(handler), monitor, page), identity.Serving())
 	defer https.Close()
 	served := make(chan error, 1)
 	go func() { served <- https.ServeTLS(netutil.LimitListener(listener, maxConnections), "", "") }()

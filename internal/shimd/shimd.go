@@ -38,6 +38,9 @@ type node struct {
 	unreachable bool
 	// leaveBy is zero until the shim is told to stop.
 	leaveBy time.Time
+	// These are for the metrics. Dissents are counted by the replica's name.
+	forwarded uint64
+	dissents  map[string]uint64
 }
 
 // Run runs the named shim until ctx ends, and then until its calls are answered.
@@ -66,9 +69,10 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	n := &node{
 		ctx: running, deployment: deployment, system: system, journal: journal,
 		loop: loop.New(), core: shim.New(coreConfig(deployment, system, name), saved),
-		links: transport.Links{}, connections: map[uint64]connector.Connection{},
+		links: transport.Links{}, connections: map[uint64]connector.Connection{}, dissents: map[string]uint64{},
 	}
 	n.connect(identity)
+	n.serveMonitor(member)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.leave) })()
 
 	started := time.Now()
@@ -119,6 +123,7 @@ func (n *node) flush() (more bool, err error) {
 	effects := n.core.Flush()
 	if len(effects.Forward) > 0 {
 		n.connections[effects.On].Send(effects.Forward)
+		n.forwarded += uint64(len(effects.Forward))
 	}
 	for _, out := range effects.Replicas {
 		n.links.Send(n.replicaName(out.Cell, out.To), out.Message)
@@ -135,6 +140,7 @@ func (n *node) flush() (more bool, err error) {
 		n.journal.replace(effects.Journal)
 	}
 	for _, dissent := range effects.Dissent {
+		n.dissents[n.replicaName(dissent.Cell, dissent.Replica)]++
 		slog.Error("a replica voted for different bytes, and was outvoted",
 			"replica", n.replicaName(dissent.Cell, dissent.Replica), "epoch", dissent.Epoch, "number", dissent.Number)
 	}

@@ -1,0 +1,106 @@
+// Package console serves /console/: a page, embedded in the binary, that shows a
+// cell and lets a pharmacist resolve its calls in doubt.
+//
+// The page uses the client API like anyone else, and two routes of its own under
+// /console/data/, which may change from one version to the next.
+package console
+
+import (
+	"embed"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net/http"
+	"strings"
+
+	"unidose/internal/access"
+	"unidose/internal/desk"
+	"unidose/internal/pharmacy"
+	"unidose/internal/vitals"
+)
+
+// Path is where the console is served.
+const Path = "/console/"
+
+// policy lets the page load its own files and talk to its own replica, and lets
+// no string become markup.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+
+//go:embed static
+var embedded embed.FS
+
+type console struct {
+	desk   desk.Desk
+	watch  *vitals.Watch[vitals.Vitals]
+	keeper *access.Keeper
+}
+
+// New returns the handler of everything under Path.
+func New(desk desk.Desk, watch *vitals.Watch[vitals.Vitals], keeper *access.Keeper) http.Handler {
+	c := console{desk, watch, keeper}
+	static, _ := fs.Sub(embedded, "static") // The name is a valid one.
+	mux := http.NewServeMux()
+	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(static)))
+	mux.Handle("GET "+Path+"data/cell", c.data(c.cell))
+	mux.Handle("GET "+Path+"data/orders/{hospital}/{order_id}", c.data(c.order))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Referrer-Policy", "no-referrer")
+		w.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// cell is for any token, as /v1/status is.
+func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
+	v, err := c.watch.Read()
+	return struct {
+		*vitals.Vitals
+		User       string `json:"user"`
+		MayResolve bool   `json:"may_resolve"`
+	}{v, grant.Name, grant.Has(access.Pharmacist)}, err
+}
+
+func (c console) order(r *http.Request, grant access.Grant) (any, error) {
+	record, timeline, err := c.desk.Timeline(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"))
+	return struct {
+		*pharmacy.Record
+		pharmacy.Timeline
+	}{record, timeline}, err
+}
+
+var errUnauthorized = errors.New("the token is not valid")
+
+func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var body any
+		err := errUnauthorized
+		token, isBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+		if grant, known := c.keeper.Check(token); known && isBearer {
+			body, err = read(r, grant)
+		}
+		w.Header().Set("Content-Type", "application/json")
+		if err != nil {
+			w.WriteHeader(status(err))
+			body = map[string]string{"detail": err.Error()}
+		}
+		_ = json.NewEncoder(w).Encode(body) // A page that has gone will ask again.
+	}
+}
+
+func status(err error) int {
+	_, malformed := errors.AsType[*pharmacy.FieldError](err)
+	switch {
+	case errors.Is(err, errUnauthorized):
+		return http.StatusUnauthorized
+	case errors.Is(err, desk.ErrForbidden):
+		return http.StatusForbidden
+	case errors.Is(err, desk.ErrNotFound):
+		return http.StatusNotFound
+	case malformed:
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}

@@ -1,0 +1,87 @@
+// The cell as this replica sees it.
+import { badge, h, heading, redraw } from './dom.js';
+import { duration, number, plural, sentence } from './words.js';
+
+const rateReadings = 4;
+
+export function cellPage({ signal, cell }) {
+  const [title, source, body] = [heading('Cell'), h('p', { class: 'lead' }), h('div')];
+  const draw = () => {
+    const now = cell.readings.at(-1);
+    if (!now) return;
+    redraw(title, `Cell ${now.cell}`);
+    redraw(source, `As replica ${now.name} ${cell.live ? 'sees it now' : 'last saw it'}.`);
+    body.classList.toggle('stale', !cell.live);
+    redraw(body, figures(now, cell), h('h2', null, 'Replicas'), zones(now), h('h2', null, 'Outside systems'), systems(now, cell.live));
+  };
+  cell.addEventListener('change', draw, { signal });
+  draw();
+  return h('div', null, h('div', { class: 'title' }, title, source), body);
+}
+
+// A replica that is catching up passes positions faster than orders arrive.
+function rates(readings) {
+  const since = readings.slice(readings.findLastIndex((r) => !r.serving) + 1);
+  return since.slice(1).map((reading, i) => {
+    const earlier = since[Math.max(0, i + 1 - rateReadings)];
+    return 1000 * (reading.position - earlier.position) / Math.max(1, reading.at_ms - earlier.at_ms);
+  });
+}
+
+function figures(now, { readings, live }) {
+  const history = live ? rates(readings) : [];
+  const figure = (label, value, detail, tone = '') =>
+    h('div', { class: `card figure ${tone}` }, h('span', null, label), h('strong', null, live ? value : '–'), h('small', null, live ? detail : 'Not known'));
+  return h('div', { class: 'figures' },
+    figure('Orders a second', history.length ? number(history.at(-1)) : '–', trend(history)),
+    figure('Median wait', now.wait.count ? duration(now.wait.p50_us) : '–',
+      now.wait.count ? `99% of the last ${number(now.wait.count)} within ${duration(now.wait.p99_us)}` : 'No order has ended lately'),
+    figure('Orders in flight', number(now.in_flight), `The limit is ${number(now.max_in_flight)}`),
+    figure('Orders in doubt', number(now.in_doubt),
+      now.in_doubt ? h('a', { id: 'review', href: '#doubts' }, 'Review them') : 'Nothing needs a person', live && now.in_doubt ? 'warn' : ''));
+}
+
+function trend(history) {
+  const [width, height, most] = [120, 20, Math.max(1, ...history)];
+  const [chart, line] = ['svg', 'polyline'].map((tag) => document.createElementNS('http://www.w3.org/2000/svg', tag));
+  chart.setAttribute('viewBox', `0 0 ${width} ${height}`);
+  chart.setAttribute('preserveAspectRatio', 'none');
+  chart.ariaHidden = 'true';
+  line.setAttribute('points', history.map((rate, i) => `${width * i / Math.max(1, history.length - 1)},${height * (1 - rate / most)}`).join(' '));
+  chart.append(line);
+  return chart;
+}
+
+const roles = {
+  leader: ['good', 'Leader'], follower: ['good', 'Follower'], recovering: ['warn', 'Recovering'], silent: ['bad', 'Not heard'],
+};
+
+function zones(now) {
+  return h('div', { class: 'zones' }, [...Map.groupBy(now.replicas, (r) => r.zone)].map(([zone, replicas]) =>
+    h('section', { class: 'card' }, h('h3', null, `Zone ${zone}`), h('ul', null, replicas.map((r) =>
+      h('li', null, h('span', null, h('b', null, r.name), r.name === now.name && h('small', null, ' this one')), badge(...roles[r.role])))))));
+}
+
+function systems(now, live) {
+  const cells = (tag, values) => values.map((value) => h(tag, { class: 'amount' }, value));
+  return h('div', { class: 'card scroll' }, h('table', null,
+    h('thead', null, h('tr', null, ['System', 'State', 'Shims'].map((name) => h('th', null, name)),
+      cells('th', ['Not yet sent', 'Awaiting reply', 'In doubt', 'Median', '99%']))),
+    h('tbody', null, now.systems.map((s) => h('tr', null,
+      h('th', { scope: 'row' }, sentence(s.name)),
+      h('td', null, live ? state(s) : 'Not known'),
+      h('td', null, s.shims.map((shim) => h('div', null, shim.name, ' ', h('small', null, standing(shim, s))))),
+      cells('td', [number(s.unsent), number(s.awaited), s.in_doubt ? badge('warn', plural(s.in_doubt, 'call')) : '0',
+        ...[s.wait.p50_us, s.wait.p99_us].map((us) => (s.wait.count ? duration(us) : '–'))]))))));
+}
+
+function state({ open, probation }) {
+  if (!open) return badge('bad', 'Closed');
+  return probation ? badge('warn', 'One call at a time') : badge('good', 'Open');
+}
+
+function standing(shim, system) {
+  if (!shim.heard) return 'not heard';
+  if (shim.holds) return `holds epoch ${system.epoch}`;
+  return system.open ? 'standing by' : 'cannot open the system';
+}

@@ -1,0 +1,85 @@
+// Signs in, chooses the page, and keeps watch on the replica for all of them.
+import { cellPage } from './cell.js';
+import { field, h, heading, onSubmit, redraw } from './dom.js';
+import { doubtsPage } from './doubts.js';
+import { orderPage } from './order.js';
+import { ask, poll, session } from './session.js';
+import { moment, number } from './words.js';
+
+const $ = (selector) => document.querySelector(selector);
+const pages = { cell: cellPage, doubts: doubtsPage, order: orderPage };
+const keptReadings = 120;
+
+// What the replica last said of its cell, newest last. It fires 'change'.
+const cell = Object.assign(new EventTarget(), { readings: [], live: false });
+
+let leavePage = new AbortController();
+let endWatch = new AbortController();
+
+function show(page) {
+  leavePage.abort();
+  leavePage = new AbortController();
+  $('main').replaceChildren(page(leavePage.signal));
+  $('nav').hidden = $('#session').hidden = !session.open;
+  document.title = `${$('h1').textContent} · unidose`;
+  ($('main [autofocus]') ?? $('h1')).focus();
+}
+
+function route() {
+  if (!session.open) return;
+  const [asked, ...path] = location.hash.slice(1).split('/');
+  const name = Object.hasOwn(pages, asked) ? asked : 'cell';
+  for (const link of $('nav').children) link.ariaCurrent = link.hash === `#${name}` ? 'page' : null;
+  show((signal) => pages[name]({ signal, cell, path }));
+}
+
+function signOut(why) {
+  session.end();
+  endWatch.abort();
+  cell.readings = [];
+  $('#banner').replaceChildren();
+  show(() => h('form', { class: 'card sign-in', onsubmit: onSubmit(({ token }) => { session.start(token.trim()); signIn(); }) },
+    heading('Sign in'),
+    why && h('p', { class: 'note bad', role: 'alert' }, why),
+    field('Your token', h('input', { id: 'token', name: 'token', type: 'password', required: true, pattern: '[ -~]+', autocomplete: 'off', autofocus: true }),
+      'Whatever you resolve is recorded under its name, so use your own. It is forgotten when you close this tab.'),
+    h('button', { class: 'primary' }, 'Sign in')));
+}
+
+function signIn() {
+  const { signal } = endWatch = new AbortController();
+  poll(signal, () => watch(signal));
+  route();
+}
+
+async function watch(signal) {
+  const { status, body } = await ask('data/cell', { timeoutMS: 3000 });
+  if (signal.aborted) return;
+  if (status === 401) return signOut('That token is not valid here.');
+  if (status === 200) {
+    cell.readings = [...cell.readings.slice(1 - keptReadings), body];
+    $('#user').textContent = body.user;
+  }
+  cell.live = status === 200 && body.serving;
+  $('#doubt-count').hidden = cell.live && body.in_doubt === 0;
+  $('#doubt-count').textContent = cell.live ? number(body.in_doubt) : '?';
+  redraw($('#banner'), !cell.live && warning(status === 200));
+  cell.dispatchEvent(new Event('change'));
+}
+
+// A replica that is cut off can't tell whether it or the rest of the cell is at fault.
+function warning(answered) {
+  const last = cell.readings.at(-1);
+  if (!last) return h('p', null, h('strong', null, 'This replica is not answering.'));
+  const trouble = !answered ? `${last.name} has not answered since ${moment(last.at_ms)}.`
+    : last.role === 'recovering' ? `${last.name} is still recovering.`
+      : `${last.name} is cut off from a majority of its cell.`;
+  return h('p', null, h('strong', null, trouble),
+    ' What you see may be out of date, and nothing can be resolved here. The cell may be working without it. Try ',
+    last.replicas.filter((r) => r.name !== last.name).map((r, i) => [i > 0 && ', ', h('a', { href: `${r.url}/console/` }, r.name)]), '.');
+}
+
+addEventListener('hashchange', route);
+$('#sign-out').addEventListener('click', () => signOut());
+if (session.open) signIn();
+else signOut();

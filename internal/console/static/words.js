@@ -1,0 +1,14 @@
+export const number = (n) => Math.round(n).toLocaleString('en');
+
+export const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
+
+export const sentence = (text) => text[0].toUpperCase() + text.slice(1).replaceAll('_', ' ');
+
+export function duration(us) {
+  if (us < 1e6) return `${number(us / 1e3)} ms`;
+  if (us < 120e6) return `${(us / 1e6).toFixed(1)} s`;
+  return us < 7200e6 ? `${number(us / 60e6)} min` : `${(us / 3600e6).toFixed(1)} h`;
+}
+
+export const moment = (time) => new Date(time).toLocaleString(undefined,
+  { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23', timeZoneName: 'short' });

@@ -1,0 +1,24 @@
+package engine
+
+// Like those of query.go, these methods change nothing.
+
+// CallCounts has a system's unfinished calls, by what they wait for.
+type CallCounts struct {
+	// Unsent calls wait for their lane or for the system, and Awaited ones for a reply.
+	Unsent, Awaited, InDoubt int
+}
+
+// CallCounts counts the calls of a system that the rules name.
+func (e *Engine) CallCounts(system string) CallCounts {
+	s := e.system(system)
+	return CallCounts{s.needed, s.awaited, s.inDoubt}
+}
+
+// LatestRecords returns up to limit of the tasks that ended last, newest first,
+// each an encoded wire.Task.
+func (e *Engine) LatestRecords(limit int) (records [][]byte) {
+	for slot := e.state.LastSlot; slot > e.state.ExpiredSlot && len(records) < limit; slot-- {
+		records = append(records, e.table.get(slotKey(slot)))
+	}
+	return records
+}

@@ -1,0 +1,67 @@
+package metrics
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"unidose/internal/replica"
+	"unidose/internal/vitals"
+)
+
+// ForReplica returns the handler of a replica's Paths. It is ready while it would take an order.
+func ForReplica(cell, name, zone string, watch *vitals.Watch[vitals.Vitals], answers *Answers) http.Handler {
+	m := monitor[vitals.Vitals]{watch, collectReplica, replicaUnready}
+	return m.handler(prometheus.Labels{"cell": cell, "node": name, "zone": zone}, answers.counts, answers.waits)
+}
+
+func replicaUnready(v *vitals.Vitals) string {
+	switch {
+	case v.Serving:
+		return ""
+	case !v.Trusted:
+		return "suspect: waiting for three trusted peers, or all four, to catch it up"
+	case v.Role == replica.Recovering:
+		return "catching up with its peers"
+	}
+	return "out of touch with a majority of its cell"
+}
+
+func collectReplica(s scrape, v *vitals.Vitals) {
+	s.flag("unidose_replica_serving", "Whether the replica would take an order now.", v.Serving)
+	s.flag("unidose_replica_trusted", "Whether the replica's disk is known to be current.", v.Trusted)
+	s.flag("unidose_replica_leading", "Whether the replica claims to lead its cell.", v.Role == replica.Leader)
+	s.gauge("unidose_replica_term", "The Raft term. It rises with each election.", float64(v.Term))
+	s.gauge("unidose_replica_applied_index", "The last log entry that the replica has applied.", float64(v.Applied))
+	for _, peer := range v.Replicas {
+		if peer.Name != v.Name {
+			s.flag("unidose_replica_hears_peer", "Whether the replica has heard from that peer lately.", peer.Role != vitals.Silent, "peer", peer.Name)
+		}
+	}
+	s.gauge("unidose_last_position", "The position of the cell's newest order. Its slope is the cell's rate.", float64(v.Position))
+	s.gauge("unidose_orders_in_flight", "The cell's unfinished orders.", float64(v.InFlight))
+	s.gauge("unidose_orders_in_flight_limit", "The unfinished orders at which the cell answers 429.", float64(v.MaxInFlight))
+	s.gauge("unidose_orders_in_doubt", "The cell's orders that have a call in doubt.", float64(v.InDoubt))
+	for _, system := range v.Systems {
+		collectSystem(s, system)
+	}
+}
+
+func collectSystem(s scrape, system vitals.System) {
+	name := system.Name
+	s.flag("unidose_system_open", "Whether a shim holds an open epoch for the outside system.", system.Open, "system", name)
+	s.flag("unidose_system_on_probation", "Whether the system fell silent and has not replied since.", system.Probation, "system", name)
+	s.gauge("unidose_system_epoch", "The system's latest epoch. It rises with each new shim process or connection.", float64(system.Epoch), "system", name)
+	for stage, calls := range map[string]int{"unsent": system.Unsent, "awaited": system.Awaited, "in_doubt": system.InDoubt} {
+		s.gauge("unidose_calls", "The cell's unfinished calls.", float64(calls), "system", name, "stage", stage)
+	}
+	for _, shim := range system.Shims {
+		s.flag("unidose_replica_hears_shim", "Whether the replica has heard from that shim lately.", shim.Heard, "system", name, "shim", shim.Name)
+	}
+	if system.Wait.Count > 0 {
+		for percentile, us := range map[string]int64{"50": system.Wait.P50US, "99": system.Wait.P99US} {
+			s.gauge("unidose_recent_call_seconds", "How long calls took, among the cell's last 200 orders of the past minute.",
+				float64(us)/1e6, "system", name, "percentile", percentile)
+		}
+	}
+}

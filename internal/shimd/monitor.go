@@ -1,0 +1,51 @@
+package shimd
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"unidose/internal/config"
+	"unidose/internal/metrics"
+	"unidose/internal/vitals"
+)
+
+const maxMonitorConnections = 64
+
+// serveMonitor serves metrics and health until the shim stops. A port that is
+// taken is no reason to keep doses from a ward, so it is only reported.
+func (n *node) serveMonitor(member *config.Shim) {
+	if member.Monitor == "" {
+		return
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress(member.Monitor))
+	if err != nil {
+		slog.Error("running without metrics or health checks", "error", err)
+		return
+	}
+	server := &http.Server{
+		Handler:     metrics.ForShim(n.system.Name, member.Name, vitals.NewWatch(n.read)),
+		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+	}
+	context.AfterFunc(n.ctx, func() { server.Close() })
+	go server.Serve(netutil.LimitListener(listener, maxMonitorConnections))
+}
+
+func (n *node) read() *metrics.Shim {
+	reading := &metrics.Shim{Dissents: map[string]uint64{}}
+	if !n.loop.Call(func() {
+		reading.Status, reading.Forwarded = n.core.Status(), n.forwarded
+		for _, cell := range n.deployment.Cells {
+			for _, member := range cell.Replicas {
+				reading.Dissents[member.Name] = n.dissents[member.Name]
+			}
+		}
+	}) {
+		return nil
+	}
+	return reading
+}
