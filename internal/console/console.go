@@ -92,6 +92,7 @@ func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.
 
 func status(err error) int {
 	_, malformed := errors.AsType[*pharmacy.FieldError](err)
+	_, elsewhere := errors.AsType[*desk.ElsewhereError](err)
 	switch {
 	case errors.Is(err, errUnauthorized):
 		return http.StatusUnauthorized
@@ -99,6 +100,8 @@ func status(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, desk.ErrNotFound):
 		return http.StatusNotFound
+	case elsewhere:
+		return http.StatusMisdirectedRequest
 	case malformed:
 		return http.StatusBadRequest
 	}

@@ -22,6 +22,8 @@ type Vitals struct {
 	Trusted bool   `json:"trusted"`
 	Term    uint64 `json:"term"`
 	Applied uint64 `json:"applied"`
+	// Total says that every order waits for all those before it.
+	Total bool `json:"total"`
 	// Position is that of the newest order, and so counts the cell's orders.
 	Position    uint64    `json:"position"`
 	InFlight    int       `json:"in_flight"`
@@ -73,7 +75,7 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Vi
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
 		Role: status.Role, Serving: status.Serving, Trusted: status.Trusted, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
-		MaxInFlight: int(engine.Settings().GetMaxInFlight()),
+		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),
 	}
 	contacts.Peers[core.ID] = status.Role
 	for i, member := range cell.Replicas {

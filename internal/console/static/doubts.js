@@ -50,19 +50,20 @@ function card(doubt, now) {
       Patient: doubt.patient, Drug: doubt.drug, Quantity: doubt.quantity, Cabinet: doubt.cabinet, Hospital: doubt.hospital,
       Order: orderLink(doubt.hospital, doubt.order_id, doubt.call), Ordered: moment(doubt.ordered_at),
     }),
-    h('p', { class: 'behind' }, harmless ? 'This needs nobody: it is answered late or its order fails, having released nothing.' : behind(doubt)),
+    h('p', { class: 'behind' }, harmless ? 'This needs nobody: it is answered late or its order fails, having released nothing.' : behind(doubt, now.total)),
     !harmless && now.systems.find((s) => s.name === doubt.system).settle
       && h('p', { class: 'behind' }, `${sentence(doubt.system)} can be asked what happened, so this should clear by itself once it is in reach.`));
 }
 
-function behind(doubt) {
+function behind(doubt, total) {
+  if (total) return h('b', null, 'This cell finishes orders strictly in turn, so every later order waits behind it, at every hospital.');
   const waiting = doubt.behind.length;
   const links = doubt.behind.map((id, i) => [i > 0 && ', ', orderLink(doubt.hospital, id, doubt.call)]);
   return [
     waiting === 0 ? 'No order waits directly behind it.'
       : [h('b', null, `${waiting >= maxBehind ? 'At least ' : ''}${plural(waiting, 'order')} waiting behind it: `), links, '.'],
-    doubt.system === 'cabinet' && ' Later orders from this bin, or of this or an interacting drug for this patient, wait and then fail as blocked.',
-    doubt.system === 'register' && ' The dose was released. Later orders from this bin wait and then fail as blocked.',
+    doubt.system === 'cabinet' && ' Later orders for this drug from this cabinet wait, and then fail as blocked. So do this patient\'s for it, or for a drug that interacts with it.',
+    doubt.system === 'register' && ' The dose was released. Later orders for this drug from this cabinet wait, and then fail as blocked.',
     doubt.system === 'billing' && ' The dose was released.',
   ];
 }

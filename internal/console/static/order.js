@@ -37,6 +37,7 @@ function searchForm() {
 
 function absence(status, { detail }) {
   if (status === 403) return 'Seeing an order takes a token with the reading role at its hospital.';
+  if (status === 421) return `${sentence(detail)}. Open the console of one of its replicas.`;
   if (status === 0 || status >= 500) return 'This replica cannot say what became of the order just now.';
   return `${sentence(detail)}.`;
 }
