@@ -7,6 +7,7 @@ package audit
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"unidose/internal/history"
@@ -40,14 +41,30 @@ type Evidence struct {
 // Check rules on each promise. The same evidence gives the same report, unless
 // the search limit expires.
 func Check(evidence Evidence) Report {
+	var whole Parts
+	whole.Add(evidence)
+	return whole.Report()
+}
+
+// Parts audits a run that is too large for memory, some hospitals at a time. It
+// keeps about 100 bytes an order, for the checks that span hospitals. The zero
+// value is ready to use.
+type Parts struct {
+	counts        Counts
+	found, across findings // across belong to no one hospital
+	cells         cells
+}
+
+// Add checks one part, which must hold all the evidence of each hospital in it.
+// A run under total ordering must come as a single part.
+func (p *Parts) Add(evidence Evidence) {
 	evidence.Window = cmp.Or(evidence.Window, 24*time.Hour)
 	evidence.Retention = cmp.Or(evidence.Retention, 7*24*time.Hour)
 	evidence.ClockSlack = cmp.Or(evidence.ClockSlack, 5*time.Second)
 	evidence.SearchLimit = cmp.Or(evidence.SearchLimit, 30*time.Second)
 
-	var across findings // those that belong to no one hospital
 	answers := parseAnswers(evidence.Attempts)
-	logs := parseLogs(evidence.Actions, &across)
+	logs := parseLogs(evidence.Actions, &p.across)
 	hospitals := splitByHospital(&evidence, answers, logs)
 
 	// No order spans hospitals, and a hospital's past follows it from cell to
@@ -56,9 +73,23 @@ func Check(evidence Evidence) Report {
 	deadline := time.Now().Add(evidence.SearchLimit)
 	inParallel(len(hospitals), len(answers), func(i int) { hospitals[i].searchReads(deadline) })
 
-	checkCells(hospitals, evidence.Total, &across)
 	if evidence.Total {
-		checkWholeLogs(logs, &across)
+		checkWholeLogs(logs, &p.across)
 	}
-	return newReport(&evidence, hospitals, across)
+	if p.cells == nil {
+		p.cells = cells{}
+	}
+	p.counts.Attempts += len(evidence.Attempts)
+	for _, h := range hospitals {
+		p.found = append(p.found, h.found...)
+		p.counts.addHospital(h)
+		p.cells.addHospital(h)
+	}
+}
+
+// Report rules on each promise, from the parts added so far.
+func (p *Parts) Report() Report {
+	all := slices.Clone(p.found)
+	p.cells.check(&all)
+	return newReport(p.counts, append(all, p.across...))
 }

@@ -13,56 +13,75 @@ type step struct {
 	// order at its position.
 	place          int64
 	startUS, endUS int64
-	order          *order
-	read           *answer
+	// name is HOSPITAL/ORDER_ID, or HOSPITAL/PATIENT for a read.
+	name string
+	// order is set only under total ordering. Otherwise a step keeps none of its
+	// hospital's evidence in memory.
+	order *order
 }
+
+func (s step) isRead() bool { return s.place%2 != 0 }
 
 func (s step) String() string {
-	if s.order == nil {
-		return fmt.Sprintf("a read of %s/%s at position %d", s.read.Request.Hospital, s.read.Request.Patient, s.read.record.Position)
+	if s.isRead() {
+		return fmt.Sprintf("a read of %s at position %d", s.name, s.place/2)
 	}
-	return fmt.Sprintf("position %d", s.order.record.Position)
+	return fmt.Sprintf("position %d", s.place/2)
 }
 
-// checkCells checks what a cell promises across its hospitals.
-func checkCells(hospitals []*hospital, total bool, found *findings) {
-	cells := map[string][]step{}
-	for _, h := range hospitals {
-		for _, o := range h.serial {
-			s := step{place: 2 * o.record.Position, startUS: min(o.sentUS, o.seenUS), endUS: o.endedUS, order: o}
-			cells[o.record.Cell] = append(cells[o.record.Cell], s)
+// cells holds the steps of each cell, by its name.
+type cells map[string][]step
+
+func (c cells) addHospital(h *hospital) {
+	for _, o := range h.serial {
+		s := step{place: 2 * o.record.Position, startUS: min(o.sentUS, o.seenUS), endUS: o.endedUS, name: o.hospital + "/" + o.id}
+		if h.Total {
+			s.order = o
 		}
-		for _, a := range h.reads {
-			s := step{place: 2*a.record.Position + 1, startUS: a.StartUS, endUS: a.EndUS, read: a}
-			cells[a.record.Cell] = append(cells[a.record.Cell], s)
-		}
+		c[o.record.Cell] = append(c[o.record.Cell], s)
 	}
-	for _, cell := range slices.Sorted(maps.Keys(cells)) {
-		steps := cells[cell]
+	for _, a := range h.reads {
+		s := step{place: 2*a.record.Position + 1, startUS: a.StartUS, endUS: a.EndUS, name: h.name + "/" + a.Request.Patient}
+		c[a.record.Cell] = append(c[a.record.Cell], s)
+	}
+}
+
+// check checks what a cell promises across its hospitals.
+func (c cells) check(found *findings) {
+	for _, cell := range slices.Sorted(maps.Keys(c)) {
+		steps := c[cell]
 		slices.SortFunc(steps, func(a, b step) int {
 			return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.startUS, b.startUS))
 		})
 		checkRealTime(steps, found)
-		if total {
-			checkFinishingOrder(steps, found)
-		}
+		checkFinishingOrder(steps, found)
 	}
 }
 
 func checkRealTime(steps []step, found *findings) {
 	latest := steps[0] // of the steps so far, the last to start
 	for i, s := range steps[1:] {
-		if s.order != nil && s.place == steps[i].place {
+		if !s.isRead() && s.place == steps[i].place {
 			// A position is given twice only if its first admission was undone.
-			found.add(NoRollback, "position_reused", fmt.Sprintf("two orders have %v", s), steps[i].order, s.order)
+			found.addSteps(NoRollback, "position_reused", fmt.Sprintf("two orders have %v", s), steps[i], s)
 		}
 		if s.endUS < latest.startUS {
-			found.add(Serial, "real_time", fmt.Sprintf("%v ended at %d, before %v was sent at %d", s, s.endUS, latest, latest.startUS), s.order, latest.order)
+			found.addSteps(Serial, "real_time", fmt.Sprintf("%v ended at %d, before %v was sent at %d", s, s.endUS, latest, latest.startUS), s, latest)
 		}
 		if s.startUS > latest.startUS {
 			latest = s
 		}
 	}
+}
+
+func (f *findings) addSteps(promise Promise, rule, detail string, steps ...step) {
+	v := Violation{Promise: promise, Rule: rule, Detail: detail}
+	for _, s := range steps {
+		if !s.isRead() {
+			v.Orders = append(v.Orders, s.name)
+		}
+	}
+	*f = append(*f, v)
 }
 
 // checkFinishingOrder looks for an order seen unfinished after a later one was

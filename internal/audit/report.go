@@ -134,20 +134,15 @@ func (f *findings) add(promise Promise, rule, detail string, orders ...*order) {
 	*f = append(*f, v)
 }
 
-func newReport(evidence *Evidence, hospitals []*hospital, across findings) Report {
-	report := Report{Counts: Counts{Attempts: len(evidence.Attempts)}}
-	var all findings
-	for _, h := range hospitals {
-		all = append(all, h.found...)
-		report.Counts.addHospital(h)
-	}
+func newReport(counts Counts, all findings) Report {
+	report := Report{Counts: counts}
 	for promise := ExactlyOnce; promise <= NoGuess; promise++ {
 		report.Rulings = append(report.Rulings, Ruling{Promise: promise, Title: promiseTitles[promise], Verdict: Kept})
 	}
 	if report.Counts.Unsearched > 0 {
 		report.Rulings[Serial-1].Verdict = Undecided
 	}
-	for _, v := range append(all, across...) {
+	for _, v := range all {
 		ruling := &report.Rulings[v.Promise-1]
 		ruling.Verdict = Broken
 		ruling.Violations = append(ruling.Violations, v)
