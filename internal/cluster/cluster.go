@@ -31,6 +31,8 @@ type Options struct {
 	Binary string
 	// DirOf, if set, gives each node a copy of the deployment's folder to run from.
 	DirOf func(name string) string
+	// Command, if set, returns the argv to run in place of the node's own.
+	Command func(config.Node) []string
 	// OnExit, if set, is told of each node that ends without being asked to. It
 	// may be called from several goroutines at once.
 	OnExit func(name string, err error)
@@ -42,6 +44,11 @@ func New(d *config.Deployment, options Options) *Cluster {
 	if options.DirOf != nil {
 		for _, node := range nodes {
 			node.Command[slices.Index(node.Command, d.Dir)] = options.DirOf(node.Name)
+		}
+	}
+	if options.Command != nil {
+		for i, node := range nodes {
+			nodes[i].Command = options.Command(node)
 		}
 	}
 	return &Cluster{

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"net/http"
 	"sync"
 	"time"
 
@@ -18,6 +19,12 @@ import (
 // Player sends events at their times, however the earlier ones fare.
 type Player struct {
 	Client *client.Client
+	// Rival, if set, gets the orders in Client's place, and reads are left out.
+	// It makes one attempt, and returns the order's final record.
+	Rival func(context.Context, client.Order) ([]byte, error)
+	// DropRefused gives up on an event at its first 429, so that resends do not
+	// add to the rate that is offered.
+	DropRefused bool
 	// History is the file to write. It is flushed every second.
 	History string
 	// Patience is how long after its due time an event is given up on.
@@ -45,9 +52,11 @@ func (p Player) Play(ctx context.Context, events iter.Seq[Event]) (Progress, err
 	if err != nil {
 		return Progress{}, err
 	}
-	p.Client.Warm(ctx)
-	if p.Client.Cells() > 1 {
-		_ = p.Client.LearnPlacement(ctx) // Without it, each hospital's first order is redirected.
+	if p.Rival == nil {
+		p.Client.Warm(ctx)
+		if p.Client.Cells() > 1 {
+			_ = p.Client.LearnPlacement(ctx) // Without it, each hospital's first order is redirected.
+		}
 	}
 	run := &play{Player: p, start: time.Now(), history: file}
 
@@ -123,10 +132,17 @@ func (p *play) unixMicro(t time.Time) int64 {
 func (p *play) send(ctx context.Context, e Event) {
 	ctx, cancel := context.WithDeadline(ctx, p.timeAt(e.AtMS).Add(p.Patience))
 	defer cancel()
-	ctx = client.WithObserver(ctx, func(a client.Attempt) { p.record(e, a) })
+	ctx = client.WithObserver(ctx, func(a client.Attempt) {
+		p.record(e, a)
+		if p.DropRefused && a.HTTP == http.StatusTooManyRequests {
+			cancel()
+		}
+	})
 
 	// What a read returned matters only to the history.
 	switch {
+	case p.Rival != nil:
+		p.placeAtRival(ctx, e)
 	case e.ReadPatient != "":
 		_, _ = p.Client.Doses(ctx, e.Hospital, e.ReadPatient)
 	case e.ReadOrder != "":
@@ -136,11 +152,15 @@ func (p *play) send(ctx context.Context, e Event) {
 	}
 }
 
-func (p *play) place(ctx context.Context, e Event) {
-	record, err := p.Client.Place(ctx, client.Order{
+func (p *play) order(e Event) client.Order {
+	return client.Order{
 		Hospital: e.Hospital, OrderID: e.OrderID, Patient: e.Patient, Cabinet: e.Cabinet,
 		Drug: e.Drug, Quantity: e.Quantity, OrderedAt: p.orderedAt(e),
-	})
+	}
+}
+
+func (p *play) place(ctx context.Context, e Event) {
+	record, err := p.Client.Place(ctx, p.order(e))
 	switch {
 	case err != nil:
 		p.tally.abandoned.Add(1)

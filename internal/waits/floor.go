@@ -25,13 +25,20 @@ func (r reply) hash() uint64 {
 	return xxhash.Sum64String(r.Ref)
 }
 
-// latencies holds each system's latency_ms by the hash of the reply's ref. A
+// timing is when a call was performed, and how long its system took over it.
+type timing struct {
+	atUS      int64
+	latencyMS float32
+}
+
+// latencies holds each system's timings by the hash of the reply's ref. A
 // system whose log is not at hand has a nil map.
-type latencies [len(systems)]map[uint64]float32
+type latencies [len(systems)]map[uint64]timing
 
 func (l *latencies) read(logs map[string]string) error {
 	type action struct {
 		Reply     reply   `json:"reply"`
+		AtUS      int64   `json:"at_us"`
 		LatencyMS float32 `json:"latency_ms"`
 	}
 	var readers errgroup.Group
@@ -40,8 +47,8 @@ func (l *latencies) read(logs map[string]string) error {
 			if logs[system] == "" {
 				return nil
 			}
-			l[i] = map[uint64]float32{}
-			err := eachLine(logs[system], func(a *action) { l[i][a.Reply.hash()] = a.LatencyMS })
+			l[i] = map[uint64]timing{}
+			err := eachLine(logs[system], func(a *action) { l[i][a.Reply.hash()] = timing{a.AtUS, a.LatencyMS} })
 			if errors.Is(err, fs.ErrNotExist) {
 				l[i], err = nil, nil
 			}
@@ -67,8 +74,8 @@ func (l *latencies) floor(calls refs) (floor Millis, allLogged bool) {
 	allLogged = true
 	for i, ref := range calls {
 		if ref != 0 {
-			latency, logged := l[i][ref]
-			took[i], allLogged = Millis(latency), allLogged && logged
+			call, logged := l[i][ref]
+			took[i], allLogged = Millis(call.latencyMS), allLogged && logged
 		}
 	}
 	formulary, cabinet, billing, register := took[0], took[1], took[2], took[3]

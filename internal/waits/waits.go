@@ -69,13 +69,22 @@ type Second struct {
 // if keep is nil. logs holds the path of each system's action log; one that is
 // not named or does not exist is no error, but leaves the added wait unknown.
 func Measure(historyPath string, logs map[string]string, keep func(history.Request) bool) (*Report, error) {
+	orders, latencies, err := readRun(historyPath, logs, keep)
+	if err != nil {
+		return nil, err
+	}
+	return newReport(orders, latencies), nil
+}
+
+func readRun(historyPath string, logs map[string]string, keep func(history.Request) bool) ([]*order, *latencies, error) {
 	var latencies latencies
 	var reading errgroup.Group
 	reading.Go(func() error { return latencies.read(logs) })
 	orders, err := readOrders(historyPath, keep)
-	if err := cmp.Or(err, reading.Wait()); err != nil {
-		return nil, err
-	}
+	return orders, &latencies, cmp.Or(err, reading.Wait())
+}
+
+func newReport(orders []*order, latencies *latencies) *Report {
 	report := &Report{
 		Orders: len(orders), States: map[string]int{}, Reasons: map[string]int{}, MissingLogs: latencies.missing(),
 	}
@@ -83,9 +92,9 @@ func Measure(historyPath string, logs map[string]string, keep func(history.Reque
 		report.count(o)
 	}
 	if len(orders) > 0 {
-		report.time(orders, &latencies)
+		report.time(orders, latencies)
 	}
-	return report, nil
+	return report
 }
 
 func (r *Report) count(o *order) {
