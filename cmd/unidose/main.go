@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newAuditCommand(),
+		newBenchCommand(),
 		newChaosCommand(),
 		newDemoCommand(),
 		newDoubtsCommand(),
@@ -52,5 +53,6 @@ func newRootCommand() *cobra.Command {
 		newUpCommand(),
 		newVouchCommand(),
 	)
+	offerProfiling(root)
 	return root
 }

@@ -1,0 +1,168 @@
+// Package usage measures the CPU, memory and disk of running processes. It reads
+// /proc, and so needs Linux.
+package usage
+
+import (
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// A process that ends takes up to one interval's CPU time with it, unseen.
+	interval = 100 * time.Millisecond
+	// Walking the folders costs more, so a Point is kept less often.
+	pointInterval = 5 * time.Second
+	mib           = 1 << 20
+)
+
+// Subject is a node to measure, through any restarts.
+type Subject struct {
+	Name string
+	// Service says that it is under test, and no part of the proving ground.
+	Service bool
+	// PID returns 0 while it is not running.
+	PID func() int
+	// Data is its disk, if that is to be measured.
+	Data string
+}
+
+// Report covers the time from Start to Stop.
+type Report struct {
+	Seconds float64 `json:"seconds"`
+	Nodes   []Use   `json:"nodes"`
+	// Service is the nodes under test together.
+	Service Use `json:"service"`
+}
+
+// Use is what one node used, or several.
+type Use struct {
+	Name       string  `json:"name"`
+	CPUSeconds float64 `json:"cpu_s"`
+	// CPUPerThousand is set by PerOrders.
+	CPUPerThousand float64 `json:"cpu_s_per_1000_orders"`
+	// PeakMiB is the most resident memory that was seen.
+	PeakMiB float64 `json:"peak_mib"`
+	// Points are kept for a subject with Data.
+	Points []Point `json:"points,omitempty"`
+}
+
+// Point is a node's size at one moment.
+type Point struct {
+	Second    float64 `json:"second"`
+	MemoryMiB float64 `json:"memory_mib"`
+	DiskMiB   float64 `json:"disk_mib"`
+}
+
+// PerOrders spreads the CPU time over that many orders.
+func (r *Report) PerOrders(orders int) {
+	thousands := float64(max(orders, 1)) / 1000
+	r.Service.CPUPerThousand = r.Service.CPUSeconds / thousands
+	for i := range r.Nodes {
+		r.Nodes[i].CPUPerThousand = r.Nodes[i].CPUSeconds / thousands
+	}
+}
+
+// Meter samples its subjects in the background.
+type Meter struct {
+	subjects      []Subject
+	last          []reading
+	report        Report
+	start         time.Time
+	nextPoint     time.Duration
+	stop, stopped chan struct{}
+}
+
+// reading is zero for a node that is not running.
+type reading struct {
+	pid                   int
+	cpuSeconds, memoryMiB float64
+}
+
+// Start begins measuring. The caller must Stop.
+func Start(subjects []Subject) *Meter {
+	m := &Meter{subjects: subjects, start: time.Now(), stop: make(chan struct{}), stopped: make(chan struct{})}
+	m.report.Service.Name = "service"
+	for _, s := range subjects {
+		m.last = append(m.last, read(s.PID()))
+		m.report.Nodes = append(m.report.Nodes, Use{Name: s.Name})
+	}
+	go func() {
+		defer close(m.stopped)
+		for {
+			select {
+			case <-time.After(interval):
+				m.sample()
+			case <-m.stop:
+				return
+			}
+		}
+	}()
+	return m
+}
+
+// Stop ends the measurement.
+func (m *Meter) Stop() *Report {
+	close(m.stop)
+	<-m.stopped
+	m.sample()
+	return &m.report
+}
+
+func (m *Meter) sample() {
+	elapsed := time.Since(m.start)
+	m.report.Seconds = elapsed.Seconds()
+	var serviceMiB float64
+	for i, s := range m.subjects {
+		now, use := read(s.PID()), &m.report.Nodes[i]
+		if now.pid == 0 {
+			continue
+		}
+		spent := now.cpuSeconds
+		if now.pid == m.last[i].pid {
+			spent -= m.last[i].cpuSeconds
+		}
+		m.last[i] = now
+		use.CPUSeconds += spent
+		use.PeakMiB = max(use.PeakMiB, now.memoryMiB)
+		if s.Service {
+			m.report.Service.CPUSeconds += spent
+			serviceMiB += now.memoryMiB
+		}
+		if s.Data != "" && elapsed >= m.nextPoint {
+			use.Points = append(use.Points, Point{elapsed.Seconds(), now.memoryMiB, folderMiB(s.Data)})
+		}
+	}
+	m.report.Service.PeakMiB = max(m.report.Service.PeakMiB, serviceMiB)
+	if elapsed >= m.nextPoint {
+		m.nextPoint += pointInterval
+	}
+}
+
+func read(pid int) reading {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return reading{}
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return reading{}
+	}
+	return reading{pid, stat.CPUTime(), float64(stat.ResidentMemory()) / mib}
+}
+
+// folderMiB passes over errors, because files come and go under a running node.
+func folderMiB(dir string) float64 {
+	var bytes int64
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return float64(bytes) / mib
+}
