@@ -13,7 +13,7 @@ import (
 	"unidose/internal/wire"
 )
 
-// ask submits a request, and cancels it after wait. It calls done exactly once,
+// ask submits a request, and hurries it after wait. It calls done exactly once,
 // with nil if no answer came back. A request that its client has given up on can
 // still take effect.
 func (w *world) ask(r *replicaNode, request *replica.Request, wait time.Duration, done func(*replica.Answer)) {
@@ -42,7 +42,8 @@ func (w *world) ask(r *replicaNode, request *replica.Request, wait time.Duration
 		}
 		r.do(func() {
 			r.core.Submit(request)
-			r.after(wait, func() { r.core.Cancel(request) })
+			r.after(wait, func() { r.core.Hurry(request) })
+			r.after(wait+250*ms, func() { r.core.Cancel(request) })
 		})
 	})
 }

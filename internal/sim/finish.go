@@ -17,10 +17,13 @@ const recoveryLimit = 60 * time.Second
 
 // finish heals the world, demands progress, and audits the run.
 func (w *world) finish() {
-	w.heal()
 	w.attendToDoubts()
-	w.demandRest()
-	w.demandService()
+	if w.setup.healThreeFirst && w.healThree() {
+		w.reached["progress demanded of three replicas"]++
+		w.demandService(w.unfinished)
+	}
+	w.healAll()
+	w.demandService(w.unrest)
 	for _, o := range w.orders {
 		w.get(o, oneOf(w.random, o.cell.replicas...))
 	}
@@ -32,9 +35,12 @@ func (w *world) finish() {
 	}
 }
 
-func (w *world) demandRest() {
-	if !w.until(recoveryLimit, func() bool { return w.unrest() == "" }) {
-		w.fail("no progress: %s", w.unrest())
+func (w *world) demandRest() { w.demandNo(w.unrest) }
+
+// demandNo fails unless, in time, there is nothing left for pending to name.
+func (w *world) demandNo(pending func() string) {
+	if !w.until(recoveryLimit, func() bool { return pending() == "" }) {
+		w.fail("no progress: %s", pending())
 	}
 }
 
@@ -47,6 +53,11 @@ func (w *world) unrest() string {
 			}
 		}
 	}
+	return w.unfinished()
+}
+
+// unfinished names something that a client still waits for, if there is any.
+func (w *world) unfinished() string {
 	for _, o := range w.orders {
 		if !o.final {
 			return "order " + o.OrderID + " is not final"
@@ -75,17 +86,18 @@ func (r *replicaNode) unrest() string {
 	return ""
 }
 
-// demandService wants each cell to dispense an order that needs every system.
-// Failing all orders would also bring rest. The first tries may still meet what
-// the storm left behind, such as an epoch whose shim is dead.
-func (w *world) demandService() {
+// demandService wants each cell to finish its work, and then dispense an order that
+// needs every system: failing all orders would also finish them. The first tries
+// may still meet what the storm left behind, such as an epoch whose shim is dead.
+func (w *world) demandService(pending func() string) {
 	const tries = 5
+	w.demandNo(pending)
 	for _, c := range w.cells {
 		for try := 1; w.err == nil; try++ {
-			name := fmt.Sprint("probe", try)
+			name := fmt.Sprint("probe", len(w.orders))
 			probe := w.newOrder(c.index, name, name, controlledDrug)
 			w.place(probe)
-			w.demandRest()
+			w.demandNo(pending)
 			if probe.record != nil && probe.record.State == pharmacy.Dispensed {
 				break
 			}

@@ -62,9 +62,9 @@ func (w *world) resolve(c *cell, call string, reply []byte) {
 // attendToDoubts reconciles, from now on, wherever there are doubts and no settle.
 func (w *world) attendToDoubts() {
 	for _, c := range w.cells {
-		leader := c.leader()
+		doubting := c.count(func(r *replicaNode) bool { return r.up && r.core.Engine().InDoubt() > 0 })
 		for _, s := range w.systems {
-			if !s.spec.Settle && leader != nil && leader.core.Engine().InDoubt() > 0 {
+			if !s.spec.Settle && doubting > 0 {
 				w.reconcile(c, s, true)
 			}
 		}

@@ -12,6 +12,8 @@ type program interface {
 	// advance tells it the time, and flush carries out what it wants done.
 	advance()
 	flush()
+	// mend undoes the faults that are peculiar to it.
+	mend()
 }
 
 // A process can be started, paused and killed.

@@ -30,6 +30,9 @@ type setup struct {
 	faults          []fault
 	// minority keeps the faults to two replicas at a time. Then no order may fail.
 	minority bool
+	// healThreeFirst demands progress of three replicas, while the faults of the
+	// other two go on.
+	healThreeFirst bool
 }
 
 type systemSetup struct {
@@ -66,7 +69,7 @@ func drawSetup(seed uint64) setup {
 	oneIn := func(n int) bool { return random.IntN(n) == 0 }
 
 	s := defaultSetup()
-	s.minority, s.total = oneIn(6), oneIn(5)
+	s.minority, s.total, s.healThreeFirst = oneIn(6), oneIn(5), oneIn(2)
 	if oneIn(16) {
 		s.cells++
 	}

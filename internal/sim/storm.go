@@ -95,35 +95,3 @@ func (w *world) anyCell() *cell { return oneOf(w.random, w.cells...) }
 func (w *world) anySystem() *system { return w.systems[oneOf(w.random, 0, 1, 1, 2, 3, 3)] }
 
 func (w *world) anyShim() *shimNode { return oneOf(w.random, w.anySystem().shims...) }
-
-// heal undoes every fault.
-func (w *world) heal() {
-	w.logf("HEAL")
-	w.healed = true
-	w.network.weather = weather{}
-	for _, links := range w.network.links {
-		for i := range links {
-			links[i].cuts = 0
-		}
-	}
-	for _, c := range w.cells {
-		for _, r := range c.replicas {
-			r.slowDisk, r.clockError, r.lying = 0, 0, false
-			if r.leaving {
-				r.crash()
-			}
-		}
-	}
-	for _, s := range w.systems {
-		s.lostReplies, s.lateReplies = 0, 0
-		for _, shim := range s.shims {
-			if shim.leaving {
-				shim.crash()
-			}
-		}
-	}
-	for _, p := range w.processes {
-		p.resume()
-	}
-	w.start()
-}

@@ -38,7 +38,7 @@ type world struct {
 	attempts []history.Attempt
 	// unanswered counts the attempts under way.
 	unanswered int
-	// healed ends the faults for good.
+	// healed says that no fault will begin or end, except by healing.
 	healed bool
 
 	err         error

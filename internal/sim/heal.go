@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"slices"
+
+	"unidose/internal/replica"
+)
+
+// healAll undoes every fault.
+func (w *world) healAll() {
+	w.heal(w.processes)
+	for _, c := range w.cells {
+		c.wrongClock.clockError = 0
+	}
+}
+
+// healThree heals all but two replicas of each cell, whose faults stay as they are
+// for good. The contract says that three trusted replicas are enough, so it does
+// nothing unless each cell has three, or three whose markers will make them so.
+func (w *world) healThree() (healed bool) {
+	var left []*replicaNode
+	for _, c := range w.cells {
+		fit := slices.DeleteFunc(shuffled(w.random, c.replicas), func(r *replicaNode) bool { return r.marker == nil || r.diskLost })
+		if len(fit) <= replica.Size/2 {
+			return false
+		}
+		three := fit[:replica.Size/2+1]
+		left = append(left, slices.DeleteFunc(slices.Clone(c.replicas), func(r *replicaNode) bool { return slices.Contains(three, r) })...)
+	}
+	w.heal(w.allBut(processesOf(left...)...))
+	return true
+}
+
+// heal undoes the faults of the processes, and of the links among them.
+func (w *world) heal(processes []*process) {
+	w.logf("HEAL %v", processes)
+	w.healed, w.network.weather = true, weather{}
+	for _, p := range processes {
+		for _, to := range processes {
+			w.network.link(p, to).cuts = 0
+		}
+		p.program.mend()
+		p.resume()
+		p.start()
+	}
+}
+
+func (r *replicaNode) mend() {
+	r.slowDisk, r.lying = 0, false
+	if r.leaving {
+		r.crash()
+	}
+}
+
+func (s *shimNode) mend() {
+	if s.leaving {
+		s.crash()
+	}
+}
+
+func (s *system) mend() { s.lostReplies, s.lateReplies = 0, 0 }
