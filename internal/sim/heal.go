@@ -27,7 +27,14 @@ func (w *world) healThree() (healed bool) {
 		three := fit[:replica.Size/2+1]
 		left = append(left, slices.DeleteFunc(slices.Clone(c.replicas), func(r *replicaNode) bool { return slices.Contains(three, r) })...)
 	}
-	w.heal(w.allBut(processesOf(left...)...))
+	healing := w.allBut(processesOf(left...)...)
+	for _, p := range healing {
+		// All three votes are needed now, and a wrong one stands until a restart.
+		if r, ok := p.program.(*replicaNode); ok && r.hasLied {
+			r.crash()
+		}
+	}
+	w.heal(healing)
 	return true
 }
 
@@ -46,10 +53,10 @@ func (w *world) heal(processes []*process) {
 }
 
 func (r *replicaNode) mend() {
-	r.slowDisk, r.lying = 0, false
 	if r.leaving {
 		r.crash()
 	}
+	r.slowDisk, r.lying = 0, false
 }
 
 func (s *shimNode) mend() {

@@ -58,6 +58,8 @@ var plantedBugs = []plantedBug{
 		" && onDisk.Syncs >= marker.Syncs", ""},
 	{"an inherited disk is relied on before a new marker", "replica/replica.go",
 		"r.log.dirty = r.log.dirty || r.trust.trusted", ""},
+	{"a badly placed leader holds on", "replica/peers.go",
+		"r.giveWay()", ""},
 	{"the leader's clock alone tells the time", "replica/lead.go",
 		"return clocks[(len(clocks)-1)/2]", "return r.clockUS / 1000"},
 	{"a patient's lane is left early", "engine/task.go",

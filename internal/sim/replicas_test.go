@@ -158,6 +158,27 @@ func TestACellOfThreeSurvivesAProcessRestart(t *testing.T) {
 	})
 }
 
+func TestALeaderThatLeansOnASuspectGivesWay(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		replicas := s.cell.leaderFirst()
+		leader, suspect, far := replicas[0], replicas[1], replicas[3:]
+		// Two peers answer the leader, but only one counts. That one reaches everybody.
+		s.part(processesOf(leader, suspect), processesOf(far...))
+		suspect.losePower()
+		suspect.start()
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
+func TestALeaderThatStrandsAShimsThirdVoterGivesWay(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		replicas := s.cell.leaderFirst()
+		// The leader commits, but of those that it feeds, only two reach the shim.
+		s.part(processesOf(replicas[:2]...), []*process{replicas[4].process, s.shim("cabinet-shim1").process})
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
 func TestASnapshotCarriesAnOrderInFlightWithItsReplies(t *testing.T) {
 	setup := defaultSetup()
 	setup.keepLogBytes = 1
