@@ -26,3 +26,11 @@ Suspected on reading, and shown by the simulator's "rollback to the marker" ambu
 crashes between a sync and its marker, restarts trusted, and acknowledges the synced entry with no new write. The
 marker still names the sync before, so a copy of that older disk starts trusted, without an entry that it helped to
 commit. Now a replica that starts trusted syncs, and so moves its marker, before it acknowledges or votes.
+
+## With some links down, a leader could hold a cell still for good
+
+Found once the simulator demanded progress of three healed replicas while the faults of the other two stayed on: 18
+of 6,000 seeds. Raft keeps a leader that any two peers answer. If one was a suspect nothing committed, and the other
+refused to vote for anyone else. Or the leader did commit, but fed only two of the replicas that a shim could hear.
+Either way three trusted replicas reached each other and no order finished. Now pulses say who hears whom, and a
+leader hands over to a peer with a greater reach (`replica/reach.go`).

@@ -25,6 +25,8 @@ type leader struct {
 	newest [Size + 1]struct{ life, seq uint64 }
 	// tickAt is zero in a new leader, whose first entry is therefore a tick.
 	tickAt, entryAt time.Duration
+	// outreached counts the pulses in a row at which a peer had the greater reach.
+	outreached int
 }
 
 func (r *Replica) enqueue(proposal *wire.Proposal) {

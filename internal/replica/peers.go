@@ -38,11 +38,13 @@ func (r *Replica) others() iter.Seq2[uint64, *peer] {
 	}
 }
 
+func (r *Replica) hears(p *peer) bool { return p.pulse != nil && r.now-p.pulseAt <= r.Election }
+
 // heard yields the peers that have pulsed lately.
 func (r *Replica) heard() iter.Seq2[uint64, *peer] {
 	return func(yield func(uint64, *peer) bool) {
 		for id, peer := range r.others() {
-			if peer.pulse != nil && r.now-peer.pulseAt <= r.Election && !yield(id, peer) {
+			if r.hears(peer) && !yield(id, peer) {
 				return
 			}
 		}
@@ -108,18 +110,19 @@ func (r *Replica) pulse() {
 		r.node.Tick()
 		r.closeSilentEpochs()
 		r.handOver()
+		r.giveWay()
 	}
 	r.compareDigests()
 	r.askToRejoin()
 
-	last, silent := r.log.last(), r.silentOwners()
+	last, silent, shims, reach := r.log.last(), r.silentOwners(), r.linkedShims(), r.reach()
 	digests := slices.Clone(r.applier.digests)
 	for _, peer := range r.others() {
 		peer.outgoing().Pulse = &wire.Pulse{
 			ClockMs: r.clockUS / 1000, Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
 			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(),
-			SilentOwners: silent, Digests: digests,
+			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
 		}
 	}
 }

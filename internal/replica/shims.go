@@ -16,6 +16,7 @@ const maxReported = 1 << 16
 type shimLink struct {
 	name, system string
 	heardAt      time.Duration
+	hearsUs      bool
 	// owner names the epoch that the shim holds, and voted is the last number of
 	// that epoch which it has been sent.
 	owner, voted uint64
@@ -37,7 +38,7 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 		i, r.shims = len(r.shims), append(r.shims, &shimLink{name: name, system: system})
 	}
 	link := r.shims[i]
-	link.heardAt = r.now
+	link.heardAt, link.hearsUs = r.now, message.HearsYou
 	if link.owner != message.Owner {
 		link.owner, link.voted = message.Owner, 0
 	}

@@ -60,7 +60,7 @@ func (c *cell) report(pulse bool) {
 		if !pulse && !c.announce && (id != o.to || from == len(o.sent)) {
 			continue
 		}
-		message := &wire.FromShim{}
+		message := &wire.FromShim{HearsYou: c.hears(id)}
 		if c.epoch != nil {
 			message.Owner, message.RevoteFrom = c.epoch.owner, c.epoch.lostVote(id)
 		}

@@ -122,7 +122,13 @@ type Pulse struct {
 	// The sender is about to stop, and should not be made leader.
 	Leaving bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The ticks that the sender has applied.
-	Ticks         uint64 `protobuf:"varint,12,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	Ticks uint64 `protobuf:"varint,12,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	// The sender has heard the receiver lately.
+	HearsYou bool `protobuf:"varint,13,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`
+	// The shims that the sender hears and is heard by.
+	Shims uint32 `protobuf:"varint,14,opt,name=shims,proto3" json:"shims,omitempty"`
+	// How well the sender is placed to lead.
+	Reach         uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +243,27 @@ func (x *Pulse) GetLeaving() bool {
 func (x *Pulse) GetTicks() uint64 {
 	if x != nil {
 		return x.Ticks
+	}
+	return 0
+}
+
+func (x *Pulse) GetHearsYou() bool {
+	if x != nil {
+		return x.HearsYou
+	}
+	return false
+}
+
+func (x *Pulse) GetShims() uint32 {
+	if x != nil {
+		return x.Shims
+	}
+	return 0
+}
+
+func (x *Pulse) GetReach() uint32 {
+	if x != nil {
+		return x.Reach
 	}
 	return 0
 }
@@ -456,8 +483,10 @@ type FromShim struct {
 	// The epoch that the shim holds, or zero.
 	Owner uint64 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Unless zero, asks for the votes from this number on once more.
-	RevoteFrom    uint64    `protobuf:"varint,2,opt,name=revote_from,json=revoteFrom,proto3" json:"revote_from,omitempty"`
-	Reports       []*Report `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	RevoteFrom uint64    `protobuf:"varint,2,opt,name=revote_from,json=revoteFrom,proto3" json:"revote_from,omitempty"`
+	Reports    []*Report `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	// The shim has heard the receiver lately.
+	HearsYou      bool `protobuf:"varint,4,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +540,13 @@ func (x *FromShim) GetReports() []*Report {
 		return x.Reports
 	}
 	return nil
+}
+
+func (x *FromShim) GetHearsYou() bool {
+	if x != nil {
+		return x.HearsYou
+	}
+	return false
 }
 
 // Report is commands that a shim keeps until it hears that they are committed.
@@ -689,7 +725,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bfor_life\x18\x02 \x01(\x06R\aforLife\x12\x12\n" +
 	"\x04raft\x18\x03 \x03(\fR\x04raft\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12$\n" +
-	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\"\xe1\x02\n" +
+	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\"\xaa\x03\n" +
 	"\x05Pulse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
@@ -704,7 +740,10 @@ const file_messages_proto_rawDesc = "" +
 	"\adigests\x18\n" +
 	" \x03(\v2\x0f.unidose.DigestR\adigests\x12\x18\n" +
 	"\aleaving\x18\v \x01(\bR\aleaving\x12\x14\n" +
-	"\x05ticks\x18\f \x01(\x04R\x05ticks\"4\n" +
+	"\x05ticks\x18\f \x01(\x04R\x05ticks\x12\x1b\n" +
+	"\thears_you\x18\r \x01(\bR\bhearsYou\x12\x14\n" +
+	"\x05shims\x18\x0e \x01(\rR\x05shims\x12\x14\n" +
+	"\x05reach\x18\x0f \x01(\rR\x05reach\"4\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value\"#\n" +
@@ -719,12 +758,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x04open\x18\x06 \x01(\bR\x04open\x12\x14\n" +
 	"\x05first\x18\a \x01(\x04R\x05first\x12#\n" +
 	"\x05votes\x18\b \x03(\v2\r.unidose.VoteR\x05votes\x12\x1c\n" +
-	"\tcommitted\x18\t \x03(\x06R\tcommitted\"l\n" +
+	"\tcommitted\x18\t \x03(\x06R\tcommitted\"\x89\x01\n" +
 	"\bFromShim\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x1f\n" +
 	"\vrevote_from\x18\x02 \x01(\x04R\n" +
 	"revoteFrom\x12)\n" +
-	"\areports\x18\x03 \x03(\v2\x0f.unidose.ReportR\areports\"F\n" +
+	"\areports\x18\x03 \x03(\v2\x0f.unidose.ReportR\areports\x12\x1b\n" +
+	"\thears_you\x18\x04 \x01(\bR\bhearsYou\"F\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12,\n" +
 	"\bcommands\x18\x02 \x03(\v2\x10.unidose.CommandR\bcommands\"\xba\x01\n" +
