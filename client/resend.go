@@ -97,6 +97,20 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 	}
 }
 
+// DoInCell is Do for the cell of the replica at that URL, whatever the path. The
+// request must be safe to repeat.
+func (c *Client) DoInCell(ctx context.Context, replicaURL, method, path string, in, out any) error {
+	r, err := c.newRequest(method, path, in)
+	if err != nil {
+		return err
+	}
+	member, err := c.replicaAt(replicaURL)
+	if err != nil {
+		return err
+	}
+	return c.resend(ctx, request{Request: r, repeatable: true, cell: member.cell}, out)
+}
+
 // DoAt is Do for one replica, named by its URL. It makes a single attempt.
 func (c *Client) DoAt(ctx context.Context, replicaURL, method, path string, in, out any) error {
 	r, err := c.newRequest(method, path, in)

@@ -19,6 +19,15 @@ type operation func(ctx context.Context, deployment *config.Deployment, replicas
 
 // operate makes cmd run the operation, with the flags that all operations share.
 func operate(cmd *cobra.Command, run operation) {
+	operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return run(ctx, deployment, replicas)
+	})
+}
+
+// operateAtLength is operate for work of any length, whose patience is for each request.
+func operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deployment, *client.Client, time.Duration) error) {
 	tokenFile := cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
 	patience := cmd.Flags().Duration("patience", time.Minute, "how long to keep trying")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -35,9 +44,7 @@ func operate(cmd *cobra.Command, run operation) {
 			return err
 		}
 		defer replicas.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), *patience)
-		defer cancel()
-		return run(ctx, deployment, replicas)
+		return run(cmd.Context(), deployment, replicas, *patience)
 	}
 }
 

@@ -41,11 +41,14 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 		order:                  {http.MethodPut: a.placeOrder, http.MethodGet: a.getOrder},
 		order + "/resolutions": {http.MethodPost: a.resolve},
 		"/v1/hospitals/{hospital}/patients/{patient}/doses": {http.MethodGet: a.getDoses},
-		"/v1/doubts":    {http.MethodGet: a.listDoubts},
-		"/v1/placement": {http.MethodGet: a.getPlacement},
-		"/v1/status":    {http.MethodGet: a.getStatus},
-		"/v1/vouch":     {http.MethodPost: a.vouch},
-		"/":             nil,
+		"/v1/doubts":                   {http.MethodGet: a.listDoubts},
+		"/v1/moves/{hospital}":         {http.MethodGet: a.getStanding, http.MethodPut: a.putStep},
+		"/v1/moves/{hospital}/records": {http.MethodGet: a.getPage},
+		"/v1/export":                   {http.MethodGet: a.export},
+		"/v1/placement":                {http.MethodGet: a.getPlacement},
+		"/v1/status":                   {http.MethodGet: a.getStatus},
+		"/v1/vouch":                    {http.MethodPost: a.vouch},
+		"/":                            nil,
 	} {
 		mux.Handle(pattern, a.route(methods))
 	}

@@ -88,6 +88,8 @@ type System struct {
 	Address string `toml:"address"`
 	Ordered bool   `toml:"ordered"`
 	Settle  bool   `toml:"settle"`
+	// Cells, if set, are the only ones that call it. The others have their own.
+	Cells []string `toml:"cells"`
 	// Shims beyond the first are standbys. A shim dials the replicas, so it needs
 	// no address of its own.
 	Shims []Shim `toml:"shim"`

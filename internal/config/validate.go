@@ -41,6 +41,7 @@ func (d *Deployment) Validate() error {
 		v.cell(cell)
 	}
 	v.systems(d.Systems)
+	v.service(d)
 	v.folders(d)
 	v.issuers(d.Issuers)
 	return errors.Join(v.problems...)
@@ -128,12 +129,8 @@ func (v *validator) cell(cell Cell) {
 }
 
 func (v *validator) systems(systems []System) {
-	for _, name := range SystemNames() {
-		v.require(slices.ContainsFunc(systems, func(s System) bool { return s.Name == name }), "system %s: is missing", name)
-	}
 	for _, s := range systems {
 		v.require(slices.Contains(SystemNames(), s.Name), "system.name: %q is not one of %v", s.Name, SystemNames())
-		v.unique("system.name", "system", s.Name)
 		v.address("system "+s.Name+": address", s.Address)
 		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Name)
 		for _, shim := range s.Shims {

@@ -7,10 +7,11 @@ import (
 )
 
 // A scan, and the copy of what it found, run between a cell's entries. These keep
-// each to about a millisecond.
+// each short.
 const (
 	maxScanSlots   = 256
-	maxPageRecords = 64
+	maxPageRecords = 128
+	maxPageBytes   = 256 << 10
 )
 
 // scan calls visit with the records in the slots after that one, until visit
@@ -37,11 +38,12 @@ func (e *Engine) Page(name string, after uint64) *wire.Page {
 		return nil
 	}
 	page := &wire.Page{Move: group.Move, After: after, ForgottenMs: e.forgottenMS(name)}
+	bytes := 0
 	page.Through = e.scan(after, func(_ uint64, record *wire.Task, encoded []byte) bool {
 		if record.Group == name && !record.Superseded {
-			page.Records = append(page.Records, encoded)
+			page.Records, bytes = append(page.Records, encoded), bytes+len(encoded)
 		}
-		return len(page.Records) < maxPageRecords
+		return len(page.Records) < maxPageRecords && bytes < maxPageBytes
 	})
 	page.Last = page.Through == e.state.LastSlot && e.drained(name)
 	return page

@@ -1,6 +1,10 @@
 package engine
 
-import "unidose/internal/wire"
+import (
+	"cmp"
+
+	"unidose/internal/wire"
+)
 
 // A group moves in these steps, each a command in one cell's log:
 //
@@ -30,6 +34,12 @@ func (e *Engine) moveStep(step *wire.MoveStep) Refusal {
 		return e.learn(kind.Learn)
 	}
 	return OutOfStep
+}
+
+// GroupOf returns the group that a step is about.
+func GroupOf(step *wire.MoveStep) string {
+	move := cmp.Or(step.GetOffer(), step.GetFreeze(), step.GetUndo(), step.GetHandOver(), step.GetCopy().GetMove())
+	return cmp.Or(move.GetGroup(), step.GetLearn().GetGroup())
 }
 
 func sameMove(a, b *wire.Move) bool {

@@ -22,7 +22,7 @@ func (n *Node) attend(conn *transport.Conn) {
 	cell, id, err := n.deployment.Replica(conn.Name)
 	isPeer := err == nil && cell.Name == n.cell.Name && id != n.id
 	system, _, err := n.deployment.Shim(conn.Name)
-	isShim := err == nil
+	isShim := err == nil && system.Serves(n.cell.Name)
 
 	switch {
 	case isPeer && conn.Protocol == transport.Snapshot:

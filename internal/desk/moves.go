@@ -1,0 +1,62 @@
+package desk
+
+import (
+	"context"
+
+	"unidose/internal/access"
+	"unidose/internal/engine"
+	"unidose/internal/pharmacy"
+	"unidose/internal/replica"
+	"unidose/internal/wire"
+)
+
+// moving is the share of the replica that moves take. It is no hospital's name, so
+// the orders that a move holds back cannot crowd out the move.
+const moving = "/move"
+
+// Standing returns this cell's account of a hospital, whichever cell owns it.
+func (d Desk) Standing(ctx context.Context, grant access.Grant, hospital string) (*wire.Standing, error) {
+	var encoded []byte
+	if err := d.readMove(ctx, grant, hospital, func(e *engine.Engine) { encoded = e.Standing(hospital) }); err != nil {
+		return nil, err
+	}
+	standing := &wire.Standing{}
+	return standing, standing.UnmarshalVT(encoded)
+}
+
+// Page returns the next records of a hospital that is moving away from this cell.
+func (d Desk) Page(ctx context.Context, grant access.Grant, hospital string, after uint64) (*wire.Page, error) {
+	var page *wire.Page
+	if err := d.readMove(ctx, grant, hospital, func(e *engine.Engine) { page = e.Page(hospital, after) }); err != nil {
+		return nil, err
+	}
+	if page == nil {
+		return nil, ErrOutOfStep
+	}
+	return page, nil
+}
+
+func (d Desk) readMove(ctx context.Context, grant access.Grant, hospital string, read func(*engine.Engine)) error {
+	if err := Allow(grant, access.Admin, hospital); err != nil {
+		return err
+	}
+	return refusal(d.Replica.Do(ctx, &replica.Request{Group: moving, Read: func(e *engine.Engine, _ uint64) bool {
+		read(e)
+		return true
+	}}, DefaultWait))
+}
+
+// Step puts one step of a hospital's move into the log.
+func (d Desk) Step(ctx context.Context, grant access.Grant, hospital string, step *wire.MoveStep) error {
+	if err := Allow(grant, access.Admin, hospital); err != nil {
+		return err
+	}
+	if engine.GroupOf(step) != hospital {
+		return &pharmacy.FieldError{Field: "group", Problem: "differs from the hospital in the path"}
+	}
+	answer := d.Replica.Do(ctx, &replica.Request{Group: moving, Command: &wire.Command{Kind: &wire.Command_Move{Move: step}}}, DefaultWait)
+	if answer.Refusal == engine.Malformed {
+		return &pharmacy.FieldError{Field: "records", Problem: "must be final records of this hospital"}
+	}
+	return refusal(answer)
+}
