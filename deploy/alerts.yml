@@ -1,0 +1,89 @@
+# Prometheus alert rules. Each runbook annotation names a section of docs/runbook.md.
+# They expect the job names of prometheus.yml. Disks and clocks are for your node exporter.
+groups:
+  - name: unidose
+    rules:
+      - alert: UnidoseCallInDoubt
+        expr: max by (cell, system) (unidose_calls{stage="in_doubt", system!="formulary"} and on (cell, node) unidose_replica_serving == 1) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} {{ $labels.system }} calls of cell {{ $labels.cell }} are in doubt, and need a pharmacist"
+          runbook: a-call-in-doubt
+
+      - alert: UnidoseCellNotServing
+        expr: sum by (cell) (unidose_replica_serving) == 0 or (count by (cell) (up{job="unidose-replica"}) unless count by (cell) (unidose_replica_serving))
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No replica of cell {{ $labels.cell }} is taking orders"
+          runbook: a-lost-majority
+
+      - alert: UnidoseNoReplicaToSpare
+        expr: sum by (cell) (unidose_replica_serving) <= 3 > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Cell {{ $labels.cell }} is down to {{ $value }} serving replicas: one more loss stops it"
+          runbook: a-lost-zone
+
+      - alert: UnidoseNodeDown
+        expr: up{job=~"unidose-.*"} == 0 or unidose_responsive == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not responding"
+          runbook: a-lost-machine
+
+      - alert: UnidoseReplicaNotServing
+        expr: unidose_replica_serving == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is running but takes no orders; its /readyz says why"
+          runbook: a-lost-machine
+
+      - alert: UnidoseSystemOutOfReach
+        expr: max by (cell, system) ((unidose_system_open - unidose_system_on_probation) and on (cell, node) unidose_replica_serving == 1) < 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Cell {{ $labels.cell }} cannot reach {{ $labels.system }}, or it has fallen silent"
+          runbook: an-outside-system-out-of-reach
+
+      - alert: UnidoseReplicaOutvoted
+        expr: increase(unidose_shim_dissents_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.replica }} voted for a different {{ $labels.system }} call than its peers"
+          runbook: a-diverged-or-damaged-replica
+
+      - alert: UnidoseOrdersFailing
+        expr: sum by (cell) (increase(unidose_order_answers_total{outcome="failed"}[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Orders of cell {{ $labels.cell }} have failed, and released nothing"
+          runbook: slow-refused-or-failing-orders
+
+      - alert: UnidoseOverloaded
+        expr: sum by (cell) (rate(unidose_order_answers_total{outcome="overloaded"}[1m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} keeps answering 429"
+          runbook: slow-refused-or-failing-orders
+
+      - alert: UnidoseOrdersSlow
+        expr: histogram_quantile(0.99, sum by (cell, le) (rate(unidose_order_wait_seconds_bucket[5m]))) > 2.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One order in a hundred waits over 2.5 s in cell {{ $labels.cell }}"
+          runbook: slow-refused-or-failing-orders
+
+      - alert: UnidoseLeaderFlapping
+        expr: max by (cell) (changes(unidose_replica_term[15m])) > 6
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} keeps holding elections"
+          runbook: slow-refused-or-failing-orders

@@ -1,0 +1,50 @@
+# Run by `promtool test rules`.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a doubt pages, but not on the stale word of a replica that is cut off
+    interval: 15s
+    input_series:
+      - {series: 'unidose_replica_serving{cell="a", node="a1"}', values: 1x8}
+      - {series: 'unidose_replica_serving{cell="a", node="a2"}', values: 0x8}
+      - {series: 'unidose_calls{cell="a", node="a1", system="cabinet", stage="in_doubt"}', values: 2x3 0x4}
+      - {series: 'unidose_calls{cell="a", node="a2", system="cabinet", stage="in_doubt"}', values: 2x8}
+    alert_rule_test:
+      - alertname: UnidoseCallInDoubt
+        eval_time: 45s
+        exp_alerts:
+          - exp_labels: {cell: a, system: cabinet, severity: page}
+            exp_annotations: {summary: "2 cabinet calls of cell a are in doubt, and need a pharmacist", runbook: a-call-in-doubt}
+      - {alertname: UnidoseCallInDoubt, eval_time: 2m, exp_alerts: []}
+
+  - name: a cell pages whether its replicas refuse orders or are all gone
+    interval: 15s
+    input_series:
+      - {series: 'up{job="unidose-replica", cell="a"}', values: 1x4}
+      - {series: 'unidose_replica_serving{cell="a", node="a1"}', values: 0x4}
+      - {series: 'up{job="unidose-replica", cell="b"}', values: 0x4}
+      - {series: 'up{job="unidose-replica", cell="c"}', values: 1x4}
+      - {series: 'unidose_replica_serving{cell="c", node="c1"}', values: 1x4}
+    alert_rule_test:
+      - alertname: UnidoseCellNotServing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {cell: a, severity: page}
+            exp_annotations: {summary: No replica of cell a is taking orders, runbook: a-lost-majority}
+          - exp_labels: {cell: b, severity: page}
+            exp_annotations: {summary: No replica of cell b is taking orders, runbook: a-lost-majority}
+
+  - name: a system pages when it is closed or silent
+    interval: 15s
+    input_series:
+      - {series: 'unidose_replica_serving{cell="a", node="a1"}', values: 1x8}
+      - {series: 'unidose_system_open{cell="a", node="a1", system="billing"}', values: 1 1 0 0 1 1 1 1 1}
+      - {series: 'unidose_system_on_probation{cell="a", node="a1", system="billing"}', values: 0 0 0 0 1 1 0 0 0}
+    alert_rule_test:
+      - {alertname: UnidoseSystemOutOfReach, eval_time: 15s, exp_alerts: []}
+      - alertname: UnidoseSystemOutOfReach
+        eval_time: 75s
+        exp_alerts:
+          - exp_labels: {cell: a, system: billing, severity: page}
+            exp_annotations: {summary: "Cell a cannot reach billing, or it has fallen silent", runbook: an-outside-system-out-of-reach}
+      - {alertname: UnidoseSystemOutOfReach, eval_time: 2m, exp_alerts: []}

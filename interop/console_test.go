@@ -1,0 +1,94 @@
+//go:build interop
+
+package interop
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"unidose/client"
+	"unidose/internal/access"
+	"unidose/internal/config"
+	"unidose/internal/history"
+)
+
+func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
+	var cabinet *config.System
+	var token string
+	s := startSite(t, func(d *config.Deployment) {
+		var err error
+		cabinet, err = d.System("cabinet")
+		succeed(t, err)
+		cabinet.Settle, cabinet.Standin.LostReplyShare = false, 1
+		d.Orders.Deadline.Duration = 2 * patience
+		token, err = access.Issue(d.Dir, "asha", []string{"h017"}, []access.Role{access.Pharmacist, access.Reading})
+		succeed(t, err)
+	})
+
+	// The cabinet releases one dose and loses the reply. It then freezes with
+	// another call unread, and is restarted in good health.
+	s.placeUntil(t, "o-released", "p-ada", "c-ward7", client.InDoubt)
+	succeed(t, s.Pause(cabinet.Standin.Name))
+	s.placeUntil(t, "o-unheard", "p-ben", "c-ward9", client.InDoubt)
+	succeed(t, s.Kill(cabinet.Standin.Name))
+	cabinet.Standin.LostReplyShare = 0
+	succeed(t, s.deployment.Save())
+	succeed(t, s.Start(cabinet.Standin.Name))
+	s.placeUntil(t, "o-behind", "p-cy", "c-ward7", client.Pending)
+
+	s.browse(t, "resolve", token)
+
+	released := s.awaitState(t, "o-released", client.Dispensed)
+	if len(released.Resolutions) != 1 || released.Resolutions[0].By != "asha" || !strings.Contains(string(released.Replies["cabinet"]), `"ref":"manual:`) {
+		t.Errorf("the record does not show asha's one resolution: %+v", released)
+	}
+	s.awaitState(t, "o-unheard", client.Dispensed)
+	s.awaitState(t, "o-behind", client.Dispensed)
+	releases, err := history.Read[history.Action](cabinet.ActionLog())
+	succeed(t, err)
+	if len(releases) != 3 {
+		t.Errorf("the cabinet acted %d times for 3 orders: %+v", len(releases), releases)
+	}
+}
+
+func TestTheConsoleSaysWhenItsReplicaIsCutOff(t *testing.T) {
+	s := startSite(t)
+	for _, member := range s.replicas()[2:] {
+		succeed(t, s.Kill(member.Name))
+	}
+	s.browse(t, "cutOff", s.token)
+}
+
+// browse plays a scene of testdata/console.cjs at the first replica's console.
+func (s *site) browse(t *testing.T, scene, token string) {
+	t.Helper()
+	chromium, err := exec.LookPath("chromium")
+	succeed(t, err)
+	t.Setenv("NODE_PATH", filepath.Join(tools, "node_modules"))
+	run(t, "node", "testdata/console.cjs", scene, chromium, s.replicas()[0].URL(), token)
+}
+
+// placeUntil orders a controlled drug, and returns once the order is in that state.
+func (s *site) placeUntil(t *testing.T, id, patient, cabinet string, state client.State) {
+	t.Helper()
+	go s.client.Place(t.Context(), client.Order{
+		Hospital: "h017", OrderID: id, Patient: patient, Cabinet: cabinet, Drug: "d0003", Quantity: 2, OrderedAt: time.Now(),
+	})
+	s.awaitState(t, id, state)
+}
+
+func (s *site) awaitState(t *testing.T, id string, state client.State) client.Record {
+	t.Helper()
+	for ctx := patient(t); ; time.Sleep(50 * time.Millisecond) {
+		record, err := s.client.Get(ctx, "h017", id)
+		if record.State == state {
+			return record
+		}
+		if ctx.Err() != nil || record.State.Final() {
+			t.Fatalf("%s never became %s: %+v, %v", id, state, record, err)
+		}
+	}
+}

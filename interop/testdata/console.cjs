@@ -1,0 +1,102 @@
+// Plays one scene of console_test.go in headless Chromium, by keyboard alone.
+const assert = require('node:assert/strict');
+const { chromium } = require('playwright-core');
+
+const [scene, executablePath, url, token] = process.argv.slice(2);
+
+// Presses Tab until the control has the focus, which proves that it can be reached.
+async function tabTo(page, control) {
+  await control.waitFor();
+  for (let presses = 0; !await control.evaluate((e) => e === document.activeElement); presses++) {
+    assert(presses < 50, `Tab never reaches ${control}`);
+    await page.keyboard.press('Tab');
+  }
+}
+
+async function press(page, control, key = 'Enter') {
+  await tabTo(page, control);
+  await page.keyboard.press(key);
+}
+
+async function fill(page, label, text) {
+  await tabTo(page, page.getByLabel(label));
+  await page.keyboard.type(text);
+}
+
+async function signIn(page, token) {
+  await fill(page, 'Your token', token);
+  await page.keyboard.press('Enter');
+}
+
+const see = (within, text) => within.getByText(text).first().waitFor();
+const doubts = (page) => press(page, page.getByRole('link', { name: /^Calls in doubt/ }));
+const button = (page, name) => page.getByRole('button', { name });
+
+const scenes = {
+  async resolve(page) {
+    await signIn(page, 'not-a-token');
+    await see(page, 'That token is not valid');
+    await signIn(page, token);
+    for (const text of ['Zone z1', 'Zone z3', 'Leader', /shim-formulary holds epoch \d/]) await see(page, text);
+
+    await doubts(page);
+    const card = page.getByRole('article').filter({ hasText: 'o-released' });
+    for (const text of ['p-ada', 'd0003', 'c-ward7', '1 order waiting behind it: o-behind']) await see(card, text);
+    await press(page, button(card, 'Resolve'));
+    await press(page, page.getByLabel('It released the dose'), 'Space');
+    await fill(page, 'Stock left', '99998');
+    await fill(page, 'How do you know?', '<b>counted</b> the bin');
+    await page.keyboard.press('Enter');
+    await see(page, 'This cannot be undone');
+    await page.keyboard.press('Enter'); // A second Enter goes back, and records nothing.
+    await press(page, button(page, 'Review'));
+    await press(page, button(page, 'Record this finding'));
+    for (const text of ['Dispensed', 'answered by hand', '<b>counted</b> the bin', 'entry: 1']) await see(page, text);
+
+    await doubts(page);
+    await press(page, button(page, 'order o-unheard'));
+    await page.keyboard.press('ArrowDown');
+    await page.keyboard.press('ArrowDown');
+    await fill(page, 'How do you know?', 'restarted, and not in its log');
+    for (const attestation of ['I saw this call in doubt first', 'was restarted', 'this call is not in it']) {
+      await press(page, button(page, 'Review'));
+      assert.equal(await page.getByText('This cannot be undone').count(), 0, `it went on without "${attestation}"`);
+      await press(page, page.getByLabel(attestation), 'Space');
+    }
+    await press(page, button(page, 'Review'));
+    await see(page, 'the dose is released twice');
+    await press(page, button(page, 'Send the call again'));
+    for (const text of ['Dispensed', '1 earlier attempt never happened']) await see(page, text);
+
+    await doubts(page);
+    await see(page, 'No call is in doubt');
+  },
+
+  async cutOff(page) {
+    await signIn(page, token);
+    await see(page.getByRole('alert'), 'cut off from a majority');
+    await see(page, 'Not heard');
+    await doubts(page);
+    await see(page, 'cannot say which calls are in doubt');
+    await page.context().setOffline(true);
+    await see(page.getByRole('alert'), 'has not answered since');
+  },
+};
+
+(async () => {
+  const browser = await chromium.launch({ executablePath, args: ['--disable-gpu', '--disable-quic'] });
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  const faults = [];
+  page.on('pageerror', (error) => faults.push(error.message));
+  page.on('console', (message) => /Content Security Policy|Trusted/.test(message.text()) && faults.push(message.text()));
+  page.on('request', (request) => request.url().startsWith(url) || faults.push(`asked for ${request.url()}`));
+  try {
+    await page.goto(`${url}/console`);
+    await scenes[scene](page);
+    assert.deepEqual(faults, []);
+  } catch (error) {
+    console.error(error, faults, await page.innerText('body'));
+    process.exitCode = 1;
+  }
+  await browser.close();
+})();
