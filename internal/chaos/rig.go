@@ -91,10 +91,7 @@ func (r *rig) furnish(node config.Node) error {
 		return err
 	}
 	own.Dir, own.MarkerDir = r.machine(node.Name), r.markerDir(node.Name)
-	errs := []error{os.MkdirAll(own.Dir, 0o700)}
-	for _, shared := range []string{"keys", "tokens.toml"} {
-		errs = append(errs, os.Symlink(filepath.Join(r.deployment.Dir, shared), filepath.Join(own.Dir, shared)))
-	}
+	errs := []error{r.shareFiles(own.Dir)}
 	reroute := func(to string, address *string, lines bool) {
 		*address, err = r.network.proxy(route{node.Name, to}, *address, lines)
 		errs = append(errs, err)
@@ -112,6 +109,20 @@ func (r *rig) furnish(node config.Node) error {
 		}
 	}
 	return errors.Join(append(errs, own.Save())...)
+}
+
+// shareFiles links a machine's folder to the keys, tokens and all else that a
+// node reads beside its configuration.
+func (r *rig) shareFiles(machine string) error {
+	files, err := os.ReadDir(r.deployment.Dir)
+	errs := []error{err, os.MkdirAll(machine, 0o700)}
+	for _, file := range files {
+		path := filepath.Join(r.deployment.Dir, file.Name())
+		if path != config.File(r.deployment.Dir) && path != filepath.Dir(machine) {
+			errs = append(errs, os.Symlink(path, filepath.Join(machine, file.Name())))
+		}
+	}
+	return errors.Join(errs...)
 }
 
 // exited fails the run, unless a replica has found the damage that was done to it.
