@@ -34,3 +34,10 @@ of 6,000 seeds. Raft keeps a leader that any two peers answer. If one was a susp
 refused to vote for anyone else. Or the leader did commit, but fed only two of the replicas that a shim could hear.
 Either way three trusted replicas reached each other and no order finished. Now pulses say who hears whom, and a
 leader hands over to a peer with a greater reach (`replica/reach.go`).
+
+## A healthy billing system was called unavailable
+
+Found by reading why orders had failed in `unidose chaos --seed 101 --rate 3000 --count 200`, which passed: 370
+ended `billing_unavailable` in seconds when billing and its shim had no fault. The cabinet had stalled for 6 s, and
+the burst that followed filled billing's window. The rule that keeps one system's waiters from filling the cell took
+a full window for an outage. Now it fails an order only if the epoch is closed or on probation.

@@ -24,11 +24,10 @@ func (s *system) unavailable() Outcome { return Outcome{Failed, s.Name + "_unava
 // window bounds both an epoch's unanswered calls and its stream of votes.
 func (e *Engine) window() int { return max(1, int(e.state.Settings.GetMaxInFlight())/4) }
 
+func (s *system) outOfReach() bool { return !s.Open || s.Probation && s.awaited > 0 }
+
 func (e *Engine) hasRoom(s *system) bool {
-	if !s.Open || s.Probation && s.awaited > 0 {
-		return false
-	}
-	return s.awaited < e.window() && len(s.Stream) < e.window()
+	return !s.outOfReach() && s.awaited < e.window() && len(s.Stream) < e.window()
 }
 
 func (e *Engine) system(name string) *system {
