@@ -31,7 +31,8 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	}
 	batch := s.state.NewBatch()
 	defer batch.Close()
-	err := batch.Set(checkpointKey, wire.Marshal(write.Checkpoint), nil)
+	err := errors.Join(batch.Set(checkpointKey, wire.Marshal(write.Checkpoint), nil), link(batch, s.linked, write.Checkpoint.Index))
+	s.linked = write.Checkpoint.Index
 	// Pebble inserts keys fastest in order. The engine is still reading its slice.
 	writes := slices.SortedFunc(slices.Values(write.Writes), func(a, b engine.Write) int { return strings.Compare(a.Key, b.Key) })
 	for _, w := range writes {
@@ -54,5 +55,8 @@ func readCheckpoint(state *pebble.DB) (*wire.Checkpoint, error) {
 		return nil, err
 	}
 	checkpoint := &wire.Checkpoint{}
-	return checkpoint, checkpoint.UnmarshalVT(encoded)
+	if err := checkpoint.UnmarshalVT(encoded); err != nil {
+		return nil, err
+	}
+	return checkpoint, checkLinks(state, checkpoint.Index)
 }

@@ -50,6 +50,8 @@ type Store struct {
 	cache *pebble.Cache
 	// generation counts the snapshots installed.
 	generation uint64
+	// linked is the index of the latest checkpoint in state, or zero.
+	linked uint64
 }
 
 const (
@@ -125,6 +127,7 @@ func (s *Store) loadDatabases(saved *replica.Saved) (err error) {
 		return err
 	}
 	saved.Checkpoint, err = readCheckpoint(s.state)
+	s.linked = saved.Checkpoint.GetIndex()
 	return err
 }
 
