@@ -41,7 +41,9 @@ func (e *Engine) system(name string) *system {
 
 func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	system := e.system(open.System)
-	if system == nil || open.Number != system.Number+1 {
+	// Zero is what a shim with no epoch says that it holds, so nobody would find
+	// such an owner silent.
+	if system == nil || open.Number != system.Number+1 || open.Owner == 0 {
 		return
 	}
 	e.shut(system, true)

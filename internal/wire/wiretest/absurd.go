@@ -1,0 +1,65 @@
+// Package wiretest makes messages for tests.
+package wiretest
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// extremes are where arithmetic goes wrong.
+var extremes = []uint64{0, 1, 2, math.MaxInt64, math.MaxInt64 + 1, math.MaxUint64 - 1, math.MaxUint64}
+
+// Absurd fills a message with values that decode and make no sense. Its strings
+// are mostly the given words, so that it can get past a check of a name.
+func Absurd[M proto.Message](random *rand.Rand, message M, words ...string) M {
+	filler{random, append([]string{"", ":::::"}, append(words, words...)...)}.fill(message.ProtoReflect(), 0)
+	return message
+}
+
+type filler struct {
+	*rand.Rand
+	words []string
+}
+
+func (f filler) fill(message protoreflect.Message, depth int) {
+	const maxDepth = 5
+	fields := message.Descriptor().Fields()
+	for i := range fields.Len() {
+		switch field := fields.Get(i); {
+		case depth == maxDepth || f.IntN(3) == 0:
+		case field.IsList():
+			list := message.Mutable(field).List()
+			for range f.IntN(3) {
+				list.Append(f.value(field, list.NewElement(), depth))
+			}
+		default:
+			message.Set(field, f.value(field, message.NewField(field), depth))
+		}
+	}
+}
+
+func (f filler) value(field protoreflect.FieldDescriptor, blank protoreflect.Value, depth int) protoreflect.Value {
+	number, word := extremes[f.IntN(len(extremes))], f.words[f.IntN(len(f.words))]
+	switch blank.Interface().(type) {
+	case bool:
+		return protoreflect.ValueOf(f.IntN(2) == 0)
+	case int64:
+		return protoreflect.ValueOf(int64(number))
+	case uint64:
+		return protoreflect.ValueOf(number)
+	case uint32:
+		return protoreflect.ValueOf(uint32(number))
+	case string:
+		return protoreflect.ValueOf(word)
+	case []byte:
+		return protoreflect.ValueOf([]byte(word))
+	case protoreflect.EnumNumber:
+		return protoreflect.ValueOfEnum(protoreflect.EnumNumber(f.IntN(field.Enum().Values().Len() + 1)))
+	case protoreflect.Message:
+		f.fill(blank.Message(), depth+1)
+	}
+	return blank
+}
