@@ -41,3 +41,22 @@ Found by reading why orders had failed in `unidose chaos --seed 101 --rate 3000 
 ended `billing_unavailable` in seconds when billing and its shim had no fault. The cabinet had stalled for 6 s, and
 the burst that followed filled billing's window. The rule that keeps one system's waiters from filling the cell took
 a full window for an outage. Now it fails an order only if the epoch is closed or on probation.
+
+## A damaged manifest could make records vanish without a word
+
+Found by `store`'s test that flips and cuts each byte of the state's manifest. Pebble takes a bad last record for a torn
+write, forgets the table that it names, and replays the newer WAL. The replica then had its latest checkpoint, a
+matching marker, and none of the records in that table, so it could answer 404 for a dispensed order or take its resend
+for a new one. It shows only between a flush and the next compaction, which the first version of the test, and the test
+on real processes, both missed. Now checkpoints are chained (`store/links.go`), and a gap is damage. The format is now 2.
+
+## One message with the largest term crashed four replicas
+
+Found by the end-to-end test that sends absurd messages under a replica's certificate. Raft adopted the term, the next
+election wrapped it round to zero, and Raft panicked. A proposal's seq could wrap likewise, after which no proposal of
+that replica would take effect. Counts that no cell can have reached are now dropped.
+
+## An epoch could open with no owner
+
+Suspected while writing those absurd messages, and shown by an engine test. Zero is also what a shim with no epoch says
+that it holds, so the replicas would never have found such an epoch silent. The engine now refuses it.

@@ -62,16 +62,16 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	forThisLife := message.ForLife == r.Life
 	for _, encoded := range message.Raft {
 		m := &raftpb.Message{}
-		if proto.Unmarshal(encoded, m) == nil && m.GetFrom() == id && m.GetTo() == r.ID && m.GetTerm() != 0 {
+		if proto.Unmarshal(encoded, m) == nil && m.GetFrom() == id && m.GetTo() == r.ID && m.GetTerm() != 0 && plausible(m.GetTerm()) {
 			r.stepPeer(m, forThisLife)
 		}
 	}
 	for _, proposal := range message.Proposals {
-		if proposal.Replica == id {
+		if proposal.Replica == id && plausible(proposal.Seq) {
 			r.enqueue(proposal)
 		}
 	}
-	if pulse := message.Pulse; pulse != nil {
+	if pulse := message.Pulse; pulse != nil && plausible(max(pulse.Term, pulse.LastTerm, pulse.LastIndex, pulse.Ticks)) {
 		peer.pulse, peer.pulseAt = pulse, r.now
 		if forThisLife {
 			r.takeProbeAnswer(id, pulse)
@@ -81,6 +81,10 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 		}
 	}
 }
+
+// plausible reports whether a cell can have counted that far. A term or a seq that
+// is garbage would be kept for good, and the next one would wrap round to zero.
+func plausible(count uint64) bool { return count < 1<<56 }
 
 // withdrawVotes drops the unsent votes for a peer's last life. Its new one may
 // have forgotten that it stood, and must not count votes that it didn't ask for.

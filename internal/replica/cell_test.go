@@ -1,0 +1,85 @@
+package replica_test
+
+import (
+	"io"
+	"log"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"unidose/internal/engine/enginetest"
+	"unidose/internal/pharmacy"
+	"unidose/internal/replica"
+	"unidose/internal/wire"
+)
+
+// A cell is five replicas with a perfect network and perfect disks. Faults are
+// for package sim.
+type cell struct {
+	t        *testing.T
+	replicas [replica.Size + 1]*replica.Replica
+	now      time.Duration
+	// stopped has why each replica that has stopped did so.
+	stopped [replica.Size + 1]error
+}
+
+func newCell(t *testing.T) *cell {
+	c := &cell{t: t}
+	for id := uint64(1); id <= replica.Size; id++ {
+		var err error
+		c.replicas[id], err = replica.New(replica.Config{
+			ID: id, Cell: "a", Rules: pharmacy.Rules{}, Life: 100 + id,
+			Settings: &wire.Settings{WindowMs: 1000, DeadlineMs: 1000, RetentionMs: 10_000, MaxInFlight: 100, CallTicks: 10},
+			Election: 400 * time.Millisecond, Silence: time.Second, KeepLogBytes: 1 << 20,
+			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		}, replica.Saved{Disk: enginetest.Disk{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.run(time.Second)
+	c.wantServing()
+	return c
+}
+
+func (c *cell) run(d time.Duration) {
+	for end := c.now + d; c.now < end; c.now += 10 * time.Millisecond {
+		for id := uint64(1); id <= replica.Size; id++ {
+			if c.stopped[id] == nil {
+				c.step(id)
+			}
+		}
+	}
+}
+
+func (c *cell) step(id uint64) {
+	r := c.replicas[id]
+	r.Advance(c.now, time.Unix(1_800_000_000, 0).Add(c.now))
+	effects := r.Flush()
+	c.stopped[id] = effects.Stop
+	for _, out := range effects.Peers {
+		message := &wire.PeerMessage{}
+		if err := message.UnmarshalVT(wire.Marshal(out.Message)); err != nil {
+			c.t.Fatal(err)
+		}
+		if c.stopped[out.To] == nil {
+			c.replicas[out.To].FromPeer(id, message)
+		}
+	}
+	if effects.Log != nil {
+		r.LogWritten()
+	}
+	for range effects.Checkpoints {
+		r.CheckpointWritten()
+	}
+}
+
+func (c *cell) wantServing() {
+	c.t.Helper()
+	for id, r := range c.replicas[1:] {
+		if !r.Status().Serving || c.stopped[id+1] != nil {
+			c.t.Fatalf("replica %d is not serving: %+v, %v", id+1, r.Status(), c.stopped[id+1])
+		}
+	}
+}
