@@ -10,7 +10,9 @@
 package shim
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"unidose/internal/wire"
@@ -133,8 +135,8 @@ func (s *Shim) Drained() bool {
 		}
 	}
 	for _, conn := range s.outside.connections {
-		for _, call := range conn.unanswered {
-			if s.now-call.sentAt < s.Call {
+		for _, call := range slices.Sorted(maps.Keys(conn.unanswered)) {
+			if s.now-conn.unanswered[call].sentAt < s.Call {
 				return false
 			}
 		}

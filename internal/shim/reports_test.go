@@ -1,0 +1,100 @@
+package shim_test
+
+import (
+	"testing"
+
+	"unidose/internal/wire"
+)
+
+func (r *rig) reply(call, body string) {
+	r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte(body)})
+	r.flush()
+}
+
+func (r *rig) replies() int { return len(reported(r, (*wire.Command).GetReply)) }
+
+func (r *rig) wantClosedAfter(forwarded uint64) {
+	r.t.Helper()
+	closes := reported(r, (*wire.Command).GetCloseEpoch)
+	if len(closes) == 0 || closes[0].Forwarded == nil || *closes[0].Forwarded != forwarded {
+		r.t.Fatalf("want the epoch closed after call %d, got %v", forwarded, closes)
+	}
+}
+
+func TestAReplyIsKeptAndJournaledUntilItIsCommitted(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "dose", 1, 2, 3)
+	r.reply("dose", "{}")
+	r.wait(silence)
+	if r.replies() < 2 || len(r.journal) == 0 {
+		t.Fatalf("the reply was reported %d times, and the journal is %v", r.replies(), r.journal)
+	}
+	if next := startLife(t, 2, r.epoch, r.journal); next.replies() == 0 {
+		t.Error("the next life did not report the journal's reply")
+	}
+
+	r.commit()
+	r.wait(silence)
+	if r.replies() > 0 || len(r.journal) > 0 {
+		t.Errorf("once committed it was reported %d times, and the journal is %v", r.replies(), r.journal)
+	}
+}
+
+func TestOnlyWhatWasAskedForIsReported(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "dose", 1, 2, 3)
+	r.reply("never sent", "{}")
+	r.reply("dose", "") // a void, though nobody asked to settle
+	if r.replies() > 0 {
+		t.Errorf("it reported %v", reported(r, (*wire.Command).GetReply))
+	}
+}
+
+func TestABrokenConnectionEndsTheEpochAndNothingIsSentAgain(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "first", 1, 2, 3)
+	r.Disconnected(r.connection)
+	r.wait(pulse)
+	r.Connected(r.connection)
+	r.vote(1, "first", 1, 2, 3)
+	r.vote(2, "second", 1, 2, 3)
+	r.wantForwarded("first")
+	r.wantClosedAfter(1)
+}
+
+func TestAShimThatHearsNoMajorityGivesUpItsEpoch(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "dose", 1, 2)
+	r.waitHearing(2*silence, 1, 2)
+	r.wantClosedAfter(0)
+	r.vote(1, "dose", 3)
+	r.wantForwarded()
+}
+
+func TestASilentSystemEndsTheEpochButItsLateReplyIsStillHeard(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "dose", 1, 2, 3)
+	first := r.connection
+	r.wait(r.Call + 2*pulse)
+	r.wantClosedAfter(1)
+	r.FromOutside(first, &wire.Reply{Call: "dose", Body: []byte("{}")})
+	r.flush()
+	if r.replies() == 0 {
+		t.Error("the late reply was lost")
+	}
+}
+
+func TestALeavingShimSeesItsLastCallThrough(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "dose", 1, 2, 3)
+	r.Leave()
+	for _, step := range []func(){r.flush, r.commit, func() { r.reply("dose", "{}") }, r.commit} {
+		if r.Drained() {
+			t.Fatal("it would stop with a reply owed")
+		}
+		step()
+	}
+	if !r.Drained() {
+		t.Error("it would not stop")
+	}
+}
