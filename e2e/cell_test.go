@@ -1,0 +1,159 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"unidose/internal/audit"
+	"unidose/internal/cluster"
+	"unidose/internal/config"
+	"unidose/internal/history"
+	"unidose/internal/layout"
+	"unidose/internal/load"
+)
+
+var replicas = []string{"a1", "a2", "a3", "a4", "a5"}
+
+// A cell is a running deployment of one cell, with all that its clients have seen.
+type cell struct {
+	*cluster.Cluster
+	t          *testing.T
+	deployment *config.Deployment
+	caller     *caller
+
+	// histories are the files of the loads, and attempts the test's own requests.
+	histories []string
+	mu        sync.Mutex
+	attempts  []history.Attempt
+}
+
+// startCell returns a cell that is serving. Its timing is slack enough that a
+// slow machine isn't taken for a fault, unless an edit says otherwise.
+func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
+	t.Helper()
+	binary := takeTurn(t)
+	basePort, release, err := cluster.ReservePorts(1)
+	must(t, err)
+	t.Cleanup(release)
+	d, err := layout.Init(t.TempDir(), layout.Options{BasePort: basePort})
+	must(t, err)
+	d.MarkerDir = filepath.Join(d.Dir, "markers")
+	d.Orders.Deadline.Duration = patience
+	d.Timing.Election.Duration, d.Timing.Silence.Duration, d.Timing.Call.Duration = time.Second, 5*time.Second, 20*time.Second
+	for _, edit := range edits {
+		edit(d)
+	}
+	must(t, d.Save())
+
+	c := &cell{Cluster: cluster.New(d, cluster.Options{Binary: binary}), t: t, deployment: d}
+	c.caller = c.newCaller(http2)
+	t.Cleanup(c.shutDown)
+	must(t, c.StartAll())
+	c.awaitServing()
+	return c
+}
+
+// shutDown fails the test if any process, at any time, panicked or raced.
+func (c *cell) shutDown() {
+	if err := c.Close(); err != nil {
+		c.t.Error(err)
+	}
+	for _, node := range c.Nodes() {
+		for _, sign := range []string{"panic:", "fatal error:", "DATA RACE", "was outvoted", "has diverged"} {
+			if strings.Contains(c.log(node.Name), sign) {
+				c.t.Errorf("the log of %s has %q", node.Name, sign)
+			}
+		}
+	}
+	for _, node := range c.Nodes() {
+		if log := c.log(node.Name); c.t.Failed() {
+			c.t.Logf("the log of %s ends:\n%s", node.Name, log[max(0, len(log)-4000):])
+		}
+	}
+}
+
+func (c *cell) log(name string) string {
+	text, _ := os.ReadFile(c.LogFile(name)) // A node that never started has none.
+	return string(text)
+}
+
+func (c *cell) member(name string) config.Replica {
+	return c.deployment.Cells[0].Replicas[slices.Index(replicas, name)]
+}
+
+func (c *cell) context() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// awaitServing waits until every replica that is running would take an order.
+func (c *cell) awaitServing() {
+	c.t.Helper()
+	must(c.t, c.WaitServing(c.context()))
+	for _, name := range replicas {
+		if c.PID(name) != 0 {
+			eventually(c.t, func() error { return c.caller.serving(name) })
+		}
+	}
+}
+
+// byRank returns the leader, and then the other replicas.
+func (c *cell) byRank() []string {
+	c.t.Helper()
+	leader, err := c.Leader(c.context(), "a")
+	must(c.t, err)
+	return append([]string{leader}, without(replicas, leader)...)
+}
+
+func without(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
+}
+
+func (c *cell) kill(names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		must(c.t, c.Kill(name))
+	}
+}
+
+func (c *cell) restart(names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		must(c.t, c.Start(name))
+	}
+}
+
+func (c *cell) evidence() audit.Evidence {
+	c.t.Helper()
+	evidence, err := load.ReadEvidence(c.deployment, c.histories, nil)
+	must(c.t, err)
+	evidence.Attempts = append(evidence.Attempts, c.attempts...)
+	return evidence
+}
+
+// audit demands that every promise was kept, that every order has ended, and that
+// no node has crashed.
+func (c *cell) audit() audit.Counts {
+	c.t.Helper()
+	report := audit.Check(c.evidence())
+	if !report.OK() || report.Counts.Orders == 0 || report.Counts.Unfinished() > 0 {
+		c.t.Fatalf("the audit:\n%v", report)
+	}
+	must(c.t, c.Crashed())
+	return report.Counts
+}
+
+// auditAllAcknowledged also demands that no order failed or was refused.
+func (c *cell) auditAllAcknowledged() {
+	c.t.Helper()
+	if counts := c.audit(); counts.Dispensed+counts.Rejected != counts.Orders {
+		c.t.Fatalf("not every order was acknowledged: %+v", counts)
+	}
+}

@@ -1,0 +1,194 @@
+package e2e
+
+import (
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"unidose/internal/config"
+	"unidose/internal/history"
+)
+
+// shortLog makes a replica that is a moment behind need a snapshot.
+func shortLog(d *config.Deployment) { d.KeepLogBytes = 16 << 10 }
+
+// proveWhole has a replica answer for every order so far, and then makes it one of
+// the only three. The audit compares its answers with those given before.
+func (c *cell) proveWhole(name string) {
+	c.t.Helper()
+	orders := map[history.Request]bool{}
+	for _, attempt := range c.evidence().Attempts {
+		if attempt.Op == "order" {
+			orders[attempt.Request] = true
+		}
+	}
+	var reading sync.WaitGroup
+	readers := make(chan struct{}, 32)
+	for order := range orders {
+		readers <- struct{}{}
+		reading.Go(func() {
+			defer func() { <-readers }()
+			if got := insist(func() answer { return c.caller.get(name, order) }); got.status != http.StatusOK {
+				c.t.Errorf("%s has lost order %s: %v", name, order.OrderID, got)
+			}
+		})
+	}
+	reading.Wait()
+	c.awaitServing()
+	c.kill(without(replicas, name)[:2]...)
+	c.play().finish()
+	c.auditAllAcknowledged()
+}
+
+func TestAReplicaWithAWipedOrOlderDiskCatchesUp(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		older, snapshot bool
+	}{
+		{"wiped, from the log", false, false},
+		{"wiped, from a snapshot", false, true},
+		{"older, from the log", true, false},
+		{"older, from a snapshot", true, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := startCell(t, func(d *config.Deployment) {
+				if test.snapshot {
+					shortLog(d)
+				}
+			})
+			traffic := c.play()
+			victim := c.byRank()[1]
+			data, backup := c.member(victim).Data, filepath.Join(c.deployment.Dir, "backup")
+			must(t, os.Mkdir(backup, 0o700))
+			if test.older {
+				c.kill(victim)
+				must(t, os.CopyFS(backup, os.DirFS(data)))
+				c.restart(victim)
+				c.awaitServing()
+				traffic.awaitAcknowledged()
+			}
+			c.kill(victim)
+			must(t, os.RemoveAll(data))
+			must(t, os.Rename(backup, data))
+			traffic.awaitAcknowledged()
+
+			logged := len(c.log(victim))
+			c.restart(victim)
+			c.awaitServing()
+			traffic.finish()
+			if took := strings.Contains(c.log(victim)[logged:], "installing a snapshot"); took != test.snapshot {
+				t.Errorf("%s took a snapshot: %v", victim, took)
+			}
+			c.proveWhole(victim)
+		})
+	}
+}
+
+// flip inverts a byte in the middle of each file that matches.
+func flip(t *testing.T, pattern string) {
+	t.Helper()
+	paths, err := filepath.Glob(pattern)
+	must(t, err)
+	flipped := 0
+	for _, path := range paths {
+		contents, err := os.ReadFile(path)
+		must(t, err)
+		if len(contents) > 0 {
+			contents[len(contents)/2] ^= 0xff
+			must(t, os.WriteFile(path, contents, 0o600))
+			flipped++
+		}
+	}
+	if flipped == 0 {
+		t.Fatalf("there is no %s to damage", pattern)
+	}
+}
+
+func TestAReplicaWithACorruptedDiskCatchesUp(t *testing.T) {
+	for name, pattern := range map[string]string{
+		"label":          "label",
+		"log tables":     "log/*.sst",
+		"log WAL":        "log/*.log",
+		"log manifest":   "log/MANIFEST-*",
+		"state tables":   "state/*.sst",
+		"state WAL":      "state/*.log",
+		"state manifest": "state/MANIFEST-*",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCell(t, shortLog)
+			traffic := c.play()
+			victim := c.byRank()[1]
+			// A start moves what was in the WAL into tables.
+			c.kill(victim)
+			c.restart(victim)
+			c.awaitServing()
+			traffic.awaitAcknowledged()
+
+			c.kill(victim)
+			flip(t, filepath.Join(c.member(victim).Data, pattern))
+			c.restart(victim)
+			traffic.finish()
+			c.proveWhole(victim)
+		})
+	}
+}
+
+// awaitRefusal waits for a node to stop by itself, with status 1 and a last word
+// that mentions each of the phrases.
+func (c *cell) awaitRefusal(name string, phrases ...string) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		if c.PID(name) != 0 {
+			return fmt.Errorf("%s is still running", name)
+		}
+		return nil
+	})
+	for _, phrase := range append(phrases, "exit status 1") {
+		if err := c.Crashed(); err == nil || !strings.Contains(err.Error(), phrase) {
+			c.t.Errorf("want %q in: %v", phrase, err)
+		}
+	}
+}
+
+func TestAnotherReplicasDiskIsRefused(t *testing.T) {
+	c := startCell(t)
+	traffic := c.play()
+	c.kill("a1", "a2")
+	swap := func() {
+		one, other, aside := c.member("a1").Data, c.member("a2").Data, filepath.Join(c.deployment.Dir, "aside")
+		for _, move := range [][2]string{{one, aside}, {other, one}, {aside, other}} {
+			must(t, os.Rename(move[0], move[1]))
+		}
+	}
+	swap()
+	c.restart("a1")
+	c.awaitRefusal("a1", "replica a1", "replica a2")
+
+	swap()
+	c.restart("a1", "a2")
+	traffic.finish()
+	c.proveWhole("a2")
+}
+
+func TestADiskOfAnotherFormatIsRefused(t *testing.T) {
+	c := startCell(t)
+	traffic := c.play()
+	c.kill("a1")
+	path := filepath.Join(c.member("a1").Data, "label")
+	original, err := os.ReadFile(path)
+	must(t, err)
+	label := fmt.Sprintf("format 999, deployment %s, replica a1", c.deployment.ID)
+	must(t, os.WriteFile(path, fmt.Appendf(nil, "%s\n%08x\n", label, crc32.ChecksumIEEE([]byte(label))), 0o600))
+	c.restart("a1")
+	c.awaitRefusal("a1", "format 999")
+
+	must(t, os.WriteFile(path, original, 0o600))
+	c.restart("a1")
+	traffic.finish()
+	c.proveWhole("a1")
+}
