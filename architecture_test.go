@@ -1,0 +1,154 @@
+// This test holds the shape of the code, which the design's arguments rest on.
+package unidose_test
+
+import (
+	"go/ast"
+	"go/types"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/tools/go/packages"
+)
+
+const internal = "unidose/internal/"
+
+// pure has each package that must be deterministic, with those of ours that it may import.
+var pure = map[string][]string{
+	"fair":      {},
+	"placement": {"wire"},
+	"engine":    {"fair", "placement", "wire"},
+	"pharmacy":  {"engine", "wire"},
+	"replica":   {"engine", "fair", "placement", "wire"},
+	"shim":      {"wire"},
+}
+
+// pureLibraries are all else that they may import.
+var pureLibraries = strings.Fields(`
+	bytes cmp encoding/binary errors fmt iter maps math math/bits math/rand/v2 slices sort strconv strings time
+	github.com/cespare/xxhash/v2 github.com/segmentio/encoding/json github.com/tidwall/btree
+	go.etcd.io/raft/v3 go.etcd.io/raft/v3/raftpb go.etcd.io/raft/v3/tracker google.golang.org/protobuf/proto`)
+
+// pureFunctions narrows the libraries of which only a part is pure.
+var pureFunctions = map[string][]string{
+	"fmt":          {"Errorf", "Sprint", "Sprintf", "Append", "Appendf"},
+	"time":         {"Date", "Parse", "Unix", "UnixMicro", "UnixMilli"},
+	"math/rand/v2": {"New", "NewPCG"},
+	"maps":         {"Clone", "Copy", "DeleteFunc", "Equal"},
+}
+
+var loadAll = sync.OnceValues(func() ([]*packages.Package, error) {
+	// `go test` caches a pass until a file that the test looked at changes.
+	if err := filepath.WalkDir("internal", func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+		return nil, err
+	}
+	return packages.Load(&packages.Config{Mode: packages.LoadSyntax}, "./internal/...", "./testdata/impure")
+})
+
+func load(t *testing.T, path string) *packages.Package {
+	t.Helper()
+	all, err := loadAll()
+	i := slices.IndexFunc(all, func(p *packages.Package) bool { return p.PkgPath == path })
+	if err != nil || i < 0 || len(all[i].Errors) > 0 {
+		t.Fatalf("%s is missing or does not compile (%v)", path, err)
+	}
+	return all[i]
+}
+
+// reaches reports whether one package is built on another, however indirectly.
+func reaches(t *testing.T, from, to string) bool {
+	for path := range load(t, internal+from).Imports {
+		if name, ours := strings.CutPrefix(path, internal); ours && (name == to || reaches(t, name, to)) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestImportsPointDown(t *testing.T) {
+	const (
+		provingGround = " audit bench chaos cluster demo load sim standin waits engine/enginetest wire/wiretest"
+		frontDoors    = " api console desk server"
+	)
+	for importers, forbidden := range map[string]string{
+		"server shimd":                   provingGround,
+		"replicad shimd":                 frontDoors,
+		"store transport connector wire": frontDoors + " replicad shimd",
+		// A mistake in the rules must not be repeated in what checks them.
+		"audit standin": "engine pharmacy",
+	} {
+		for from := range strings.FieldsSeq(importers) {
+			for to := range strings.FieldsSeq(forbidden) {
+				if reaches(t, from, to) {
+					t.Errorf("%s is built on %s", from, to)
+				}
+			}
+		}
+	}
+}
+
+func TestTheCoresArePure(t *testing.T) {
+	for name, ours := range pure {
+		for _, impurity := range impurities(load(t, internal+name), ours) {
+			t.Error(impurity)
+		}
+	}
+}
+
+func TestEachKindOfImpurityIsCaught(t *testing.T) {
+	found := strings.Join(impurities(load(t, "unidose/testdata/impure"), nil), "\n")
+	for _, want := range []string{"imports os", "time.Now", "rand.Int", "uses maps.Keys", "starts a goroutine", "ranges over a map"} {
+		if strings.Count(found, want) != 1 {
+			t.Errorf("want %q once in:\n%s", want, found)
+		}
+	}
+}
+
+func impurities(p *packages.Package, ours []string) (found []string) {
+	for path := range p.Imports {
+		if !slices.Contains(pureLibraries, path) && !slices.Contains(ours, strings.TrimPrefix(path, internal)) {
+			found = append(found, p.PkgPath+" imports "+path)
+		}
+	}
+	for _, file := range p.Syntax {
+		ast.PreorderStack(file, nil, func(node ast.Node, stack []ast.Node) bool {
+			if what := impurity(p.TypesInfo, node, stack); what != "" {
+				found = append(found, p.Fset.Position(node.Pos()).String()+" "+what)
+			}
+			return true
+		})
+	}
+	return found
+}
+
+func impurity(info *types.Info, node ast.Node, stack []ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "starts a goroutine"
+	case *ast.ChanType:
+		return "has a channel"
+	case *ast.RangeStmt:
+		if _, isMap := info.TypeOf(node.X).Underlying().(*types.Map); isMap {
+			return "ranges over a map; use slices.Sorted(maps.Keys(m))"
+		}
+	case *ast.SelectorExpr:
+		function, ok := info.Uses[node.Sel].(*types.Func)
+		if !ok || function.Signature().Recv() != nil {
+			return ""
+		}
+		allowed, narrowed := pureFunctions[function.Pkg().Path()]
+		if narrowed && !slices.Contains(allowed, function.Name()) && !sortsKeys(node, stack) {
+			return "uses " + types.ExprString(node)
+		}
+	}
+	return ""
+}
+
+// sortsKeys reports whether the function is the inner one of slices.Sorted(maps.Keys(m)).
+func sortsKeys(function ast.Expr, stack []ast.Node) bool {
+	outer, ok := stack[len(stack)-2].(*ast.CallExpr)
+	return ok && types.ExprString(function) == "maps.Keys" && strings.HasPrefix(types.ExprString(outer.Fun), "slices.Sorted")
+}
