@@ -9,16 +9,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"unidose/internal/audit"
-	"unidose/internal/config"
 	"unidose/internal/load"
 )
 
 func newAuditCommand() *cobra.Command {
 	var (
-		histories   []string
-		logs        map[string]string
-		searchLimit time.Duration
-		asJSON      bool
+		histories, cells []string
+		logs             map[string]string
+		searchLimit      time.Duration
+		asJSON           bool
 	)
 	command := &cobra.Command{
 		Use:   "audit DIR --history FILE...",
@@ -28,10 +27,11 @@ func newAuditCommand() *cobra.Command {
 Give the history of every client since the outside systems were empty: an action
 that no history explains is a violation. Their times must come from one clock.`,
 		Example: `  unidose audit run --history history.jsonl
-  unidose audit run --history day1.jsonl day2.jsonl --log cabinet=cabinet.jsonl --json`,
+  unidose audit run --history day1.jsonl day2.jsonl --log cabinet=cabinet.jsonl --json
+  unidose audit run --cells a,b,c --history east-*.jsonl`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			deployment, err := config.Load(args[0])
+			deployment, err := loadPart(args[0], cells)
 			if err != nil {
 				return err
 			}
@@ -55,6 +55,7 @@ that no history explains is a violation. Their times must come from one clock.`,
 	flags := command.Flags()
 	flags.StringArrayVar(&histories, "history", nil, "a history `FILE`, as load writes it")
 	flags.StringToStringVar(&logs, "log", nil, "an action log as `SYSTEM=FILE`, in place of the stand-in's")
+	flags.StringSliceVar(&cells, "cells", nil, "read only the logs of these cells' systems, to audit one region")
 	flags.DurationVar(&searchLimit, "search-limit", 30*time.Second, "how long Porcupine may search the reads")
 	flags.BoolVar(&asJSON, "json", false, "print the whole report as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("history"))

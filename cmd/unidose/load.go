@@ -1,15 +1,15 @@
 package main
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +22,7 @@ import (
 type loadFlags struct {
 	traffic                    load.Traffic
 	trace, writeTrace, history string
+	cells                      []string
 	logs                       map[string]string
 	patience                   time.Duration
 	connections                int
@@ -39,6 +40,7 @@ into a history that "unidose audit" can read. The exit status is 1 if an order
 was still unfinished when --patience ran out.`,
 		Example: `  unidose load run --rate 3000 --duration 60s --history history.jsonl
   unidose load run --skew 1 --hot-rate 400 --write-trace trace.jsonl
+  unidose load run --hospitals 6100 --cells a,b --rate 13000 --json > ab.json
   unidose load run --trace trace.jsonl --history history.jsonl --json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
@@ -50,6 +52,7 @@ was still unfinished when --patience ran out.`,
 	flags.Float64Var(&t.Skew, "skew", t.Skew, "Zipf exponent of hospitals and cabinets; 1 is heavy skew")
 	flags.IntVar(&t.Hospitals, "hospitals", t.Hospitals, "how many hospitals")
 	flags.IntVar(&t.FirstHospital, "first-hospital", t.FirstHospital, "the number of the first hospital")
+	flags.StringSliceVar(&f.cells, "cells", nil, "play only these cells' hospitals, which then share the whole --rate")
 	flags.Float64Var(&t.HotRate, "hot-rate", 0, "extra orders a second, all for one bin")
 	flags.Func("id-prefix", "starts every order id (default: a fresh one)", func(s string) error { t.IDPrefix = s; return nil })
 	flags.StringVar(&f.trace, "trace", "", "play this trace in place of made-up traffic")
@@ -59,13 +62,18 @@ was still unfinished when --patience ran out.`,
 	flags.DurationVar(&f.patience, "patience", 2*time.Minute, "give up on an order this long after it was due")
 	flags.IntVar(&f.connections, "connections", 4, "connections to each replica")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON, with a series by the second")
-	for _, name := range []string{"rate", "duration", "seed", "skew", "hospitals", "first-hospital", "hot-rate", "id-prefix", "write-trace"} {
+	for _, name := range []string{"rate", "duration", "seed", "skew", "hospitals", "first-hospital", "cells", "hot-rate", "id-prefix", "write-trace"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 	return cmd
 }
 
 func (f *loadFlags) run(cmd *cobra.Command, dir string) error {
+	if len(f.cells) > 0 {
+		if err := f.keepCells(cmd.Context(), dir); err != nil {
+			return err
+		}
+	}
 	events, err := f.events(cmd)
 	if err != nil {
 		return err
@@ -73,7 +81,7 @@ func (f *loadFlags) run(cmd *cobra.Command, dir string) error {
 	if f.writeTrace != "" {
 		return load.WriteTrace(f.writeTrace, events)
 	}
-	deployment, err := config.Load(dir)
+	deployment, err := loadPart(dir, f.cells)
 	if err != nil {
 		return err
 	}
@@ -115,19 +123,27 @@ func (f *loadFlags) events(cmd *cobra.Command) (iter.Seq[load.Event], error) {
 }
 
 func (f *loadFlags) report(out io.Writer, deployment *config.Deployment) error {
-	logs := load.ActionLogs(deployment)
-	maps.Copy(logs, f.logs)
-	report, err := waits.Measure(f.history, logs, nil)
+	report, err := waits.MeasurePart([]string{f.history}, load.LogsBySystem(deployment, f.logs))
 	if err != nil {
 		return err
 	}
-	if f.json {
-		err = json.NewEncoder(out).Encode(report)
-	} else {
-		_, err = fmt.Fprint(out, report)
+	return printWaits(out, report, f.json)
+}
+
+// keepCells leaves the traffic only the hospitals that are in the named cells now.
+func (f *loadFlags) keepCells(ctx context.Context, dir string) error {
+	deployment, err := loadPart(dir, f.cells)
+	if err != nil {
+		return err
 	}
-	if unfinished := report.States[waits.Unfinished]; unfinished > 0 {
-		return errors.Join(err, fmt.Errorf("%d orders were left unfinished", unfinished))
+	replicas, err := load.Connect(deployment, 1)
+	if err != nil {
+		return err
 	}
-	return err
+	defer replicas.Close()
+	if err := replicas.LearnPlacement(ctx); err != nil {
+		return fmt.Errorf("asking which hospitals those cells have: %w", err)
+	}
+	f.traffic.Keep = func(hospital string) bool { return slices.Contains(f.cells, replicas.CellOf(hospital)) }
+	return nil
 }

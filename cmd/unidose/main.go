@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newKeysCommand(),
 		newLoadCommand(),
+		newMergeCommand(),
 		newMoveCommand(),
 		newNodesCommand(),
 		newOrderCommand(),
@@ -54,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newUpCommand(),
 		newVouchCommand(),
+		newWaitsCommand(),
 	)
 	offerProfiling(root)
 	return root

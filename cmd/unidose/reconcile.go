@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -32,18 +33,22 @@ could still arrive and be performed twice.`,
 		Args: cobra.ExactArgs(1),
 	}
 	system := cmd.Flags().String("system", "", "the outside system (required)")
+	cell := cmd.Flags().String("cell", "", "where regions have their own systems, any cell that this one serves")
 	logFile := cmd.Flags().String("log", "", "its whole action log (required)")
 	doubtsFile := cmd.Flags().String("void-absent", "", "the output of doubts --json from before the system's restart")
 	cobra.CheckErr(cmd.MarkFlagRequired("system"))
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
 	operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
-		if _, err := deployment.System(*system); err != nil {
+		logged, err := deployment.SystemOf(*system, *cell)
+		if err != nil {
 			return err
 		}
 		voidAbsent, err := readDoubts(*doubtsFile)
 		if err != nil {
 			return err
 		}
+		// Another region's calls are absent from this log, and may well have happened.
+		voidAbsent = slices.DeleteFunc(voidAbsent, func(doubt client.Doubt) bool { return !logged.Serves(doubt.Cell) })
 		log, err := os.Open(*logFile)
 		if err != nil {
 			return err

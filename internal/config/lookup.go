@@ -42,7 +42,7 @@ func (d *Deployment) Standin(name string) (*System, error) {
 	return nil, d.missing("stand-in", name)
 }
 
-// System returns the named outside system.
+// System returns the named outside system, or the first if regions have their own.
 func (d *Deployment) System(name string) (*System, error) {
 	for i, system := range d.Systems {
 		if system.Name == name {

@@ -13,9 +13,28 @@ func (d *Deployment) ShareSystems(a, b string) bool {
 	return !slices.ContainsFunc(d.Systems, func(s System) bool { return s.Serves(a) != s.Serves(b) })
 }
 
-// Region returns the named cell and all that share its outside systems.
-func (d *Deployment) Region(cell string) []string {
-	return slices.DeleteFunc(d.CellNames(), func(other string) bool { return !d.ShareSystems(cell, other) })
+// CellsOf returns the cells that the system serves.
+func (d *Deployment) CellsOf(system *System) []Cell {
+	return slices.DeleteFunc(slices.Clone(d.Cells), func(cell Cell) bool { return !system.Serves(cell.Name) })
+}
+
+// SystemOf returns the named system of that cell. With no cell named, it must be
+// the only system of that name.
+func (d *Deployment) SystemOf(name, cell string) (*System, error) {
+	var found *System
+	for i, system := range d.Systems {
+		if system.Name != name || cell != "" && !system.Serves(cell) {
+			continue
+		}
+		if found != nil {
+			return nil, fmt.Errorf("regions have their own %s: name a cell that this one serves", name)
+		}
+		found = &d.Systems[i]
+	}
+	if found == nil {
+		return nil, d.missing("system", name)
+	}
+	return found, nil
 }
 
 // Part returns the deployment cut down to those cells and the systems that they

@@ -34,7 +34,23 @@ func ConnectAs(deployment *config.Deployment, token string, connections int) (*c
 	return client.New(options)
 }
 
-// ActionLogs returns the path of each stand-in's action log, by system.
+// LogsBySystem returns each system's action logs, one for each region: the file
+// named for it, or else its stand-ins'.
+func LogsBySystem(deployment *config.Deployment, named map[string]string) map[string][]string {
+	logs := map[string][]string{}
+	for _, system := range deployment.Systems {
+		if system.Standin != nil {
+			logs[system.Name] = append(logs[system.Name], system.ActionLog())
+		}
+	}
+	for system, path := range named {
+		logs[system] = []string{path}
+	}
+	return logs
+}
+
+// ActionLogs returns the path of each stand-in's action log, by system, for a
+// deployment of one region.
 func ActionLogs(deployment *config.Deployment) map[string]string {
 	logs := map[string]string{}
 	for _, system := range deployment.Systems {

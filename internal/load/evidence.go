@@ -11,7 +11,8 @@ import (
 )
 
 // ReadEvidence loads the histories and each system's log: the file named in
-// logs, or else its stand-in's.
+// logs, or else its stand-in's. Regions share no hospital or cell, so their logs
+// are simply joined.
 func ReadEvidence(deployment *config.Deployment, histories []string, logs map[string]string) (audit.Evidence, error) {
 	evidence := audit.Evidence{
 		Actions:   map[string][]history.Action{},
@@ -20,7 +21,7 @@ func ReadEvidence(deployment *config.Deployment, histories []string, logs map[st
 		Total:     deployment.Ordering == "total",
 	}
 	for name := range logs {
-		if _, err := deployment.System(name); err != nil {
+		if _, err := deployment.SystemOf(name, ""); err != nil {
 			return evidence, err
 		}
 	}
@@ -48,7 +49,7 @@ func ReadEvidence(deployment *config.Deployment, histories []string, logs map[st
 	}
 	err := readers.Wait()
 	for i, system := range deployment.Systems {
-		evidence.Actions[system.Name] = actions[i]
+		evidence.Actions[system.Name] = append(evidence.Actions[system.Name], actions[i]...)
 		if system.Name == "cabinet" && system.Standin != nil && logs[system.Name] == "" {
 			evidence.Stock = system.Standin.Stock
 		}

@@ -44,6 +44,8 @@ type Traffic struct {
 	Skew float64
 	// The hospitals are numbered from FirstHospital: h001, h002, ...
 	FirstHospital, Hospitals int
+	// Keep, if set, picks the hospitals that get any orders. They keep their weights.
+	Keep func(hospital string) bool
 	// HotRate is orders a second for one bin, each for a different patient.
 	HotRate float64
 }
@@ -70,6 +72,8 @@ func (t Traffic) Validate() error {
 		return errors.New("the skew must be from 0 to 10")
 	case t.Hospitals < 1 || t.Hospitals > 1e6 || t.FirstHospital < 0:
 		return errors.New("there must be 1 to 1,000,000 hospitals, numbered from 0 or above")
+	case len(t.kept()) == 0:
+		return errors.New("none of the hospitals is among those to be played")
 	case !validPrefix.MatchString(t.IDPrefix):
 		return fmt.Errorf("the id prefix must match %s", validPrefix)
 	}
@@ -111,6 +115,7 @@ type generator struct {
 	// The hot stream has its own source, so adding it changes no other order.
 	random, hotRandom       *rand.Rand
 	hospital, cabinet, drug zipf
+	ranks                   []int // of the hospitals that it draws from
 
 	roundMS, hotMS    float64 // the next arrival of each stream
 	orders, hotOrders int
@@ -121,8 +126,9 @@ func newGenerator(t Traffic) *generator {
 	g := &generator{
 		Traffic: t,
 		random:  rand.New(rand.NewPCG(t.Seed, 1)), hotRandom: rand.New(rand.NewPCG(t.Seed, 2)),
-		hospital: newZipf(t.Hospitals, t.Skew), cabinet: newZipf(cabinetsPerHospital, t.Skew), drug: newZipf(drugs, 1),
+		ranks: t.kept(), cabinet: newZipf(cabinetsPerHospital, t.Skew), drug: newZipf(drugs, 1),
 	}
+	g.hospital = zipfOf(g.ranks, t.Skew)
 	g.roundMS, g.hotMS = g.roundGapMS(), gapMS(g.hotRandom, t.HotRate)
 	return g
 }
@@ -148,13 +154,23 @@ func (t Traffic) Weights() map[string]float64 {
 	return weights
 }
 
+// kept returns the ranks of the hospitals that get orders, counted from zero.
+func (t Traffic) kept() (ranks []int) {
+	for k := range t.Hospitals {
+		if t.Keep == nil || t.Keep(hospitalName(t.FirstHospital+k)) {
+			ranks = append(ranks, k)
+		}
+	}
+	return ranks
+}
+
 func hospitalName(number int) string { return fmt.Sprintf("h%03d", number) }
 
 // round returns the next patient's orders.
 func (g *generator) round() []Event {
 	order := Event{AtMS: toMicrosecond(g.roundMS), OrderedMS: toMicrosecond(g.roundMS)}
 	g.roundMS += g.roundGapMS()
-	order.Hospital = hospitalName(g.FirstHospital + g.hospital.draw(g.random))
+	order.Hospital = hospitalName(g.FirstHospital + g.ranks[g.hospital.draw(g.random)])
 	order.Cabinet = fmt.Sprintf("c%02d", 1+g.cabinet.draw(g.random))
 	order.Patient = fmt.Sprintf("%s-p%04d", order.Cabinet, g.random.IntN(patientsPerCabinet))
 
@@ -205,7 +221,7 @@ func (g *generator) hotOrder() Event {
 	g.hotOrders++
 	id := g.IDPrefix + "-hot-" + strconv.Itoa(g.hotOrders)
 	return Event{
-		AtMS: atMS, OrderedMS: atMS, Hospital: hospitalName(g.FirstHospital),
+		AtMS: atMS, OrderedMS: atMS, Hospital: hospitalName(g.FirstHospital + g.ranks[0]),
 		OrderID: id, Patient: "p-" + id, Cabinet: HotCabinet, Drug: hotDrug, Quantity: 1,
 	}
 }

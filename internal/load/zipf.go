@@ -13,10 +13,19 @@ type zipf []float64
 func zipfWeight(k int, exponent float64) float64 { return math.Pow(float64(k+1), -exponent) }
 
 func newZipf(n int, exponent float64) zipf {
-	totals, total := make(zipf, n), 0.0
-	for k := range totals {
+	ranks := make([]int, n)
+	for k := range ranks {
+		ranks[k] = k
+	}
+	return zipfOf(ranks, exponent)
+}
+
+// zipfOf draws an index into ranks, with the weight of the rank that is there.
+func zipfOf(ranks []int, exponent float64) zipf {
+	totals, total := make(zipf, len(ranks)), 0.0
+	for i, k := range ranks {
 		total += zipfWeight(k, exponent)
-		totals[k] = total
+		totals[i] = total
 	}
 	return totals
 }

@@ -52,6 +52,8 @@ type Effects struct {
 	Journal []*wire.Journal_Cell
 	// Dissent is for a person to look into.
 	Dissent []Dissent
+	// More asks for another Flush as soon as there is nothing new to tell.
+	More bool
 }
 
 // ToReplica is a message for the replica of that cell and id.
@@ -96,6 +98,12 @@ func New(config Config, journal []*wire.Journal_Cell) *Shim {
 		s.cells = append(s.cells, c)
 	}
 	return s
+}
+
+// AddCell serves one more cell, under the next index.
+func (s *Shim) AddCell(name string) {
+	s.Cells = append(slices.Clip(s.Cells), name)
+	s.cells = append(s.cells, &cell{shim: s, index: len(s.cells)})
 }
 
 // Advance gives the time since New. With nothing else to do it should be called,

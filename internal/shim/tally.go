@@ -12,6 +12,9 @@ const (
 	// maxAhead bounds the ballots that wait for a quorum. Votes beyond it are
 	// asked for again.
 	maxAhead = 1 << 15
+	// maxTurn is how many calls one cell forwards before the others get their turn,
+	// so that one cell's backlog is not put ahead of them all.
+	maxTurn = 256
 	// remembered is how many forwarded calls a late vote can be checked against.
 	remembered = 1 << 12
 )
@@ -86,10 +89,14 @@ func (c *cell) count(id, first uint64, votes []*wire.Vote) {
 // forward sends on, in number order, each call that has its quorum.
 func (c *cell) forward() {
 	e := c.epoch
-	for e != nil && len(e.ballots) > 0 {
+	for turn := 0; e != nil && len(e.ballots) > 0; turn++ {
 		ballot := &e.ballots[0]
 		winner := ballot.winner()
 		if winner == nil {
+			return
+		}
+		if turn == maxTurn && len(c.shim.cells) > 1 {
+			c.shim.effects.More = true
 			return
 		}
 		for id, vote := range ballot {

@@ -39,7 +39,7 @@ func (n *node) read() *metrics.Shim {
 	reading := &metrics.Shim{Dissents: map[string]uint64{}}
 	if !n.loop.Call(func() {
 		reading.Status, reading.Forwarded = n.core.Status(), n.forwarded
-		for _, cell := range n.deployment.Cells {
+		for _, cell := range n.cells {
 			for _, member := range cell.Replicas {
 				reading.Dissents[member.Name] = n.dissents[member.Name]
 			}

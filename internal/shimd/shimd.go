@@ -32,6 +32,7 @@ type node struct {
 
 	loop        *loop.Loop
 	core        *shim.Shim
+	cells       []config.Cell
 	links       transport.Links
 	connections map[uint64]connector.Connection
 	// unreachable keeps a system that is down from filling the log.
@@ -71,7 +72,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		loop: loop.New(), core: shim.New(coreConfig(deployment, system, name), saved),
 		links: transport.Links{}, connections: map[uint64]connector.Connection{}, dissents: map[string]uint64{},
 	}
-	n.connect(identity)
+	n.connect(identity, name)
 	n.serveMonitor(member)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.leave) })()
 
@@ -88,29 +89,10 @@ func coreConfig(deployment *config.Deployment, system *config.System, name strin
 		Life:    [2]uint64{rand.Uint64(), rand.Uint64()},
 		Silence: deployment.Timing.Silence.Duration, Call: deployment.Timing.Call.Duration,
 	}
-	for _, cell := range deployment.Cells {
+	for _, cell := range deployment.CellsOf(system) {
 		core.Cells = append(core.Cells, cell.Name)
 	}
 	return core
-}
-
-// connect dials every replica. A vote counts for the name that was dialled, which
-// the replica's certificate has to prove.
-func (n *node) connect(identity *keys.Identity) {
-	for cell := range n.deployment.Cells {
-		for i, member := range n.deployment.Cells[cell].Replicas {
-			id := uint64(i + 1)
-			go transport.Keep(n.ctx, identity, member.Name, member.Peer, func(conn *transport.Conn) {
-				transport.Attend(n.loop, n.links, conn,
-					func(message *wire.ToShim) { n.core.FromReplica(cell, id, message) },
-					func() { n.core.ReplicaLost(cell, id) })
-			})
-		}
-	}
-}
-
-func (n *node) replicaName(cell int, id uint64) string {
-	return n.deployment.Cells[cell].Replicas[id-1].Name
 }
 
 func (n *node) leave() {
@@ -147,7 +129,7 @@ func (n *node) flush() (more bool, err error) {
 	if !n.leaveBy.IsZero() && (n.core.Drained() || time.Now().After(n.leaveBy)) {
 		return false, errDrained
 	}
-	return false, nil
+	return effects.More, nil
 }
 
 // attendOutside makes one connection to the outside system and reads it to its end.

@@ -35,7 +35,7 @@ type timing struct {
 // system whose log is not at hand has a nil map.
 type latencies [len(systems)]map[uint64]timing
 
-func (l *latencies) read(logs map[string]string) error {
+func (l *latencies) read(logs map[string][]string) error {
 	type action struct {
 		Reply     reply   `json:"reply"`
 		AtUS      int64   `json:"at_us"`
@@ -44,15 +44,17 @@ func (l *latencies) read(logs map[string]string) error {
 	var readers errgroup.Group
 	for i, system := range systems {
 		readers.Go(func() error {
-			if logs[system] == "" {
-				return nil
+			timings := map[uint64]timing{}
+			for _, path := range logs[system] {
+				err := eachLine(path, func(a *action) { timings[a.Reply.hash()] = timing{a.AtUS, a.LatencyMS} })
+				if errors.Is(err, fs.ErrNotExist) {
+					continue // Its calls, if these orders made any, count as unlogged.
+				} else if err != nil {
+					return err
+				}
+				l[i] = timings
 			}
-			l[i] = map[uint64]timing{}
-			err := eachLine(logs[system], func(a *action) { l[i][a.Reply.hash()] = timing{a.AtUS, a.LatencyMS} })
-			if errors.Is(err, fs.ErrNotExist) {
-				l[i], err = nil, nil
-			}
-			return err
+			return nil
 		})
 	}
 	return readers.Wait()

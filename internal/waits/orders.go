@@ -45,10 +45,10 @@ type record struct {
 	} `json:"replies"`
 }
 
-func readOrders(path string, keep func(history.Request) bool) ([]*order, error) {
+func readOrders(paths []string, keep func(history.Request) bool) ([]*order, error) {
 	var orders []*order
 	byID := map[uint64]*order{}
-	err := eachLine(path, func(a *history.Attempt) {
+	visit := func(a *history.Attempt) {
 		if a.Op != "order" || (keep != nil && !keep(a.Request)) {
 			return
 		}
@@ -59,8 +59,13 @@ func readOrders(path string, keep func(history.Request) bool) ([]*order, error) 
 			byID[id], orders = o, append(orders, o)
 		}
 		o.add(a)
-	})
-	return orders, err
+	}
+	for _, path := range paths {
+		if err := eachLine(path, visit); err != nil {
+			return nil, err
+		}
+	}
+	return orders, nil
 }
 
 func (o *order) add(a *history.Attempt) {

@@ -77,24 +77,37 @@ func Measure(historyPath string, logs map[string]string, keep func(history.Reque
 }
 
 func readRun(historyPath string, logs map[string]string, keep func(history.Request) bool) ([]*order, *latencies, error) {
+	lists := map[string][]string{}
+	for system, path := range logs {
+		lists[system] = []string{path}
+	}
+	return readFiles([]string{historyPath}, lists, keep)
+}
+
+func readFiles(histories []string, logs map[string][]string, keep func(history.Request) bool) ([]*order, *latencies, error) {
 	var latencies latencies
 	var reading errgroup.Group
 	reading.Go(func() error { return latencies.read(logs) })
-	orders, err := readOrders(historyPath, keep)
+	orders, err := readOrders(histories, keep)
 	return orders, &latencies, cmp.Or(err, reading.Wait())
 }
 
 func newReport(orders []*order, latencies *latencies) *Report {
-	report := &Report{
+	report, _ := sample(orders, latencies)
+	return report
+}
+
+func sample(orders []*order, latencies *latencies) (report *Report, waits samples) {
+	report = &Report{
 		Orders: len(orders), States: map[string]int{}, Reasons: map[string]int{}, MissingLogs: latencies.missing(),
 	}
 	for _, o := range orders {
 		report.count(o)
 	}
 	if len(orders) > 0 {
-		report.time(orders, latencies)
+		waits = report.time(orders, latencies)
 	}
-	return report
+	return report, waits
 }
 
 func (r *Report) count(o *order) {
@@ -114,7 +127,7 @@ func (r *Report) count(o *order) {
 	}
 }
 
-func (r *Report) time(orders []*order, latencies *latencies) {
+func (r *Report) time(orders []*order, latencies *latencies) samples {
 	slices.SortFunc(orders, func(a, b *order) int { return cmp.Compare(a.dueUS, b.dueUS) })
 	r.Seconds = float64(orders[len(orders)-1].dueUS-orders[0].dueUS) / 1e6
 
@@ -136,6 +149,7 @@ func (r *Report) time(orders []*order, latencies *latencies) {
 	}
 	r.Series = series(orders, waits, added)
 	r.Wait, r.Added, r.Floor, r.SendLag = quantilesOf(waits), quantilesOf(added), quantilesOf(floors), quantilesOf(lags)
+	return samples{waits, added, floors, lags}
 }
 
 // series takes the orders by due time, with their waits in the same order, and

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/config"
+	"unidose/internal/load"
+	"unidose/internal/waits"
+)
+
+func newWaitsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "waits DIR HISTORY...",
+		Short: "Report the waits of a run from its histories and action logs",
+		Example: `  unidose waits run history.jsonl
+  unidose waits run east-*.jsonl --cells a,b,c --json > east.json`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	cells := cmd.Flags().StringSlice("cells", nil, "read only the logs of these cells' systems")
+	logs := cmd.Flags().StringToString("log", nil, "an action log as `SYSTEM=FILE`, in place of the stand-ins'")
+	asJSON := cmd.Flags().Bool("json", false, "print the report as JSON, which merge can read")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		deployment, err := loadPart(args[0], *cells)
+		if err != nil {
+			return err
+		}
+		report, err := waits.MeasurePart(args[1:], load.LogsBySystem(deployment, *logs))
+		if err != nil {
+			return err
+		}
+		return printWaits(cmd.OutOrStdout(), report, *asJSON)
+	}
+	return cmd
+}
+
+func newMergeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "merge REPORT...",
+		Short: "Merge the JSON reports of several drivers or regions into one",
+		Long: `Merge reports that "load --json" or "waits --json" printed for different orders of
+one run. The merged quantiles are high by at most 0.1 ms or 1%.`,
+		Example: "  unidose merge east.json west.json",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		parts := make([]*waits.Part, len(args))
+		for i, path := range args {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			parts[i] = &waits.Part{}
+			if err := json.Unmarshal(text, parts[i]); err != nil || parts[i].States == nil || parts[i].Orders > 0 && parts[i].Counts.Wait == nil {
+				return errors.Join(fmt.Errorf("%s is not the output of load --json or waits --json", path), err)
+			}
+		}
+		return printWaits(cmd.OutOrStdout(), waits.Merge(parts), *asJSON)
+	}
+	return cmd
+}
+
+// loadPart loads a deployment, cut down to those cells if any are named.
+func loadPart(dir string, cells []string) (*config.Deployment, error) {
+	deployment, err := config.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return deployment.Part(cells)
+}
+
+// printWaits returns an error if an order was left unfinished.
+func printWaits(out io.Writer, report *waits.Part, asJSON bool) (err error) {
+	if asJSON {
+		err = json.NewEncoder(out).Encode(report)
+	} else {
+		_, err = fmt.Fprint(out, report)
+	}
+	if unfinished := report.States[waits.Unfinished]; unfinished > 0 {
+		return errors.Join(err, fmt.Errorf("%d orders were left unfinished", unfinished))
+	}
+	return err
+}
