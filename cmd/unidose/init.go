@@ -15,6 +15,7 @@ func newInitCommand() *cobra.Command {
 	var (
 		options layout.Options
 		outside []string
+		hosts   string
 		traffic = load.FreshTraffic()
 	)
 	cmd := &cobra.Command{
@@ -22,8 +23,10 @@ func newInitCommand() *cobra.Command {
 		Short: "Write a new deployment's configuration, keys and client token",
 		Long: `Init writes a deployment for this machine into DIR: five replicas a cell and a
 shim for each outside system, on 127.0.0.1. A system with no --outside gets a
-stand-in. Edit DIR/unidose.toml to move nodes to other machines.`,
+stand-in. With --hosts it lays the nodes out over those machines, and writes
+for each a bundle that holds only its own keys: see docs/cells.md.`,
 		Example: `  unidose init run
+  unidose init run --hosts hosts.toml --data /var/lib/unidose --hospitals 6100
   unidose init run --base-port 9000 --outside cabinet=10.0.0.7:4100,ordered,settle`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -41,12 +44,19 @@ stand-in. Edit DIR/unidose.toml to move nodes to other machines.`,
 				return err
 			}
 			options.Weights = traffic.Weights()
+			var err error
+			if options.Regions, err = readHosts(hosts); err != nil {
+				return err
+			}
 			d, err := layout.Init(args[0], options)
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %d nodes. To run them: unidose up %s\n",
-				config.File(args[0]), len(d.Nodes("")), args[0])
+			next := "unidose up " + args[0]
+			if hosts != "" {
+				next = fmt.Sprintf("copy %s to each host, and there: unidose up BUNDLE --host HOST", layout.BundleDir(args[0], "HOST"))
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %d nodes. To run them: %s\n", config.File(args[0]), len(d.Nodes("")), next)
 			return err
 		},
 	}
@@ -58,5 +68,8 @@ stand-in. Edit DIR/unidose.toml to move nodes to other machines.`,
 	flags.StringVar(&options.Ordering, "ordering", config.OrderingLanes, "lanes or total")
 	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `SYSTEM=HOST:PORT[,ordered][,settle]`; repeatable")
 	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby")
+	flags.StringVar(&hosts, "hosts", "", "a `FILE` of regions, and of the hosts and zones to lay them out over")
+	flags.StringVar(&options.Data, "data", "", "put the nodes' data folders under this `PATH` (default: DIR/data)")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "cells")
 	return cmd
 }

@@ -34,10 +34,12 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAuditCommand(),
 		newBenchCommand(),
+		newBundleCommand(),
 		newChaosCommand(),
 		newDemoCommand(),
 		newDoubtsCommand(),
 		newExportCommand(),
+		newGrowCommand(),
 		newInitCommand(),
 		newKeysCommand(),
 		newLoadCommand(),

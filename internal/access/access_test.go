@@ -35,7 +35,7 @@ func TestFirstTokenAllowsEverythingAndReplicasHoldOnlyItsDigest(t *testing.T) {
 			t.Errorf("%q was accepted", wrong)
 		}
 	}
-	if text, _ := os.ReadFile(entriesFile(dir)); strings.Contains(string(text), token) {
+	if text, _ := os.ReadFile(DigestsFile(dir)); strings.Contains(string(text), token) {
 		t.Error("tokens.toml holds the token itself")
 	}
 }
@@ -115,7 +115,7 @@ func TestBrokenFileLeavesTheLastGoodOneInForce(t *testing.T) {
 	dir := t.TempDir()
 	succeed(t, Init(dir))
 	keeper := must(Load(dir))
-	succeed(t, os.WriteFile(entriesFile(dir), []byte("[[tok"), 0o600))
+	succeed(t, os.WriteFile(DigestsFile(dir), []byte("[[tok"), 0o600))
 	if keeper.reload() == nil || !accepts(keeper, must(Token(dir))) {
 		t.Error("want an error, and the first token still accepted")
 	}

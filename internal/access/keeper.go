@@ -101,14 +101,14 @@ func poll(ctx context.Context, what string, read func() error) {
 }
 
 func (k *Keeper) reload() error {
-	text, err := os.ReadFile(entriesFile(k.dir))
+	text, err := os.ReadFile(DigestsFile(k.dir))
 	old := k.tokens.Load()
 	if err != nil || old != nil && bytes.Equal(text, old.text) {
 		return err
 	}
 	entries, err := parse(text)
 	if err != nil {
-		return fmt.Errorf("%s: %w", entriesFile(k.dir), err)
+		return fmt.Errorf("%s: %w", DigestsFile(k.dir), err)
 	}
 	set := &tokenSet{text: text, grants: map[digest]Grant{}}
 	for _, e := range entries {

@@ -40,14 +40,15 @@ type Entry struct {
 	Revoked   *Act     `toml:"revoked,inline,omitempty" json:"revoked,omitempty"`
 }
 
-func entriesFile(dir string) string { return filepath.Join(dir, "tokens.toml") }
+// DigestsFile returns the path of the file that replicas check tokens against.
+func DigestsFile(dir string) string { return filepath.Join(dir, "tokens.toml") }
 
 func tokenFile(dir string) string { return filepath.Join(dir, "token") }
 
 // Init makes the first token of the deployment in dir, which allows everything,
 // and keeps it where Token finds it. Any earlier tokens are forgotten.
 func Init(dir string) error {
-	if err := os.WriteFile(entriesFile(dir), []byte(fileHeader), 0o600); err != nil {
+	if err := os.WriteFile(DigestsFile(dir), []byte(fileHeader), 0o600); err != nil {
 		return err
 	}
 	token, err := Issue(dir, "operator", []string{AllHospitals}, AllRoles())
@@ -96,13 +97,13 @@ func Revoke(dir, name string) error {
 
 // List returns every token that was ever issued, oldest first.
 func List(dir string) ([]Entry, error) {
-	text, err := os.ReadFile(entriesFile(dir))
+	text, err := os.ReadFile(DigestsFile(dir))
 	if err != nil {
 		return nil, err
 	}
 	entries, err := parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", entriesFile(dir), err)
+		return nil, fmt.Errorf("%s: %w", DigestsFile(dir), err)
 	}
 	return entries, nil
 }
@@ -128,7 +129,7 @@ func change(dir string, edit func([]Entry) ([]Entry, error)) error {
 	if err != nil {
 		return err
 	}
-	return durable.Replace(entriesFile(dir), strings.NewReader(fileHeader+string(text)))
+	return durable.Replace(DigestsFile(dir), strings.NewReader(fileHeader+string(text)))
 }
 
 func parse(text []byte) ([]Entry, error) {

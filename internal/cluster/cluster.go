@@ -29,6 +29,8 @@ type Cluster struct {
 type Options struct {
 	// Binary is the path of the unidose executable.
 	Binary string
+	// Only, if set, picks the nodes that are the cluster's to run.
+	Only func(config.Node) bool
 	// DirOf, if set, gives each node a copy of the deployment's folder to run from.
 	DirOf func(name string) string
 	// Command, if set, returns the argv to run in place of the node's own.
@@ -41,6 +43,9 @@ type Options struct {
 // New returns a cluster with nothing running. The caller must Close it.
 func New(d *config.Deployment, options Options) *Cluster {
 	nodes := d.Nodes(options.Binary)
+	if options.Only != nil {
+		nodes = slices.DeleteFunc(nodes, func(node config.Node) bool { return !options.Only(node) })
+	}
 	if options.DirOf != nil {
 		for _, node := range nodes {
 			node.Command[slices.Index(node.Command, d.Dir)] = options.DirOf(node.Name)

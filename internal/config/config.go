@@ -80,6 +80,8 @@ type Replica struct {
 	API  string `toml:"api"`
 	Peer string `toml:"peer"`
 	Data string `toml:"data"`
+	// Host, if set, names the machine that runs it.
+	Host string `toml:"host"`
 }
 
 // System is an outside system and the shims in front of it.
@@ -101,14 +103,18 @@ type System struct {
 type Shim struct {
 	Name string `toml:"name"`
 	Data string `toml:"data"`
+	// Host, if set, names the machine that runs it.
+	Host string `toml:"host"`
 	// Monitor, if set, is the HOST:PORT of its metrics and health checks.
 	Monitor string `toml:"monitor"`
 }
 
 // Standin is a simulated outside system. Its abilities are its System's.
 type Standin struct {
-	Name       string   `toml:"name"`
-	Data       string   `toml:"data"`
+	Name string `toml:"name"`
+	Data string `toml:"data"`
+	// Host, if set, names the machine that runs it.
+	Host       string   `toml:"host"`
 	Seed       uint64   `toml:"seed"`
 	MinLatency Duration `toml:"min_latency"`
 	MaxLatency Duration `toml:"max_latency"`

@@ -16,6 +16,8 @@ type Node struct {
 	Role Role   `json:"role"`
 	// Data is the one folder that is the node's disk.
 	Data string `json:"data"`
+	// Host is the machine that runs it, if the deployment names one.
+	Host string `json:"host,omitempty"`
 	// Command is the argv that runs the node in the foreground.
 	Command []string `json:"command"`
 
@@ -36,17 +38,17 @@ func (d *Deployment) Nodes(binary string) []Node {
 	}
 	for _, cell := range d.Cells {
 		for _, r := range cell.Replicas {
-			add(Node{Name: r.Name, Role: RoleReplica, Data: r.Data, Cell: cell.Name, Zone: r.Zone, URL: r.URL()})
+			add(Node{Name: r.Name, Role: RoleReplica, Data: r.Data, Host: r.Host, Cell: cell.Name, Zone: r.Zone, URL: r.URL()})
 		}
 	}
 	for _, system := range d.Systems {
 		for _, shim := range system.Shims {
-			add(Node{Name: shim.Name, Role: RoleShim, Data: shim.Data, System: system.Name})
+			add(Node{Name: shim.Name, Role: RoleShim, Data: shim.Data, Host: shim.Host, System: system.Name})
 		}
 	}
 	for _, system := range d.Systems {
 		if s := system.Standin; s != nil {
-			add(Node{Name: s.Name, Role: RoleStandin, Data: s.Data, System: system.Name})
+			add(Node{Name: s.Name, Role: RoleStandin, Data: s.Data, Host: s.Host, System: system.Name})
 		}
 	}
 	return nodes

@@ -42,6 +42,9 @@ func (d *Deployment) Validate() error {
 	}
 	v.systems(d.Systems)
 	v.service(d)
+	for _, node := range d.Nodes("") {
+		v.require(node.Host == "" || hostPattern.MatchString(node.Host), "%s %s: host: %q is not a machine's name", node.Role, node.Name, node.Host)
+	}
 	v.folders(d)
 	v.issuers(d.Issuers)
 	return errors.Join(v.problems...)

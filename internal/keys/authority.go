@@ -82,7 +82,7 @@ func (a *Authority) Issue(name string, hosts ...string) error {
 	if err != nil {
 		return err
 	}
-	return write(nodeFile(a.dir, name), append(certificate, key...))
+	return write(NodeFile(a.dir, name), append(certificate, key...))
 }
 
 // Note adds to keys/issued.log that this person is issuing certificates.

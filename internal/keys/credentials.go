@@ -22,7 +22,7 @@ func readCredentials(dir, name string) (credentials, error) {
 	if err != nil {
 		return credentials{}, err
 	}
-	file := nodeFile(dir, name)
+	file := NodeFile(dir, name)
 	certificate, err := tls.LoadX509KeyPair(file, file)
 	if err != nil {
 		return credentials{}, fmt.Errorf("loading the key of %s, which `unidose keys` makes: %w", name, err)

@@ -22,7 +22,8 @@ func CAFile(dir string) string { return filepath.Join(dir, "keys", "ca.pem") }
 
 func caKeyFile(dir string) string { return filepath.Join(dir, "keys", "ca.key") }
 
-func nodeFile(dir, name string) string { return filepath.Join(dir, "keys", "nodes", name+".pem") }
+// NodeFile returns the path of the named node's certificate and key.
+func NodeFile(dir, name string) string { return filepath.Join(dir, "keys", "nodes", name+".pem") }
 
 // Identity is one node's certificate and the authority that it trusts. It follows
 // their files, so new connections use a new certificate with no restart, and

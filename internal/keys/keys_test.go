@@ -101,8 +101,8 @@ func TestClientNeedsNoCertificateAndGetsNoName(t *testing.T) {
 func TestLoadRefusesAMisplacedKey(t *testing.T) {
 	dir, _ := deploy(t)
 	other, _ := deploy(t)
-	for _, misplaced := range []string{nodeFile(dir, "a2"), nodeFile(other, "a1")} {
-		if err := os.Rename(misplaced, nodeFile(dir, "a1")); err != nil {
+	for _, misplaced := range []string{NodeFile(dir, "a2"), NodeFile(other, "a1")} {
+		if err := os.Rename(misplaced, NodeFile(dir, "a1")); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := Load(dir, "a1"); err == nil {
@@ -113,7 +113,7 @@ func TestLoadRefusesAMisplacedKey(t *testing.T) {
 
 func TestKeysAreForTheirOwnerOnly(t *testing.T) {
 	dir, _ := deploy(t)
-	for _, file := range []string{caKeyFile(dir), nodeFile(dir, "a1")} {
+	for _, file := range []string{caKeyFile(dir), NodeFile(dir, "a1")} {
 		if info, err := os.Stat(file); err != nil || info.Mode().Perm() != 0o600 {
 			t.Errorf("%s: %v, %v", file, info, err)
 		}

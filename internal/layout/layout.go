@@ -1,5 +1,5 @@
-// Package layout makes a new deployment for one machine: its configuration,
-// keys, token and data folders.
+// Package layout makes a deployment, for one machine or for many, and adds cells to
+// it: its configuration, placement, keys, token and data folders.
 package layout
 
 import (
@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -47,6 +48,14 @@ type Options struct {
 	// Weights has the share of the orders that each known hospital is expected to
 	// send. They are spread evenly by it, and all others by a hash.
 	Weights map[string]float64
+	// Regions, if any, take the place of Cells, and put the nodes on their hosts.
+	Regions []Region
+	// Data is where the nodes' data folders go, if not in the deployment's own.
+	Data string
+
+	// These set one region's plan apart from the others'.
+	firstCell int
+	suffix    string
 }
 
 // Init makes a deployment in dir, which may exist but must not hold one. Options
@@ -59,7 +68,7 @@ func Init(dir string, options Options) (*config.Deployment, error) {
 	if _, err := os.Lstat(config.File(dir)); err == nil {
 		return nil, fmt.Errorf("%s already holds a deployment", dir)
 	}
-	d, err := plan(dir, options)
+	d, err := planAll(dir, options)
 	if err != nil {
 		return nil, err
 	}
@@ -83,11 +92,14 @@ func Init(dir string, options Options) (*config.Deployment, error) {
 	if err := d.Save(); err != nil {
 		return nil, err
 	}
+	if _, err := WriteBundles(d); err != nil {
+		return nil, err
+	}
 	return d, nil
 }
 
 func plan(dir string, o Options) (*config.Deployment, error) {
-	basePort, cells := cmp.Or(o.BasePort, DefaultBasePort), cmp.Or(o.Cells, 1)
+	basePort, cells := cmp.Or(o.BasePort, DefaultBasePort)+o.firstCell*PortsPerCell, cmp.Or(o.Cells, 1)
 	if basePort < 1 || cells < 1 || cells > (math.MaxUint16-basePort)/PortsPerCell {
 		return nil, fmt.Errorf("%d cells of %d ports do not fit from base port %d", cells, PortsPerCell, basePort)
 	}
@@ -96,13 +108,13 @@ func plan(dir string, o Options) (*config.Deployment, error) {
 	d.ID = strings.ToLower(rand.Text())
 	d.Ordering = cmp.Or(o.Ordering, d.Ordering)
 	for i := range cells {
-		d.Cells = append(d.Cells, planCell(dir, cellName(i), basePort+i*PortsPerCell))
+		d.Cells = append(d.Cells, planCell(dir, cellName(o.firstCell+i), basePort+i*PortsPerCell))
 	}
 	seed := uint64(mathrand.Uint32())
 	for i, name := range config.SystemNames() {
-		system := planSystem(dir, name, basePort+standinOffset+i, seed)
+		system := planSystem(dir, name, o.suffix, basePort+standinOffset+i, seed)
 		if o.Standby {
-			system.Shims = append(system.Shims, planShim(dir, "shim-"+name+"-2"))
+			system.Shims = append(system.Shims, planShim(dir, "shim-"+name+o.suffix+"-2"))
 		}
 		for j := range system.Shims {
 			system.Shims[j].Monitor = loopback(basePort + monitorOffset + 10*j + i)
@@ -139,16 +151,16 @@ func planCell(dir, name string, firstPort int) config.Cell {
 	return cell
 }
 
-func planSystem(dir, name string, port int, seed uint64) config.System {
+func planSystem(dir, name, suffix string, port int, seed uint64) config.System {
 	standin := config.DefaultStandin(seed)
-	standin.Name = "standin-" + name
+	standin.Name = "standin-" + name + suffix
 	standin.Data = dataFolder(dir, standin.Name)
 	return config.System{
 		Name:    name,
 		Address: loopback(port),
 		Ordered: true,
 		Settle:  true,
-		Shims:   []config.Shim{planShim(dir, "shim-"+name)},
+		Shims:   []config.Shim{planShim(dir, "shim-"+name+suffix)},
 		Standin: &standin,
 	}
 }
@@ -164,7 +176,7 @@ func dataFolder(dir, node string) string { return filepath.Join(dir, "data", nod
 // makeDataFolders refuses to adopt what an earlier deployment left behind: an
 // old action log would be mistaken for this deployment's actions.
 func makeDataFolders(d *config.Deployment) error {
-	nodes := d.Nodes("")
+	nodes := slices.DeleteFunc(d.Nodes(""), func(node config.Node) bool { return node.Host != "" })
 	for _, node := range nodes {
 		if left, _ := os.ReadDir(node.Data); len(left) > 0 {
 			return fmt.Errorf("%s already holds the data of another deployment", node.Data)

@@ -1,0 +1,63 @@
+package layout
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"unidose/internal/access"
+	"unidose/internal/config"
+	"unidose/internal/durable"
+	"unidose/internal/keys"
+)
+
+// BundleDir returns the folder that holds all that one host needs of the
+// deployment in dir. It is a deployment's folder itself.
+func BundleDir(dir, host string) string { return filepath.Join(dir, "bundles", host) }
+
+// WriteBundles brings each host's bundle up to date, and counts them. A bundle has
+// its own nodes' keys, and never the authority's key or a client's token.
+func WriteBundles(d *config.Deployment) (int, error) {
+	files := map[string][]string{}
+	for _, node := range d.Nodes("") {
+		if node.Host == "" {
+			continue
+		}
+		if files[node.Host] == nil {
+			files[node.Host] = []string{keys.CAFile(d.Dir), PlacementFile(d.Dir)}
+		}
+		key := keys.NodeFile(d.Dir, node.Name)
+		if _, err := os.Stat(key); node.Role != config.RoleStandin || !errors.Is(err, fs.ErrNotExist) {
+			files[node.Host] = append(files[node.Host], key)
+		}
+		if node.Role == config.RoleReplica {
+			files[node.Host] = append(files[node.Host], access.DigestsFile(d.Dir))
+		}
+	}
+	for host, paths := range files {
+		for _, path := range append(paths, config.File(d.Dir)) {
+			if err := copyInto(BundleDir(d.Dir, host), d.Dir, path); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(files), nil
+}
+
+// copyInto copies a file of one folder to the same place in another.
+func copyInto(to, from, path string) error {
+	within, err := filepath.Rel(from, path)
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(filepath.Join(to, within)), 0o700); err != nil {
+		return err
+	}
+	return durable.Replace(filepath.Join(to, within), bytes.NewReader(text))
+}
