@@ -17,7 +17,7 @@ import (
 )
 
 // maxResolving bounds the resolutions that are on their way at once.
-const maxResolving = 128
+const maxResolving = 1024
 
 // Service is the part of *client.Client that settles doubts.
 type Service interface {
@@ -110,14 +110,16 @@ func (r Reconciliation) judge(doubts []client.Doubt, logged map[string]entry) (p
 	return performed, void
 }
 
-// newestFirst splits verdicts into queues that share no lane.
+// newestFirst splits verdicts into a queue for each lane. Any coarser, and a
+// busy hospital's voids would take hundreds of round trips, one after another.
 func (r Reconciliation) newestFirst(verdicts []verdict) (queues [][]verdict) {
 	slices.SortFunc(verdicts, func(a, b verdict) int { return cmp.Compare(b.doubt.Position, a.doubt.Position) })
-	places := map[[2]string]int{}
+	type lane struct{ cell, hospital, cabinet, drug string }
+	places := map[lane]int{}
 	for _, v := range verdicts {
-		key := [2]string{v.doubt.Cell, v.doubt.Hospital}
+		key := lane{v.doubt.Cell, v.doubt.Hospital, v.doubt.Cabinet, v.doubt.Drug}
 		if r.Total {
-			key[1] = ""
+			key = lane{cell: v.doubt.Cell}
 		}
 		if _, known := places[key]; !known {
 			places[key], queues = len(queues), append(queues, nil)

@@ -57,6 +57,8 @@ type Answer struct {
 
 type clients struct {
 	unapplied, waiting fair.Share
+	// resolving is unapplied for resolutions.
+	resolving fair.Share
 	// watching has the requests that wait for the task at each position to end.
 	watching map[uint64][]*Request
 	reading  []*Request
@@ -68,12 +70,26 @@ func (r *Replica) Submit(request *Request) {
 	switch {
 	case !r.serving() || r.election.leaving:
 		r.answer(Answer{Request: request, Unavailable: true})
-	case !c.unapplied.Room(request.Group, maxUnapplied) || !c.waiting.Room(request.Group, maxWaiting):
+	case !c.hasRoom(request):
 		r.answer(Answer{Request: request, Refusal: engine.Overloaded})
 	default:
-		c.unapplied.Take(request.Group)
+		c.queue(request).Take(request.Group)
 		r.proposer.unsent = append(r.proposer.unsent, item{request: request})
 	}
+}
+
+// queue keeps resolutions apart from orders. Doubts are one way that a cell fills
+// up, so what clears them must not be refused for that reason.
+func (c *clients) queue(request *Request) *fair.Share {
+	if request.Command.GetResolve() != nil {
+		return &c.resolving
+	}
+	return &c.unapplied
+}
+
+func (c *clients) hasRoom(request *Request) bool {
+	queue := c.queue(request)
+	return queue.Room(request.Group, maxUnapplied) && (queue == &c.resolving || c.waiting.Room(request.Group, maxWaiting))
 }
 
 // Cancel answers a request with what is known by now, if it has no answer yet.
