@@ -34,6 +34,7 @@ With settle, no doubt may outlive a healing by 5 s. With --faults replicas, no
 order may fail. A run that fails keeps its folder.`,
 		Example: `  unidose chaos --rate 3000 --count 200
   unidose chaos --abilities neither --standby --seed 7
+  unidose chaos --protocol mllp
   unidose chaos --faults replicas`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
@@ -46,6 +47,7 @@ order may fail. A run that fails keeps its folder.`,
 	flags.DurationVar(&f.Gap, "gap", time.Second, "the mean time from one fault to the next")
 	flags.StringVar(&f.faults, "faults", "all", "all, or replicas: only two of a cell's replicas at a time")
 	flags.StringVar(&f.abilities, "abilities", "both", "of the outside systems: both, ordered, settle or neither")
+	flags.StringVar(&f.Protocol, "protocol", config.ProtocolLines, "of the outside systems: lines, mllp or http, which can't be ordered")
 	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
 	flags.IntVar(&f.Cells, "cells", 1, "how many cells")
 	flags.BoolVar(&f.Standby, "standby", false, "give every system a second shim")
@@ -54,6 +56,9 @@ order may fail. A run that fails keeps its folder.`,
 }
 
 func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
+	if f.Protocol == config.ProtocolHTTP && !cmd.Flags().Changed("abilities") {
+		f.abilities = "settle"
+	}
 	f.Ordered, f.Settle = f.abilities == "both" || f.abilities == "ordered", f.abilities == "both" || f.abilities == "settle"
 	if !f.Ordered && !f.Settle && f.abilities != "neither" {
 		return errors.New("--abilities must be both, ordered, settle or neither")

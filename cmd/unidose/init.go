@@ -27,7 +27,8 @@ stand-in. With --hosts it lays the nodes out over those machines, and writes
 for each a bundle that holds only its own keys: see docs/cells.md.`,
 		Example: `  unidose init run
   unidose init run --hosts hosts.toml --data /var/lib/unidose --hospitals 6100
-  unidose init run --base-port 9000 --outside cabinet=10.0.0.7:4100,ordered,settle`,
+  unidose init run --base-port 9000 --outside cabinet=10.0.0.7:4100,ordered,settle
+  unidose init run --outside billing=billing.example:443,http,tls --standin-protocol mllp`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if options.Cells < 1 || options.BasePort < 1 {
@@ -66,7 +67,9 @@ for each a bundle that holds only its own keys: see docs/cells.md.`,
 	flags.IntVar(&traffic.Hospitals, "hospitals", traffic.Hospitals, "spread h001 up to this one evenly over the cells, as load weighs them")
 	flags.Float64Var(&traffic.Skew, "skew", traffic.Skew, "the Zipf exponent of those hospitals")
 	flags.StringVar(&options.Ordering, "ordering", config.OrderingLanes, "lanes or total")
-	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `SYSTEM=HOST:PORT[,ordered][,settle]`; repeatable")
+	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `"+layout.OutsideForm+"`; repeatable")
+	flags.StringVar(&options.Protocol, "standin-protocol", config.ProtocolLines, "what the stand-ins speak: lines, http or mllp")
+	flags.BoolVar(&options.TLS, "standin-tls", false, "reach the stand-ins over TLS")
 	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby")
 	flags.StringVar(&hosts, "hosts", "", "a `FILE` of regions, and of the hosts and zones to lay them out over")
 	flags.StringVar(&options.Data, "data", "", "put the nodes' data folders under this `PATH` (default: DIR/data)")

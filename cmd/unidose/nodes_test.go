@@ -37,7 +37,7 @@ func TestNodesPrintsTheContractsFields(t *testing.T) {
 	for _, node := range listing.Nodes {
 		want := []string{"command", "data", "name", "role", "system"}
 		if node["role"] == "replica" {
-			want = []string{"cell", "command", "data", "name", "role", "url", "zone"}
+			want = []string{"cell", "command", "data", "mllp", "name", "role", "url", "zone"}
 		}
 		if got := slices.Sorted(maps.Keys(node)); !slices.Equal(got, want) {
 			t.Errorf("%s has the fields %v, want %v", node["name"], got, want)

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"crypto/tls"
 	"log/slog"
 	"net"
 
 	"github.com/spf13/cobra"
 
 	"unidose/internal/config"
+	"unidose/internal/keys"
 	"unidose/internal/standin"
 )
 
@@ -15,7 +17,7 @@ func newStandinCommand() *cobra.Command {
 		Use:   "standin DIR NAME",
 		Short: "Run a simulated outside system",
 		Long: `Run a simulated outside system. It logs every action that it performs, and never
-drops a duplicate. Its abilities, latency and stock are set in unidose.toml.`,
+drops a duplicate. Its protocol, abilities, latency and stock are set in unidose.toml.`,
 		Example: "  unidose standin run standin-cabinet",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -31,6 +33,13 @@ drops a duplicate. Its abilities, latency and stock are set in unidose.toml.`,
 			listener, err := net.Listen("tcp", config.ListenAddress(system.Address))
 			if err != nil {
 				return err
+			}
+			if system.TLS != nil {
+				identity, err := keys.Load(deployment.Dir, args[1])
+				if err != nil {
+					return err
+				}
+				listener = tls.NewListener(listener, identity.Serving())
 			}
 			slog.Info("stand-in listening", "system", system.Name, "address", listener.Addr(), "log", system.ActionLog())
 			return standin.Serve(cmd.Context(), listener, system, system.ActionLog())

@@ -34,9 +34,11 @@ type Options struct {
 
 	// Ordered and Settle are the outside systems' abilities.
 	Ordered, Settle bool
-	Ordering        string
-	Cells           int
-	Standby         bool
+	// Protocol is what they speak.
+	Protocol string
+	Ordering string
+	Cells    int
+	Standby  bool
 
 	// Log gets a line for each event.
 	Log io.Writer

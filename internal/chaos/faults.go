@@ -78,7 +78,7 @@ func reset(s *strike) error {
 
 func loseReplies(s *strike) error {
 	share := oneOf(s.random, 0.01, 0.1, 1)
-	defer s.network.loseLines(s.targets[0].Name, func() bool { return s.random.Float64() < share })()
+	defer s.network.loseReplies(s.targets[0].Name, func() bool { return s.random.Float64() < share })()
 	s.hold()
 	return nil
 }

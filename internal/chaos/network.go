@@ -27,7 +27,7 @@ type network struct {
 	changed *sync.Cond
 	// cuts counts the faults that have cut each route.
 	cuts map[route]int
-	// lossy says, for some senders, whether their next line is lost.
+	// lossy says, for some senders, whether their next reply is lost.
 	lossy map[string]func() bool
 	// open has the far end of each connection, with the name of the node there.
 	open map[net.Conn]string
@@ -64,8 +64,8 @@ func (n *network) cut(routes []route) (heal func()) {
 	return func() { count(-1) }
 }
 
-// loseLines drops each line from the node for which lose returns true.
-func (n *network) loseLines(from string, lose func() bool) (heal func()) {
+// loseReplies drops each reply from the node for which lose returns true.
+func (n *network) loseReplies(from string, lose func() bool) (heal func()) {
 	n.change(func() { n.lossy[from] = lose })
 	return func() { n.change(func() { delete(n.lossy, from) }) }
 }
@@ -81,9 +81,9 @@ func (n *network) reset(to string) {
 	})
 }
 
-// proxy returns an address that leads along the route to target. With replies
-// in lines, some of them can be lost whole.
-func (n *network) proxy(along route, target string, lines bool) (address string, err error) {
+// proxy returns an address that leads along the route to target. With a framing,
+// some of its replies can be lost whole.
+func (n *network) proxy(along route, target string, next framing) (address string, err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
@@ -92,7 +92,7 @@ func (n *network) proxy(along route, target string, lines bool) (address string,
 	n.workers.Go(func() {
 		for n.ctx.Err() == nil {
 			if near, err := listener.Accept(); err == nil {
-				n.workers.Go(func() { n.join(near, along, target, lines) })
+				n.workers.Go(func() { n.join(near, along, target, next) })
 			}
 		}
 	})
@@ -101,7 +101,7 @@ func (n *network) proxy(along route, target string, lines bool) (address string,
 
 // join dials at once, even across a cut. Were it to wait, what was sent to one
 // life of the target could reach the next, which no real connection allows.
-func (n *network) join(near net.Conn, along route, target string, lines bool) {
+func (n *network) join(near net.Conn, along route, target string, next framing) {
 	defer near.Close()
 	far, err := net.Dial("tcp", target)
 	if err != nil {
@@ -115,8 +115,8 @@ func (n *network) join(near net.Conn, along route, target string, lines bool) {
 	defer n.change(func() { delete(n.open, far) })
 
 	var replies io.Reader = far
-	if lines {
-		replies = &lossyReader{lines: bufio.NewReaderSize(far, chunkBytes), lost: func() bool { return n.loses(along.to) }}
+	if next != nil {
+		replies = &lossyReader{stream: bufio.NewReaderSize(far, chunkBytes), next: next, lost: func() bool { return n.loses(along.to) }}
 	}
 	var pumps sync.WaitGroup
 	pumps.Go(func() { n.pump(along, near, far) })
@@ -154,22 +154,4 @@ func (n *network) loses(from string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.lossy[from] != nil && n.lossy[from]()
-}
-
-// A lossyReader gives one line at each Read, which must have room for chunkBytes.
-type lossyReader struct {
-	lines *bufio.Reader
-	lost  func() bool
-}
-
-func (r *lossyReader) Read(chunk []byte) (int, error) {
-	for {
-		line, err := r.lines.ReadSlice('\n')
-		if err != nil {
-			return 0, err
-		}
-		if !r.lost() {
-			return copy(chunk, line), nil
-		}
-	}
 }

@@ -16,7 +16,7 @@ func connect(t *testing.T) (n *network, shim, system net.Conn) {
 	t.Cleanup(n.close)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	shim = must(net.Dial("tcp", must(n.proxy(toSystem, listener.Addr().String(), true))))
+	shim = must(net.Dial("tcp", must(n.proxy(toSystem, listener.Addr().String(), nextLine))))
 	system = must(listener.Accept())
 	t.Cleanup(func() { shim.Close(); system.Close() })
 	return n, shim, system
@@ -51,7 +51,7 @@ func TestACutRouteIsSilentAndThenDeliversADeadSendersBytes(t *testing.T) {
 func TestRepliesAreLostWhole(t *testing.T) {
 	n, shim, system := connect(t)
 	lines := 0
-	n.loseLines("system", func() bool { lines++; return lines == 2 })
+	n.loseReplies("system", func() bool { lines++; return lines == 2 })
 	must(io.WriteString(system, "one\ntwo\nthree\n"))
 	system.Close()
 	if got := string(must(io.ReadAll(shim))); got != "one\nthree\n" {

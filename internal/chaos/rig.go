@@ -58,13 +58,17 @@ func newRig(options Options, abort context.CancelCauseFunc) (*rig, error) {
 }
 
 func (r *rig) deploy(basePort int) (err error) {
-	r.deployment, err = layout.Init(r.Dir, layout.Options{BasePort: basePort, Cells: r.Cells, Ordering: r.Ordering, Standby: r.Standby})
+	r.deployment, err = layout.Init(r.Dir, layout.Options{BasePort: basePort, Cells: r.Cells, Ordering: r.Ordering, Standby: r.Standby, Protocol: r.Protocol})
 	if err != nil {
 		return err
 	}
 	for i := range r.deployment.Systems {
 		system := &r.deployment.Systems[i]
 		system.Ordered, system.Settle, system.Standin.Seed = r.Ordered, r.Settle, uint64(uint32(r.Seed))
+		if system.Protocol == config.ProtocolHTTP {
+			// Enough for every call to take the longest, and to spare.
+			system.Sockets = min(system.Sockets, 32+int(r.Rate*system.Standin.MaxLatency.Seconds()))
+		}
 	}
 	if err := r.deployment.Save(); err != nil {
 		return err
@@ -92,20 +96,20 @@ func (r *rig) furnish(node config.Node) error {
 	}
 	own.Dir, own.MarkerDir = r.machine(node.Name), r.markerDir(node.Name)
 	errs := []error{r.shareFiles(own.Dir)}
-	reroute := func(to string, address *string, lines bool) {
-		*address, err = r.network.proxy(route{node.Name, to}, *address, lines)
+	reroute := func(to string, address *string, replies framing) {
+		*address, err = r.network.proxy(route{node.Name, to}, *address, replies)
 		errs = append(errs, err)
 	}
 	for _, cell := range own.Cells {
 		for i, member := range cell.Replicas {
 			if node.Role == config.RoleShim || node.Cell == cell.Name && node.Name != member.Name {
-				reroute(member.Name, &cell.Replicas[i].Peer, false)
+				reroute(member.Name, &cell.Replicas[i].Peer, nil)
 			}
 		}
 	}
 	for i, system := range own.Systems {
 		if node.Role == config.RoleShim && node.System == system.Name {
-			reroute(system.Standin.Name, &own.Systems[i].Address, true)
+			reroute(system.Standin.Name, &own.Systems[i].Address, framings[system.Protocol])
 		}
 	}
 	return errors.Join(append(errs, own.Save())...)

@@ -20,6 +20,7 @@ type Deployment struct {
 	Timing   Timing   `toml:"timing"`
 	Cells    []Cell   `toml:"cell"`
 	Systems  []System `toml:"system"`
+	Sites    []Site   `toml:"hl7_site"`
 
 	FHIR    FHIR     `toml:"fhir"`
 	Issuers []Issuer `toml:"issuer"`
@@ -79,6 +80,8 @@ type Replica struct {
 	// replicas and shims do.
 	API  string `toml:"api"`
 	Peer string `toml:"peer"`
+	// MLLP, if set, is the HOST:PORT at which it takes HL7 v2 messages.
+	MLLP string `toml:"mllp"`
 	Data string `toml:"data"`
 	// Host, if set, names the machine that runs it.
 	Host string `toml:"host"`
@@ -92,6 +95,13 @@ type System struct {
 	Settle  bool   `toml:"settle"`
 	// Cells, if set, are the only ones that call it. The others have their own.
 	Cells []string `toml:"cells"`
+	// Protocol is one of Protocols. Over http, calls are posted to Path, and as many
+	// can be out at once as there are Sockets.
+	Protocol string `toml:"protocol"`
+	Path     string `toml:"path"`
+	Sockets  int    `toml:"sockets"`
+	// TLS is set when the system is reached over TLS.
+	TLS *TLS `toml:"tls"`
 	// Shims beyond the first are standbys. A shim dials the replicas, so it needs
 	// no address of its own.
 	Shims []Shim `toml:"shim"`

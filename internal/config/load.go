@@ -45,6 +45,9 @@ func parse(dir string, text []byte) (*Deployment, error) {
 	if err := d.defaultStandins(text); err != nil {
 		return nil, err
 	}
+	for i := range d.Systems {
+		d.Systems[i].DefaultProtocol()
+	}
 	d.Dir = dir
 	d.resolvePaths()
 	if err := d.Validate(); err != nil {
@@ -118,6 +121,9 @@ func (d *Deployment) resolvePaths() {
 	for _, system := range d.Systems {
 		for i := range system.Shims {
 			system.Shims[i].Data = d.absolute(system.Shims[i].Data)
+		}
+		if files := system.TLS; files != nil {
+			files.CA, files.Identity = d.absolute(files.CA), d.absolute(files.Identity)
 		}
 		if system.Standin != nil {
 			system.Standin.Data = d.absolute(system.Standin.Data)

@@ -21,10 +21,11 @@ type Node struct {
 	// Command is the argv that runs the node in the foreground.
 	Command []string `json:"command"`
 
-	// Cell, Zone and URL are set for a replica, and System for the others.
+	// Cell, Zone, URL and MLLP are set for a replica, and System for the others.
 	Cell   string `json:"cell,omitempty"`
 	Zone   string `json:"zone,omitempty"`
 	URL    string `json:"url,omitempty"`
+	MLLP   string `json:"mllp,omitempty"`
 	System string `json:"system,omitempty"`
 }
 
@@ -38,7 +39,7 @@ func (d *Deployment) Nodes(binary string) []Node {
 	}
 	for _, cell := range d.Cells {
 		for _, r := range cell.Replicas {
-			add(Node{Name: r.Name, Role: RoleReplica, Data: r.Data, Host: r.Host, Cell: cell.Name, Zone: r.Zone, URL: r.URL()})
+			add(Node{Name: r.Name, Role: RoleReplica, Data: r.Data, Host: r.Host, Cell: cell.Name, Zone: r.Zone, URL: r.URL(), MLLP: r.MLLP})
 		}
 	}
 	for _, system := range d.Systems {

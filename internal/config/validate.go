@@ -45,6 +45,9 @@ func (d *Deployment) Validate() error {
 	for _, node := range d.Nodes("") {
 		v.require(node.Host == "" || hostPattern.MatchString(node.Host), "%s %s: host: %q is not a machine's name", node.Role, node.Name, node.Host)
 	}
+	for _, site := range d.Sites {
+		v.site(site)
+	}
 	v.folders(d)
 	v.issuers(d.Issuers)
 	return errors.Join(v.problems...)
@@ -125,6 +128,9 @@ func (v *validator) cell(cell Cell) {
 		v.name("replica "+r.Name+": zone", r.Zone)
 		v.address("replica "+r.Name+": api", r.API)
 		v.address("replica "+r.Name+": peer", r.Peer)
+		if r.MLLP != "" {
+			v.address("replica "+r.Name+": mllp", r.MLLP)
+		}
 		inZone[r.Zone]++
 		v.require(inZone[r.Zone] != majority,
 			"cell %s: zone %q holds a majority of the replicas, so losing it would stop the cell", cell.Name, r.Zone)
@@ -135,6 +141,7 @@ func (v *validator) systems(systems []System) {
 	for _, s := range systems {
 		v.require(slices.Contains(SystemNames(), s.Name), "system.name: %q is not one of %v", s.Name, SystemNames())
 		v.address("system "+s.Name+": address", s.Address)
+		v.protocol(s)
 		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Name)
 		for _, shim := range s.Shims {
 			v.node(RoleShim, shim.Name)

@@ -3,23 +3,15 @@ package connector
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"io"
 	"log/slog"
 	"net"
 	"strconv"
-	"time"
 
 	"github.com/segmentio/encoding/json"
 
 	"unidose/internal/spool"
 	"unidose/internal/wire"
-)
-
-const (
-	dialTimeout = 2 * time.Second
-	// maxReplyBytes bounds what one reply adds to the log and to its record.
-	maxReplyBytes = 64 << 10
 )
 
 // lines is the contract's protocol: one JSON object a line, over TCP.
@@ -28,31 +20,29 @@ type lines struct {
 	scanner *bufio.Scanner
 }
 
-// DialLines connects to a system that speaks the contract's protocol.
-func DialLines(ctx context.Context, address string) (Connection, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	scanner := bufio.NewScanner(conn)
+func newLines(socket net.Conn) *lines {
+	scanner := bufio.NewScanner(socket)
 	scanner.Buffer(make([]byte, maxReplyBytes), maxReplyBytes)
-	return &lines{spool.New(conn), scanner}, nil
+	return &lines{spool.New(socket), scanner}
 }
 
 func (l *lines) Send(votes []*wire.Vote) {
 	l.Add(func(buffer []byte) []byte {
 		for _, vote := range votes {
-			if len(vote.Request) == 0 {
-				buffer = strconv.AppendQuote(append(buffer, `{"settle":`...), vote.Call)
-			} else {
-				buffer = strconv.AppendQuote(append(buffer, `{"call":`...), vote.Call)
-				buffer = append(append(buffer, `,"request":`...), vote.Request...)
-			}
-			buffer = append(buffer, "}\n"...)
+			buffer = appendLine(buffer, vote)
 		}
 		return buffer
 	})
+}
+
+func appendLine(buffer []byte, vote *wire.Vote) []byte {
+	if len(vote.Request) == 0 {
+		buffer = strconv.AppendQuote(append(buffer, `{"settle":`...), vote.Call)
+	} else {
+		buffer = strconv.AppendQuote(append(buffer, `{"call":`...), vote.Call)
+		buffer = append(append(buffer, `,"request":`...), vote.Request...)
+	}
+	return append(buffer, "}\n"...)
 }
 
 func (l *lines) Receive() (*wire.Reply, error) {

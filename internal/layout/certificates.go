@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"net"
 	"slices"
 
@@ -33,13 +34,18 @@ func IssueKeys(d *config.Deployment) error {
 				return err
 			}
 		}
+		if system.Standin != nil && system.TLS != nil {
+			if err := authority.Issue(system.Standin.Name); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
 func hosts(replica config.Replica) []string {
 	var hosts []string
-	for _, address := range []string{replica.API, replica.Peer} {
+	for _, address := range []string{replica.API, replica.Peer, cmp.Or(replica.MLLP, replica.API)} {
 		host, _, _ := net.SplitHostPort(address) // validated with the deployment
 		hosts = append(hosts, host)
 		if config.IsLoopback(host) {

@@ -31,6 +31,10 @@ const (
 	peerOffset    = 11
 	standinOffset = 21
 	monitorOffset = 61 // for shims, and ten more for their standbys
+	mllpOffset    = 91
+
+	// standinSockets is enough for the peak's 330 or so calls at each system.
+	standinSockets = 512
 )
 
 var zones = [config.CellSize]string{"z1", "z1", "z2", "z2", "z3"}
@@ -52,6 +56,9 @@ type Options struct {
 	Regions []Region
 	// Data is where the nodes' data folders go, if not in the deployment's own.
 	Data string
+	// Protocol is what the stand-ins speak, and TLS says that they do so over TLS.
+	Protocol string
+	TLS      bool
 
 	// These set one region's plan apart from the others'.
 	firstCell int
@@ -113,6 +120,7 @@ func plan(dir string, o Options) (*config.Deployment, error) {
 	seed := uint64(mathrand.Uint32())
 	for i, name := range config.SystemNames() {
 		system := planSystem(dir, name, o.suffix, basePort+standinOffset+i, seed)
+		planProtocol(&system, dir, o)
 		if o.Standby {
 			system.Shims = append(system.Shims, planShim(dir, "shim-"+name+o.suffix+"-2"))
 		}
@@ -145,6 +153,7 @@ func planCell(dir, name string, firstPort int) config.Cell {
 			Zone: zone,
 			API:  loopback(firstPort + apiOffset + i),
 			Peer: loopback(firstPort + peerOffset + i),
+			MLLP: loopback(firstPort + mllpOffset + i),
 			Data: dataFolder(dir, replica),
 		})
 	}
@@ -163,6 +172,16 @@ func planSystem(dir, name, suffix string, port int, seed uint64) config.System {
 		Shims:   []config.Shim{planShim(dir, "shim-"+name+suffix)},
 		Standin: &standin,
 	}
+}
+
+func planProtocol(system *config.System, dir string, o Options) {
+	if system.Protocol = o.Protocol; o.Protocol == config.ProtocolHTTP {
+		system.Ordered, system.Sockets = false, standinSockets
+	}
+	if o.TLS {
+		system.TLS = &config.TLS{CA: keys.CAFile(dir), ServerName: system.Standin.Name}
+	}
+	system.DefaultProtocol()
 }
 
 func planShim(dir, name string) config.Shim {

@@ -13,25 +13,37 @@ type Outside struct {
 	Address string
 	Ordered bool
 	Settle  bool
+	// Protocol is empty for the contract's.
+	Protocol string
+	TLS      bool
 }
 
-// ParseOutside reads SYSTEM=HOST:PORT[,ordered][,settle]. Init checks the system
-// and the address.
+// OutsideForm is what ParseOutside reads.
+const OutsideForm = "SYSTEM=HOST:PORT[,ordered][,settle][,http|mllp][,tls]"
+
+// ParseOutside reads OutsideForm. Init checks the system and the address.
 func ParseOutside(text string) (Outside, error) {
 	system, rest, ok := strings.Cut(text, "=")
 	if !ok {
-		return Outside{}, fmt.Errorf("%q is not SYSTEM=HOST:PORT[,ordered][,settle]", text)
+		return Outside{}, fmt.Errorf("%q is not %s", text, OutsideForm)
 	}
 	fields := strings.Split(rest, ",")
 	outside := Outside{System: system, Address: fields[0]}
-	for _, ability := range fields[1:] {
-		switch ability {
+	for _, word := range fields[1:] {
+		switch word {
 		case "ordered":
 			outside.Ordered = true
 		case "settle":
 			outside.Settle = true
+		case "tls":
+			outside.TLS = true
+		case config.ProtocolHTTP, config.ProtocolMLLP:
+			if outside.Protocol != "" {
+				return Outside{}, fmt.Errorf("%q names two protocols", text)
+			}
+			outside.Protocol = word
 		default:
-			return Outside{}, fmt.Errorf("%q: the ability %q is neither ordered nor settle", text, ability)
+			return Outside{}, fmt.Errorf("%q: %q is not ordered, settle, http, mllp or tls", text, word)
 		}
 	}
 	return outside, nil
@@ -46,7 +58,14 @@ func replaceStandins(d *config.Deployment, outsides []Outside) error {
 		if system.Standin == nil {
 			return fmt.Errorf("outside system %q is given twice", o.System)
 		}
-		system.Address, system.Ordered, system.Settle, system.Standin = o.Address, o.Ordered, o.Settle, nil
+		*system = config.System{
+			Name: system.Name, Shims: system.Shims,
+			Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol,
+		}
+		if o.TLS {
+			system.TLS = &config.TLS{}
+		}
+		system.DefaultProtocol()
 	}
 	return nil
 }

@@ -62,6 +62,11 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		return err
 	}
 	node := observedNode{started, metrics.NewAnswers(), tracer}
+	stopMLLP, err := serveMLLP(member.MLLP, deployment.Sites, desk.Desk{Replica: node}, keeper, identity.Serving())
+	if err != nil {
+		return errors.Join(err, node.Close())
+	}
+	defer stopMLLP()
 	listener, err := net.Listen("tcp", config.ListenAddress(member.API))
 	if err != nil {
 		return errors.Join(err, node.Close())
@@ -75,7 +80,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	defer https.Close()
 	served := make(chan error, 1)
 	go func() { served <- https.ServeTLS(netutil.LimitListener(listener, maxConnections), "", "") }()
-	slog.Info("replica listening", "name", name, "api", member.URL(), "peer", member.Peer)
+	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.MLLP, "peer", member.Peer)
 
 	select {
 	case err = <-served:

@@ -72,6 +72,17 @@ func (s *Shim) Disconnected(number uint64) {
 	o.connections = slices.DeleteFunc(o.connections, func(conn *connection) bool { return conn.number == number })
 }
 
+// Worn says that a connection should get no more calls. Unlike its end, that puts
+// none in doubt: it is kept until those that it has are answered.
+func (s *Shim) Worn(number uint64) {
+	if o := &s.outside; o.current != nil && o.current.number == number {
+		o.current, o.dialAt = nil, s.now+s.Silence/pulsesPerSilence
+		for _, c := range s.cells {
+			c.closeEpoch(true)
+		}
+	}
+}
+
 // abandonCurrent ends the epochs with their connection: calls on the next one
 // could pass those that are still on their way on this.
 func (s *Shim) abandonCurrent() {

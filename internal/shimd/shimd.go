@@ -134,7 +134,7 @@ func (n *node) flush() (more bool, err error) {
 
 // attendOutside makes one connection to the outside system and reads it to its end.
 func (n *node) attendOutside(number uint64) {
-	connection, err := connector.DialLines(n.ctx, n.system.Address)
+	connection, err := connector.Dial(n.ctx, n.system, n.deployment.Timing.Call.Duration)
 	if err == nil {
 		defer connection.Close()
 		defer context.AfterFunc(n.ctx, connection.Close)()
@@ -148,6 +148,9 @@ func (n *node) attendOutside(number uint64) {
 		var reply *wire.Reply
 		if reply, err = connection.Receive(); err == nil {
 			n.loop.Post(func() { n.core.FromOutside(number, reply) })
+		} else if errors.Is(err, connector.ErrWorn) {
+			n.loop.Post(func() { n.core.Worn(number) })
+			err = nil
 		}
 	}
 	n.loop.Post(func() {

@@ -5,20 +5,22 @@ import (
 	"time"
 )
 
+// An asker is whoever sent one message, in whichever protocol.
+type asker interface {
+	// answer is called at most once a message, and never blocks.
+	answer(Answer)
+}
+
 // outgoing is an answer that may leave once the log is synced up to logEnd.
 type outgoing struct {
-	to     *connection
-	line   []byte
+	to     asker
+	answer Answer
 	logEnd int64
 }
 
-// receive acts on one line. It takes a place in s.owed, which is given back
+// receive acts on one message. It takes a place in s.owed, which is given back
 // when the answer leaves, or as soon as it is known that none will.
-func (s *server) receive(ctx context.Context, from *connection, line []byte) error {
-	message, err := ParseMessage(line)
-	if err != nil {
-		return err
-	}
+func (s *server) receive(ctx context.Context, from asker, message Message) (err error) {
 	var call Call
 	if message.Call != "" {
 		if call, err = ParseCall(message.Call, message.Request); err != nil {
@@ -42,7 +44,7 @@ func (s *server) receive(ctx context.Context, from *connection, line []byte) err
 	return nil
 }
 
-func (s *server) arrive(from *connection, call Call, arrived time.Time) {
+func (s *server) arrive(from asker, call Call, arrived time.Time) {
 	plan, accepted := s.model.Arrive(call)
 	if !accepted {
 		<-s.owed
@@ -51,9 +53,9 @@ func (s *server) arrive(from *connection, call Call, arrived time.Time) {
 	perform := func(now time.Time) {
 		action := s.model.Perform(call, plan, now.UnixMicro())
 		signal(s.unsynced)
-		reply := outgoing{from, encode(Answer{Call: call.ID, Reply: action.Reply}), s.log.end()}
+		reply := outgoing{from, Answer{Call: call.ID, Reply: action.Reply}, s.log.end()}
 		for _, settler := range s.settlers[call.ID] {
-			s.send(outgoing{settler, reply.line, reply.logEnd})
+			s.send(outgoing{settler, reply.answer, reply.logEnd})
 		}
 		delete(s.settlers, call.ID)
 		if plan.LoseReply {
@@ -69,7 +71,7 @@ func (s *server) arrive(from *connection, call Call, arrived time.Time) {
 	}
 }
 
-func (s *server) settle(from *connection, id string) error {
+func (s *server) settle(from asker, id string) error {
 	answer, underway, err := s.model.Settle(id)
 	switch {
 	case err != nil:
@@ -77,17 +79,17 @@ func (s *server) settle(from *connection, id string) error {
 	case underway:
 		s.settlers[id] = append(s.settlers[id], from)
 	default:
-		s.send(outgoing{from, encode(answer), s.log.end()})
+		s.send(outgoing{from, answer, s.log.end()})
 	}
 	return err
 }
 
-func (s *server) send(answer outgoing) {
-	if answer.logEnd > s.log.synced {
-		s.held = append(s.held, answer)
+func (s *server) send(out outgoing) {
+	if out.logEnd > s.log.synced {
+		s.held = append(s.held, out)
 		return
 	}
-	answer.to.send(answer.line)
+	out.to.answer(out.answer)
 	<-s.owed
 }
 

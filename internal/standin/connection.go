@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	maxLineBytes   = 64 << 10
-	maxUnsentBytes = 32 << 20
+	maxMessageBytes = 64 << 10
+	maxUnsentBytes  = 32 << 20
 )
 
 // connection buffers the answers for one caller, so that a caller who stops
@@ -33,7 +33,7 @@ func (c *connection) send(answer []byte) {
 		c.socket.Close()
 		return
 	}
-	c.unsent = append(append(c.unsent, answer...), '\n')
+	c.unsent = append(c.unsent, answer...)
 	signal(c.wake)
 }
 

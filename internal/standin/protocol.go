@@ -7,6 +7,8 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
+var errNoCall = errors.New(`a message needs exactly one of "call" and "settle"`)
+
 // Message is a line sent to an outside system: a call, or a settle.
 type Message struct {
 	Call    string          `json:"call,omitempty"`
@@ -44,7 +46,7 @@ func ParseMessage(line []byte) (Message, error) {
 		return Message{}, err
 	}
 	if (m.Call == "") == (m.Settle == "") {
-		return Message{}, errors.New(`a line needs exactly one of "call" and "settle"`)
+		return Message{}, errNoCall
 	}
 	return m, nil
 }

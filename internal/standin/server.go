@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -35,8 +34,8 @@ type server struct {
 	model    *Model
 	log      *fileLog
 	schedule schedule
-	settlers map[string][]*connection // who asked to settle a call under way
-	held     []outgoing               // answers that are due, but wait for the disk
+	settlers map[string][]asker // who asked to settle a call under way
+	held     []outgoing         // answers that are due, but wait for the disk
 }
 
 // Serve runs the stand-in that spec describes, with its action log at logPath,
@@ -58,7 +57,15 @@ func Serve(ctx context.Context, listener net.Listener, spec *config.System, logP
 		listener.Close()
 		s.schedule.alarm.Close()
 	})
-	group.Go(func() error { return s.accept(ctx, listener) })
+	group.Go(func() error {
+		switch spec.Protocol {
+		case config.ProtocolHTTP:
+			return s.serveHTTP(ctx, listener)
+		case config.ProtocolMLLP:
+			return accept(ctx, listener, s.readHL7)
+		}
+		return accept(ctx, listener, s.readLines)
+	})
 	group.Go(func() error { return s.syncLog(ctx, min(spec.Standin.MinLatency.Duration/4, maxSyncGap)) })
 	group.Go(s.keepTime)
 	if err := group.Wait(); err != nil {
@@ -81,7 +88,7 @@ func newServer(spec *config.System, log *fileLog) (*server, error) {
 	}
 	return &server{
 		owed: make(chan struct{}, maxOwed), unsynced: make(chan struct{}, 1),
-		model: model, log: log, schedule: schedule{alarm: alarm}, settlers: map[string][]*connection{},
+		model: model, log: log, schedule: schedule{alarm: alarm}, settlers: map[string][]asker{},
 	}, nil
 }
 
@@ -91,7 +98,10 @@ func randomRef() string {
 	return hex.EncodeToString(ref[:])
 }
 
-func (s *server) accept(ctx context.Context, listener net.Listener) error {
+// A reader acts on a connection's messages, and returns what ended them.
+type reader func(ctx context.Context, from *connection) error
+
+func accept(ctx context.Context, listener net.Listener, read reader) error {
 	var connections errgroup.Group
 	connections.SetLimit(maxConnections)
 	defer connections.Wait()
@@ -99,7 +109,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			if !connections.TryGo(func() error { s.serve(ctx, socket); return nil }) {
+			if !connections.TryGo(func() error { attend(ctx, socket, read); return nil }) {
 				socket.Close()
 			}
 		case ctx.Err() != nil:
@@ -111,27 +121,16 @@ func (s *server) accept(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-// serve reads a connection until it ends or breaks the protocol. The calls that
+// attend reads a connection until it ends or breaks the protocol. The calls that
 // it delivered are performed all the same.
-func (s *server) serve(ctx context.Context, socket net.Conn) {
+func attend(ctx context.Context, socket net.Conn, read reader) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	caller := newConnection(socket)
-	defer close(caller.done)
-	go caller.writeAnswers()
-
-	reader := bufio.NewReaderSize(socket, maxLineBytes)
-	for {
-		line, err := reader.ReadSlice('\n')
-		if err == nil {
-			err = s.receive(ctx, caller, line)
-		}
-		if err != nil {
-			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
-				slog.Warn("closing a connection", "from", socket.RemoteAddr(), "error", err)
-			}
-			return
-		}
+	from := newConnection(socket)
+	defer close(from.done)
+	go from.writeAnswers()
+	if err := read(ctx, from); !errors.Is(err, io.EOF) && ctx.Err() == nil {
+		slog.Warn("closing a connection", "from", socket.RemoteAddr(), "error", err)
 	}
 }
 

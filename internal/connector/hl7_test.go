@@ -1,0 +1,62 @@
+package connector
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"unidose/internal/config"
+	"unidose/internal/er7"
+	"unidose/internal/mllp"
+	"unidose/internal/wire"
+)
+
+func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
+	listener := listenAnywhere(t)
+	connection := connect(t, config.System{Protocol: config.ProtocolMLLP, Address: listener.Addr().String()}, time.Minute)
+	system, err := listener.Accept()
+	must(t, err)
+	defer system.Close()
+
+	reader := mllp.NewReader(system, maxReplyBytes)
+	var controlIDs []string
+	for _, vote := range []*wire.Vote{callVote("slow"), callVote("next"), {Call: "settled"}} {
+		connection.Send([]*wire.Vote{vote})
+		frame, err := reader.Next()
+		must(t, err)
+		message, err := er7.Parse(frame)
+		must(t, err)
+		controlIDs = append(controlIDs, "<"+vote.Call+">", message.Header().Field(10))
+	}
+	for _, ack := range []string{
+		"MSA|AA|<slow>\rZCL|slow|PERFORMED\rOBX|1|ST|ref||late",
+		// None of these is a reply or a void.
+		"MSA|AA|<slow>\rZCL|slow|PERFORMED\rOBX|1|ST|ref||again",
+		"MSA|AA|<slow>\rZCL|next|PERFORMED",
+		"MSA|AA|\rZCL|next|PERFORMED",
+		"MSA|AA|<next>\rZCL|slow|PERFORMED",
+		"MSA|AA|<next>",
+		"MSA|AE|<next>\rZCL|next|PERFORMED",
+		"MSA|AR|<next>\rZCL|next|PERFORMED",
+		"MSA|CA|<next>\rZCL|next|PERFORMED",
+		"MSA|AA|<next>\rZCL|next|VOID",
+		"MSA|AE|<settled>\rZCL|settled|VOID",
+		"MSA|AA|<settled>",
+		"ZCL|next|PERFORMED",
+
+		"MSA|AA|<next>\rZCL|next|PERFORMED\rOBX|1|ST|ref||own",
+		"MSA|AA|<settled>\rZCL|settled|VOID",
+	} {
+		_, err := system.Write(mllp.Append(nil, append(er7.Header{}.Start(), strings.NewReplacer(controlIDs...).Replace(ack)...)))
+		must(t, err)
+	}
+	for _, want := range []string{`slow{"ref":"late"}`, `next{"ref":"own"}`, `settled`} {
+		if reply := nextReply(t, connection); reply.Call+string(reply.Body) != want {
+			t.Fatalf("got %v, want %s", reply, want)
+		}
+	}
+	connection.Close()
+	if frame, err := reader.Next(); err == nil {
+		t.Errorf("sent again: %q", frame)
+	}
+}

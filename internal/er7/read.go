@@ -1,0 +1,152 @@
+// Package er7 reads and writes the pipe-and-hat encoding of HL7 v2. It knows
+// delimiters and escapes, which are the same in every version, and no grammar.
+package er7
+
+import (
+	"encoding/hex"
+	"errors"
+	"strings"
+)
+
+// Message is a message's segments, the first of which is its MSH.
+type Message []Segment
+
+// Segment is one line of a message. The zero Segment has every field empty.
+type Segment struct {
+	text string
+	delimiters
+}
+
+type delimiters struct{ field, component, repetition, escape, subcomponent string }
+
+// Parse splits a message, whose lines may end in CR, LF or both. It always
+// returns at least one segment, so that even a refusal can be addressed. Its
+// errors never quote the message.
+func Parse(text []byte) (Message, error) {
+	lines := strings.FieldsFunc(strings.TrimPrefix(string(text), "\ufeff"), func(r rune) bool { return r == '\r' || r == '\n' })
+	if len(lines) == 0 || !strings.HasPrefix(lines[0], "MSH") {
+		return Message{{}}, errors.New("a message must start with MSH")
+	}
+	d, ok := readDelimiters(lines[0][len("MSH"):])
+	if !ok {
+		return Message{{}}, errors.New("MSH-1 and MSH-2 must be five different punctuation marks")
+	}
+	message := Message{{lines[0], d}}
+	for _, line := range lines[1:] {
+		segment := Segment{line, d}
+		switch name := segment.Name(); {
+		case strings.TrimSpace(line) == "":
+		case name == "MSH":
+			return message, errors.New("a frame must hold one message")
+		case !segmentName.MatchString(name):
+			// Skipping it could skip an order, or accept half of a broken field.
+			return message, errors.New("a line does not start with a segment's name")
+		default:
+			message = append(message, segment)
+		}
+	}
+	return message, nil
+}
+
+func readDelimiters(text string) (delimiters, bool) {
+	const punctuation = "!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~"
+	if len(text) < 5 {
+		return delimiters{}, false
+	}
+	for i := range 5 {
+		if strings.IndexByte(punctuation, text[i]) < 0 || strings.IndexByte(text, text[i]) != i {
+			return delimiters{}, false
+		}
+	}
+	return delimiters{text[0:1], text[1:2], text[2:3], text[3:4], text[4:5]}, true
+}
+
+// Header returns the MSH segment.
+func (m Message) Header() Segment { return m[0] }
+
+// All returns the segments that have the name.
+func (m Message) All(name string) []Segment {
+	var found []Segment
+	for _, segment := range m {
+		if segment.Name() == name {
+			found = append(found, segment)
+		}
+	}
+	return found
+}
+
+// Name returns the segment's three-letter name.
+func (s Segment) Name() string { return piece(s.text, s.field, 1) }
+
+// Field returns the first component of a field. Like all of HL7, it counts from 1.
+func (s Segment) Field(field int) string { return s.Component(field, 1) }
+
+// Component returns one component of a field's first repetition.
+func (s Segment) Component(field, component int) string {
+	return s.At(Path{Field: field, Repetition: 1, Component: component, Subcomponent: 1})
+}
+
+// At returns the unescaped text at a path in this segment, or "" if there is none.
+func (s Segment) At(p Path) string {
+	return s.within(piece(s.rawField(p.Field), s.repetition, p.Repetition), p.Component, p.Subcomponent)
+}
+
+// Repetitions returns the first component of each repetition of a field.
+func (s Segment) Repetitions(field int) []string {
+	values := []string{}
+	if raw := s.rawField(field); raw != "" {
+		for repetition := range strings.SplitSeq(raw, s.repetition) {
+			values = append(values, s.within(repetition, 1, 1))
+		}
+	}
+	return values
+}
+
+func (s Segment) rawField(field int) string {
+	if s.Name() != "MSH" { // MSH-1 is the separator after the name.
+		field++
+	}
+	return piece(s.text, s.field, field)
+}
+
+func (d delimiters) within(repetition string, component, subcomponent int) string {
+	text := piece(piece(repetition, d.component, component), d.subcomponent, subcomponent)
+	if text == `""` { // HL7's null
+		return ""
+	}
+	return d.unescape(text)
+}
+
+func piece(text, separator string, number int) string {
+	for range number - 1 {
+		_, text, _ = strings.Cut(text, separator)
+	}
+	text, _, _ = strings.Cut(text, separator)
+	return text
+}
+
+// unescape leaves a sequence that it doesn't know as it is.
+func (d delimiters) unescape(text string) string {
+	if text == "" || !strings.Contains(text, d.escape) {
+		return text
+	}
+	known := map[string]string{"F": d.field, "S": d.component, "R": d.repetition, "E": d.escape, "T": d.subcomponent}
+	var plain strings.Builder
+	for {
+		before, rest, _ := strings.Cut(text, d.escape)
+		sequence, after, closed := strings.Cut(rest, d.escape)
+		if !closed {
+			return plain.String() + text
+		}
+		meaning, ok := known[sequence]
+		if digits, isHex := strings.CutPrefix(sequence, "X"); isHex {
+			decoded, err := hex.DecodeString(digits)
+			meaning, ok = string(decoded), err == nil
+		}
+		if !ok {
+			meaning = d.escape + sequence + d.escape
+		}
+		plain.WriteString(before + meaning)
+		text = after
+	}
+}

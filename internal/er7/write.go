@@ -1,0 +1,85 @@
+package er7
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// The acknowledgment codes of MSA-1. Those that start with C answer for
+// enhanced mode's first step, safe storage.
+const (
+	AA, AE, AR = "AA", "AE", "AR"
+	CA, CE, CR = "CA", "CE", "CR"
+)
+
+// Field is a field's text, encoded with the usual delimiters.
+type Field string
+
+// Text returns a field of the given components.
+func Text(components ...string) Field { return join(components, "^") }
+
+// Repeat returns a field of the given repetitions.
+func Repeat(values ...string) Field { return join(values, "~") }
+
+func join(values []string, separator string) Field {
+	var field strings.Builder
+	for i, value := range values {
+		if i > 0 {
+			field.WriteString(separator)
+		}
+		for _, b := range []byte(value) {
+			if which := strings.IndexByte(`|^~\&`, b); which >= 0 {
+				field.WriteString(`\` + "FSRET"[which:which+1] + `\`)
+			} else if b < ' ' || b == '"' { // These could end a line or a frame, or spell a null.
+				fmt.Fprintf(&field, `\X%02X\`, b)
+			} else {
+				field.WriteByte(b)
+			}
+		}
+	}
+	return Field(field.String())
+}
+
+// Append adds a segment to a message.
+func Append(message []byte, name string, fields ...Field) []byte {
+	message = append(message, name...)
+	for _, field := range fields {
+		message = append(append(message, '|'), field...)
+	}
+	return append(message, '\r')
+}
+
+// Header is the part of an MSH segment that we write.
+type Header struct {
+	Application, Facility, ToApplication, ToFacility Field
+	Type                                             Field
+	// ProcessingID and Version are P and 2.5.1 unless set.
+	ControlID, ProcessingID, Version string
+}
+
+// Start begins a message, dated now.
+func (h Header) Start() []byte {
+	return Append(nil, "MSH", `^~\&`, h.Application, h.Facility, h.ToApplication, h.ToFacility,
+		Field(time.Now().UTC().Format("20060102150405-0700")), "", h.Type, Text(h.ControlID),
+		Text(cmp.Or(h.ProcessingID, "P")), Text(cmp.Or(h.Version, "2.5.1")))
+}
+
+// NewControlID returns a random MSH-10, as long as every version allows.
+func NewControlID() string { return rand.Text()[:20] }
+
+// Acknowledge begins the ACK of the message that has the given header.
+func Acknowledge(header Segment, code, text string) []byte {
+	party := func(field int) Field {
+		all := Text(header.Component(field, 1), header.Component(field, 2), header.Component(field, 3))
+		return Field(strings.TrimRight(string(all), "^"))
+	}
+	ack := Header{
+		Application: party(5), Facility: party(6), ToApplication: party(3), ToFacility: party(4),
+		Type:      Text("ACK", header.Component(9, 2), "ACK"),
+		ControlID: NewControlID(), ProcessingID: header.Field(11), Version: header.Field(12),
+	}.Start()
+	return Append(ack, "MSA", Field(code), Text(header.Field(10)), Text(text))
+}

@@ -1,0 +1,122 @@
+// Package hl7 is the HL7 v2 front door: RDE and OMP messages, over MLLP, become
+// orders at the desk.
+//
+// It remembers nothing, not even MSH-10. An order is known by its hospital and
+// id alone, which is what makes any message safe to send again, to any replica.
+// It logs nothing that a message holds.
+package hl7
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"unidose/internal/access"
+	"unidose/internal/config"
+	"unidose/internal/mllp"
+	"unidose/internal/pharmacy"
+)
+
+const (
+	maxMessageBytes = 256 << 10
+	maxOrders       = 64 // in one message
+	maxConnections  = 1024
+	// maxOwed bounds a connection's messages that have had a CA and await the rest.
+	maxOwed = 32
+
+	// A connection is closed when its next message takes this long to arrive:
+	// maxStranger until it has shown a token, and then maxIdle.
+	maxStranger = time.Minute
+	maxIdle     = time.Hour
+	maxWrite    = 30 * time.Second
+)
+
+// Desk is what the door needs of desk.Desk.
+type Desk interface {
+	Place(ctx context.Context, grant access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
+	PlaceUndated(ctx context.Context, grant access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
+}
+
+// Door is safe for concurrent use.
+type Door struct {
+	desk   Desk
+	keeper *access.Keeper
+	sites  sites
+}
+
+// New returns a door that reads messages as the sites say.
+func New(desk Desk, keeper *access.Keeper, settings []config.Site) (*Door, error) {
+	sites, err := newSites(settings)
+	if err != nil {
+		return nil, err
+	}
+	return &Door{desk, keeper, sites}, nil
+}
+
+// Serve takes messages until ctx ends, and closes the listener. The listener must
+// add TLS, because messages carry tokens.
+func (d *Door) Serve(ctx context.Context, listener net.Listener) {
+	listener = netutil.LimitListener(listener, maxConnections)
+	context.AfterFunc(ctx, func() { listener.Close() })
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			connections.Go(func() { d.attend(ctx, socket) })
+		case ctx.Err() != nil:
+			return
+		default: // such as a lack of file descriptors, which passes
+			slog.Warn("cannot accept an MLLP connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+// attend takes a connection's messages one at a time, so that their orders get
+// their positions in the order sent.
+func (d *Door) attend(ctx context.Context, socket net.Conn) {
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	var owed errgroup.Group
+	owed.SetLimit(maxOwed)
+	defer owed.Wait()
+
+	reader := mllp.NewReader(socket, maxMessageBytes)
+	for patience := maxStranger; ; patience = maxIdle {
+		_ = socket.SetDeadline(time.Now().Add(patience)) // It fails only if the read will.
+		frame, err := reader.Next()
+		if err != nil && !errors.Is(err, mllp.ErrTooLong) {
+			return
+		}
+		x := d.open(frame, err != nil)
+		if x.header.Field(9) == "ACK" && patience == maxIdle {
+			continue // Senders acknowledge our ACKs, and to answer could start a loop.
+		}
+		send(socket, x.answer(ctx))
+		if x.owesOutcome {
+			owed.Go(func() error { send(socket, x.outcome(ctx)); return nil })
+		}
+		if !x.known {
+			return
+		}
+	}
+}
+
+// send writes an ACK, if there is one, in one piece: some senders read only once.
+func send(socket net.Conn, ack []byte) {
+	if ack == nil {
+		return
+	}
+	_ = socket.SetWriteDeadline(time.Now().Add(maxWrite)) // It fails only if the write will.
+	if _, err := socket.Write(mllp.Append(nil, ack)); err != nil {
+		socket.Close()
+	}
+}

@@ -1,0 +1,98 @@
+package hl7
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"unidose/internal/desk"
+	"unidose/internal/engine"
+	"unidose/internal/pharmacy"
+)
+
+// A problem is why an order has not dispensed, as an ERR segment tells it.
+type problem struct {
+	condition condition
+	// reason is for a program, and text for a person.
+	reason, text string
+	// again says that a resend may get another answer.
+	again bool
+	// admitted says that the order is stored on a majority.
+	admitted bool
+}
+
+// A condition is an entry of HL7's table 0357.
+type condition struct{ code, name string }
+
+var (
+	segmentError    = condition{"100", "Segment sequence error"}
+	missingField    = condition{"101", "Required field missing"}
+	badField        = condition{"102", "Data type error"}
+	unknownValue    = condition{"103", "Table value not found"}
+	unknownType     = condition{"200", "Unsupported message type"}
+	wrongProcessing = condition{"202", "Unsupported processing id"}
+	unknownVersion  = condition{"203", "Unsupported version id"}
+	duplicateKey    = condition{"205", "Duplicate key identifier"}
+	otherError      = condition{"207", "Application error"}
+)
+
+var (
+	errTooLong = final(otherError, "too_long", fmt.Sprintf("a message may be %d KiB long", maxMessageBytes>>10))
+	errNoToken = final(otherError, "unauthorized", "MSH-8 must be a valid token")
+	errType    = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
+	errVersion = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
+	errCount   = final(segmentError, "malformed", fmt.Sprintf("a message must have 1 to %d ORC segments", maxOrders))
+	errControl = final(unknownValue, "unsupported", "ORC-1 must be NW: an order cannot be changed, held or cancelled here")
+	errStray   = final(segmentError, "malformed", "an RXE or RXO must follow its ORC")
+	errTwice   = final(duplicateKey, "malformed", "order_id is that of another order in this message")
+	errBeside  = final(otherError, "not_placed", "this message placed nothing, because of another of its orders")
+	errBehind  = passing("not_placed", "waits for an order before it; send the message again")
+)
+
+func final(c condition, reason, text string) *problem {
+	return &problem{condition: c, reason: reason, text: text}
+}
+
+func passing(reason, text string) *problem {
+	return &problem{condition: otherError, reason: reason, text: text, again: true}
+}
+
+var deskProblems = map[error]problem{
+	desk.ErrForbidden:   {condition: otherError, reason: "forbidden"},
+	desk.ErrTaken:       {condition: duplicateKey, reason: "taken"},
+	desk.ErrTooOld:      {condition: otherError, reason: "too_old"},
+	desk.ErrTooNew:      {condition: otherError, reason: "too_new"},
+	desk.ErrOverloaded:  {condition: otherError, reason: "overloaded", again: true},
+	desk.ErrUnavailable: {condition: otherError, reason: "unavailable", again: true},
+}
+
+func explainError(err error) *problem {
+	for known, p := range deskProblems {
+		if errors.Is(err, known) {
+			p.text = known.Error()
+			return &p
+		}
+	}
+	if bad, ok := errors.AsType[*pharmacy.FieldError](err); ok {
+		return final(badField, "malformed", bad.Error())
+	}
+	if elsewhere, ok := errors.AsType[*desk.ElsewhereError](err); ok {
+		return passing("wrong_cell", elsewhere.Error()+"; send it to one of that cell's replicas")
+	}
+	slog.Error("could not answer an HL7 sender", "error", err)
+	return explainError(desk.ErrUnavailable)
+}
+
+// explainRecord returns nil only for an order that has dispensed.
+func explainRecord(record *pharmacy.Record) (p *problem) {
+	switch record.State {
+	case pharmacy.Dispensed:
+		return nil
+	case pharmacy.Rejected, engine.Failed:
+		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): no dose was or will be released", record.State, record.Reason))
+	default:
+		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")
+	}
+	p.admitted = true
+	return p
+}

@@ -1,0 +1,68 @@
+// Package mllp frames HL7 v2 messages on a stream: a start byte, the message,
+// an end byte and a carriage return.
+package mllp
+
+import (
+	"bufio"
+	"errors"
+	"io"
+)
+
+const (
+	start = 0x0b
+	end   = 0x1c
+)
+
+// ErrTooLong comes with the first bytes of a message that was over the limit.
+// The rest has been skipped, so the stream can still be read.
+var ErrTooLong = errors.New("the message is too long")
+
+// Append adds a framed message to buffer.
+func Append(buffer, message []byte) []byte {
+	return append(append(append(buffer, start), message...), end, '\r')
+}
+
+// Reader reads the messages of a stream.
+type Reader struct {
+	stream   *bufio.Reader
+	maxBytes int
+}
+
+// NewReader returns a reader that never holds more than maxBytes of a message.
+func NewReader(stream io.Reader, maxBytes int) *Reader {
+	return &Reader{bufio.NewReader(stream), maxBytes}
+}
+
+// Next returns the next whole message, which is the caller's to keep. It skips
+// bytes between frames, and a frame that its sender abandoned for another: a
+// quantity of 12 that was cut short would read as 1.
+func (r *Reader) Next() ([]byte, error) {
+	var message []byte
+	var inside, ending, tooLong bool
+	keep := func(b byte) {
+		if tooLong = len(message) == r.maxBytes; !tooLong {
+			message = append(message, b)
+		}
+	}
+	for {
+		b, err := r.stream.ReadByte()
+		switch {
+		case err != nil:
+			return nil, err
+		case b == start:
+			message, inside, ending, tooLong = message[:0], true, false, false
+		case ending && (b == '\r' || b == '\n'):
+			if tooLong {
+				return message, ErrTooLong
+			}
+			return message, nil
+		case inside:
+			if ending {
+				keep(end)
+			}
+			if ending = b == end; !ending {
+				keep(b)
+			}
+		}
+	}
+}
