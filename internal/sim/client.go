@@ -110,7 +110,14 @@ func (w *world) put(o *order, r *replicaNode, wait time.Duration, done func()) {
 		panic(err)
 	}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}
-	respond := func(answer *replica.Answer) (int, any) { return w.respondToPut(o, answer) }
+	sentAt := w.clock()
+	respond := func(answer *replica.Answer) (int, any) {
+		orderedAt, _ := time.Parse(time.RFC3339, o.OrderedAt)
+		if answer.Refusal == engine.TooNew && !r.hasJumped && orderedAt.Before(sentAt.Add(w.setup.ahead)) {
+			w.fail("%s refused order %s as too new, and it is not", r, o.OrderID)
+		}
+		return w.respondToPut(o, answer)
+	}
 	w.attempt(r, history.Attempt{Op: "order", Request: o.Request}, request, wait, respond, func(status int) {
 		o.status = status
 		switch status {

@@ -44,7 +44,8 @@ var replicaFaults = []fault{
 		r.w.undo(func() { r.slowDisk = 0; over() })
 	}},
 	{name: "clock jumps", strike: func(w *world) {
-		w.anyCell().wrongClock.clockError = oneOf[time.Duration](w.random, -1, 1) * w.spread(100*ms, 365*24*time.Hour)
+		r := w.anyCell().wrongClock
+		r.clockError, r.hasJumped = oneOf[time.Duration](w.random, -1, 1)*w.spread(100*ms, 365*24*time.Hour), true
 	}},
 }
 

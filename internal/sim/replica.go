@@ -37,10 +37,12 @@ type replicaNode struct {
 	passedAsCurrent bool
 	// hurt says that it counts toward a minority of faults, and struck that the
 	// fault is still on.
-	hurt, struck   bool
-	slowDisk       time.Duration
-	clockError     time.Duration
-	lying, hasLied bool
+	hurt, struck bool
+	slowDisk     time.Duration
+	clockError   time.Duration
+	lying        bool
+	// hasLied excuses its wrong votes, and hasJumped its view of an order's date.
+	hasLied, hasJumped bool
 	// tampered says that a scenario has changed its state, so it should diverge.
 	tampered bool
 }
