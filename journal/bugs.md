@@ -60,3 +60,10 @@ that replica would take effect. Counts that no cell can have reached are now dro
 
 Suspected while writing those absurd messages, and shown by an engine test. Zero is also what a shim with no epoch says
 that it holds, so the replicas would never have found such an epoch silent. The engine now refuses it.
+
+## A timely order was refused as too new
+
+Found by the simulator, in 1 of 20,000 seeds as a cell that dispensed nothing, and in 9 of 600 once it checked each
+such refusal. After a pause the cell's time lags, because the pulses that waited carry old clocks. If it lagged by
+more than `ahead`, a fresh order got 422, which a client takes as final. Now a replica whose own clock finds the
+order timely answers 503.

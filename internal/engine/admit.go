@@ -15,6 +15,8 @@ type Receipt struct {
 	Record   []byte
 	// Owner is the cell to ask, after Elsewhere.
 	Owner string
+	// TimelyUS is when the request will stop being TooNew.
+	TimelyUS int64
 }
 
 // Refusal says why a command changed nothing.
@@ -64,7 +66,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	plan := program.Plan()
 	if refusal := e.checkDate(admit.Group, plan.DatedNS); refusal != Accepted {
-		return Receipt{Refusal: refusal}
+		return Receipt{Refusal: refusal, TimelyUS: plan.DatedNS/1000 - e.state.Settings.GetAheadMs()*1000}
 	}
 	if !e.share.Room(admit.Group, int(e.state.Settings.GetMaxInFlight())) || e.anyLaneFull(admit.Group, plan) {
 		return Receipt{Refusal: Overloaded}

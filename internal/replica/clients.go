@@ -151,6 +151,9 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 		if request.hurried {
 			r.Cancel(request)
 		}
+	case receipt.Refusal == engine.TooNew && r.clockUS >= receipt.TimelyUS:
+		// The cell's time lags, as it does after a pause. A refusal would be final.
+		r.answer(Answer{Request: request, Unavailable: true})
 	default:
 		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record, Cell: receipt.Owner})
 	}
