@@ -8,32 +8,24 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
+	"unidose/internal/config"
 	"unidose/internal/wire"
 )
 
-// connect returns a connection, and the outside system's end of it.
-func connect(t *testing.T) (Connection, net.Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	connection, err := DialLines(t.Context(), listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(connection.Close)
+// bothEnds returns a connection, and the outside system's end of it.
+func bothEnds(t *testing.T) (Connection, net.Conn) {
+	listener := listenAnywhere(t)
+	connection := connect(t, config.System{Address: listener.Addr().String()}, time.Minute)
 	system, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	t.Cleanup(func() { system.Close() })
 	return connection, system
 }
 
 func TestCallsAndSettlesAreWrittenAsTheContractsLines(t *testing.T) {
-	connection, system := connect(t)
+	connection, system := bothEnds(t)
 	connection.Send([]*wire.Vote{{Call: "a:1", Request: []byte(`{"drug":"d1"}`)}, {Call: "a:2"}})
 	reader := bufio.NewReader(system)
 	for _, want := range []string{`{"call":"a:1","request":{"drug":"d1"}}`, `{"settle":"a:2"}`} {
@@ -44,7 +36,7 @@ func TestCallsAndSettlesAreWrittenAsTheContractsLines(t *testing.T) {
 }
 
 func TestOnlyAPlainReplyOrVoidIsPassedOn(t *testing.T) {
-	connection, system := connect(t)
+	connection, system := bothEnds(t)
 	go func() {
 		defer system.Close()
 		_, _ = io.WriteString(system, `garbage
@@ -65,7 +57,7 @@ func TestOnlyAPlainReplyOrVoidIsPassedOn(t *testing.T) {
 }
 
 func TestAnEndlessLineEndsTheConnection(t *testing.T) {
-	connection, system := connect(t)
+	connection, system := bothEnds(t)
 	go system.Write(make([]byte, 2*maxReplyBytes))
 	if reply, err := connection.Receive(); err == nil {
 		t.Errorf("it passed on %v", reply)
