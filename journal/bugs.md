@@ -67,3 +67,15 @@ Found by the simulator, in 1 of 20,000 seeds as a cell that dispensed nothing, a
 such refusal. After a pause the cell's time lags, because the pulses that waited carry old clocks. If it lagged by
 more than `ahead`, a fresh order got 422, which a client takes as final. Now a replica whose own clock finds the
 order timely answers 503.
+
+## A full cell was too slow to be reconciled
+
+Found by `unidose chaos --seed 102 --rate 3000 --count 200 --abilities neither --standby`, on a machine with three
+times more work than cores. After fault 75, `reconcile` had settled 4,117 calls and was not done when its minute ran
+out. Three things made a backlog feed on itself:
+
+- Resolutions queued with orders, and so got 429 from the very cell that they would have drained. They now have a
+  queue of their own.
+- `reconcile` sent a hospital's voids one after another. Only a lane's have to be.
+- Every tick visited every order in flight: 15 to 60 ms with 32,000 of them, ten times a second. It now visits the
+  late orders and the bound calls. Sixty simulator seeds gave the same traces before and after.

@@ -1,5 +1,10 @@
 package engine
 
+import (
+	"cmp"
+	"slices"
+)
+
 // tick is the only way that time reaches the engine.
 func (e *Engine) tick(nowMS int64) {
 	type failure struct {
@@ -9,7 +14,7 @@ func (e *Engine) tick(nowMS int64) {
 	// Failures are all found before time moves or any takes effect. Otherwise a
 	// task could go on past its deadline, and read a store that has been pruned.
 	var failures []failure
-	tasks := e.tasks.Values()
+	tasks := e.due(nowMS)
 	for _, task := range tasks {
 		if outcome := e.overdue(task, nowMS); outcome != Waiting {
 			failures = append(failures, failure{task, outcome})
@@ -34,6 +39,30 @@ func (e *Engine) tick(nowMS int64) {
 	e.expire(expiriesPerTick)
 }
 
+// due lists, in position order, the tasks that the next tick can affect: those
+// past their deadline, and those with a call that is or is about to be in doubt.
+// Looking at them all would slow a cell most just when it has a backlog to clear.
+func (e *Engine) due(nowMS int64) (tasks []*Task) {
+	e.tasks.Scan(func(_ uint64, task *Task) bool {
+		late := e.late(task, nowMS)
+		if late {
+			tasks = append(tasks, task)
+		}
+		return late // Those behind it were admitted no earlier.
+	})
+	for _, call := range e.bound {
+		if call.inDoubt() || e.state.Ticks+1 >= call.Binding.Tick+uint64(e.state.Settings.CallTicks) {
+			tasks = append(tasks, call.task)
+		}
+	}
+	slices.SortFunc(tasks, func(a, b *Task) int { return cmp.Compare(a.Position, b.Position) })
+	return slices.Compact(tasks)
+}
+
+func (e *Engine) late(task *Task, nowMS int64) bool {
+	return nowMS >= task.AdmittedMs+e.state.Settings.DeadlineMs
+}
+
 // timeIsUp counts ticks and not the clock. While a cell has no majority, replies
 // can't be agreed and ticks can't either, so an outage puts no call in doubt.
 func (e *Engine) timeIsUp(sinceTick uint64) bool {
@@ -42,7 +71,7 @@ func (e *Engine) timeIsUp(sinceTick uint64) bool {
 
 // overdue returns the failure of a task that has waited too long and may fail.
 func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
-	late := nowMS >= task.AdmittedMs+e.state.Settings.DeadlineMs
+	late := e.late(task, nowMS)
 	if !late && !task.inDoubt() || task.Result != "" || !task.canFail() {
 		return Waiting
 	}
