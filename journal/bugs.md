@@ -79,3 +79,6 @@ out. Three things made a backlog feed on itself:
 - `reconcile` sent a hospital's voids one after another. Only a lane's have to be.
 - Every tick visited every order in flight: 15 to 60 ms with 32,000 of them, ten times a second. It now visits the
   late orders and the bound calls. Sixty simulator seeds gave the same traces before and after.
+
+The same command then showed a fourth, with 187,000 orders being resent: a full cell logged each of them, and all five
+replicas applied it, only to refuse it. The replica that is asked now refuses it alone.

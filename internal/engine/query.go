@@ -35,6 +35,14 @@ func (e *Engine) Record(group, id string) []byte {
 	return e.storedRecord(group, id)
 }
 
+// FullFor reports whether the task is new, and its group has no share left.
+func (e *Engine) FullFor(group, id string) bool {
+	if e.state.Settings == nil || e.share.Room(group, int(e.state.Settings.MaxInFlight)) {
+		return false
+	}
+	return e.Serves(group) == Accepted && e.byName[taskName{group, id}] == nil && e.storedRecord(group, id) == nil
+}
+
 // Held reports whether a task up to the position may still change the subject.
 func (e *Engine) Held(group, subject string, position uint64) bool {
 	lane := e.lanes[subjectLane(group, subject)]

@@ -70,12 +70,19 @@ func (r *Replica) Submit(request *Request) {
 	switch {
 	case !r.serving() || r.election.leaving:
 		r.answer(Answer{Request: request, Unavailable: true})
-	case !c.hasRoom(request):
+	case !c.hasRoom(request) || r.wouldOverload(request):
 		r.answer(Answer{Request: request, Refusal: engine.Overloaded})
 	default:
 		c.queue(request).Take(request.Group)
 		r.proposer.unsent = append(r.proposer.unsent, item{request: request})
 	}
+}
+
+// wouldOverload lets one replica refuse what a full cell would. Otherwise all five
+// would log and apply each resend, and the refusals would crowd out the work.
+func (r *Replica) wouldOverload(request *Request) bool {
+	admit := request.Command.GetAdmit()
+	return admit != nil && r.engine.FullFor(admit.Group, admit.Id)
 }
 
 // queue keeps resolutions apart from orders. Doubts are one way that a cell fills
