@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"unidose/internal/config"
 )
 
 // With settle, a run asserts on speed, so that is left to `unidose chaos`.
@@ -16,12 +18,16 @@ func TestPromisesHoldUnderFaultsWithNoHelpFromTheOutsideSystems(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", binary, "unidose/cmd/unidose").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	report, err := Run(t.Context(), Options{
-		Binary: binary, Dir: t.TempDir(), Log: t.Output(),
-		Seed: 1, Rate: 100, Faults: 20, Round: 20, Gap: 600 * time.Millisecond, Cells: 1,
-	})
-	t.Log(report)
-	if err != nil {
-		t.Fatal(err)
+	for _, protocol := range config.Protocols() {
+		t.Run(protocol, func(t *testing.T) {
+			report, err := Run(t.Context(), Options{
+				Binary: binary, Dir: t.TempDir(), Log: t.Output(), Protocol: protocol,
+				Seed: 1, Rate: 100, Faults: 20, Round: 20, Gap: 600 * time.Millisecond, Cells: 1,
+			})
+			t.Log(report)
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }

@@ -132,7 +132,7 @@ func (r roster) seatCell(cell *config.Cell, hosts []Host) error {
 		}
 		replica := &cell.Replicas[i]
 		replica.Host, replica.Zone, seated = host.Name, host.Zone, append(seated, host)
-		replica.API, replica.Peer = host.reach(replica.API), host.reach(replica.Peer)
+		replica.API, replica.Peer, replica.MLLP = host.reach(replica.API), host.reach(replica.Peer), host.reach(replica.MLLP)
 	}
 	return nil
 }

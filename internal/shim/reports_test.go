@@ -62,6 +62,23 @@ func TestABrokenConnectionEndsTheEpochAndNothingIsSentAgain(t *testing.T) {
 	r.wantClosedAfter(1)
 }
 
+func TestAWornConnectionGetsNoMoreCallsAndPutsNoneInDoubt(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "first", 1, 2, 3)
+	worn := r.connection
+	r.Worn(worn)
+	r.wait(pulse)
+	r.Connected(r.connection)
+	r.vote(2, "second", 1, 2, 3)
+	r.wantForwarded("first")
+	r.wantClosedAfter(1)
+	r.FromOutside(worn, &wire.Reply{Call: "first", Body: []byte("{}")})
+	r.flush()
+	if r.connection == worn || !reported(r, (*wire.Command).GetCloseEpoch)[0].Draining || r.replies() == 0 {
+		t.Error("want a new connection, and the old one's reply awaited and reported")
+	}
+}
+
 func TestAShimThatHearsNoMajorityGivesUpItsEpoch(t *testing.T) {
 	r := newRig(t)
 	r.vote(1, "dose", 1, 2)

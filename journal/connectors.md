@@ -1,0 +1,20 @@
+# HTTP and MLLP connectors
+
+`reconcile --void-absent` is safe only if a call bound before a system restarted can never reach it afterwards. With one
+socket an epoch, that is free. HTTP clients break it twice: they retry on a reused socket, and they dial on demand.
+
+| option | verdict |
+| --- | --- |
+| `http.Transport`, with retries defeated | It still dials on demand. A paused shim wakes, dials the restarted system, and performs a call that was just voided. |
+| a call may use only a socket opened before the connector got it | Same flaw: the paused shim's votes are still in its own socket buffer, so it gets the call late. |
+| HTTP/2 on one socket | Sound, but we can't count on an outside system to speak it. |
+| **a fixed set of HTTP/1.1 sockets, all opened before the epoch** | Chosen. It uses `Request.Write` and `ReadResponse`, with no transport at all. |
+
+Such a set can only shrink: servers close idle sockets, and a lost reply holds one. Ending the connection at the first loss
+would put every other call in doubt. So the connector says `ErrWorn`, and the shim closes the epoch as draining, dials a new
+set and keeps the old for its replies. The costs: a crashed system's calls take `timing.call` to come into doubt, and a call
+still queued when the last socket goes is in doubt although it was never sent. The simulator does not model wear; `chaos` meets it.
+
+Over MLLP, calls are pipelined on one socket, so `ordered` can hold. Each gets a random MSH-10, since a call's id can be
+longer than the 20 characters allowed, and only MSA-2 says whose an ACK is. A bare AA is not a reply, because an interface
+engine gives one for a message that it has merely queued.
