@@ -14,8 +14,6 @@ import (
 	"unidose/internal/pharmacy"
 )
 
-const maxWait = 2 * time.Minute
-
 func (a *api) placeOrder(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	hospital := r.PathValue("hospital")
 	if err := desk.Allow(grant, access.Ordering, hospital); err != nil {
@@ -99,19 +97,8 @@ func setField(order *pharmacy.Order, name string, t *json.Tokenizer) (problem st
 	return ""
 }
 
-// preferredWait reads RFC 7240's wait. As that asks, it ignores what it can't read.
 func preferredWait(r *http.Request) time.Duration {
-	for _, header := range r.Header.Values("Prefer") {
-		for preference := range strings.SplitSeq(header, ",") {
-			preference, _, _ = strings.Cut(preference, ";")
-			name, value, _ := strings.Cut(preference, "=")
-			seconds, err := strconv.ParseFloat(strings.Trim(value, ` "`), 64)
-			if strings.EqualFold(strings.TrimSpace(name), "wait") && err == nil && seconds >= 0 {
-				return time.Duration(min(seconds, maxWait.Seconds()) * float64(time.Second))
-			}
-		}
-	}
-	return desk.DefaultWait
+	return desk.PreferredWait(r.Header.Values("Prefer"))
 }
 
 func (a *api) getOrder(w http.ResponseWriter, r *http.Request, grant access.Grant) error {

@@ -57,7 +57,12 @@ func (d Desk) Place(ctx context.Context, grant access.Grant, order pharmacy.Orde
 	if err := refusal(answer); err != nil {
 		return nil, err
 	}
-	return pharmacy.DecodeRecord(answer.Record)
+	record, err := pharmacy.DecodeRecord(answer.Record)
+	if err != nil {
+		return nil, err
+	}
+	record.Created = answer.Created
+	return record, nil
 }
 
 // Get returns an order's record, in any state.

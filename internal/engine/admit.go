@@ -13,6 +13,8 @@ type Receipt struct {
 	// flight, or else its record, an encoded wire.Task.
 	Position uint64
 	Record   []byte
+	// Created is set for the one Admit that made the task, and not for a resend.
+	Created bool
 	// Owner is the cell to ask, after Elsewhere.
 	Owner string
 	// TimelyUS is when the request will stop being TooNew.
@@ -85,7 +87,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 		saved.Calls[i] = &calls[i]
 	}
 	e.enter(saved, program, plan)
-	return Receipt{Position: saved.Position}
+	return Receipt{Position: saved.Position, Created: true}
 }
 
 // resend answers a request whose id is already in use.

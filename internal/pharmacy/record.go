@@ -25,6 +25,9 @@ type Record struct {
 	DailyTotal  int64        `json:"daily_total,omitempty"`
 	Replies     Replies      `json:"replies"`
 	Resolutions []Resolution `json:"resolutions,omitempty"`
+	// Created is no part of the record. It is set in the answer to the one request
+	// that admitted the order.
+	Created bool `json:"-"`
 }
 
 // Replies holds each agreed reply as the outside system gave it.

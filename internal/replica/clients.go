@@ -38,8 +38,8 @@ type Request struct {
 	// Owner is for whoever submitted it.
 	Owner any
 
-	position                             uint64
-	watching, reading, hurried, answered bool
+	position                                      uint64
+	watching, reading, hurried, answered, created bool
 }
 
 // Answer ends a request.
@@ -51,6 +51,8 @@ type Answer struct {
 	// Record is an Admit's task, an encoded wire.Task. If the request was
 	// cancelled, the task may not have ended.
 	Record []byte
+	// Created says that this request admitted the task.
+	Created bool
 	// Cell is the one to ask, after engine.Elsewhere.
 	Cell string
 }
@@ -133,7 +135,7 @@ func (r *Replica) answer(answer Answer) {
 	if request.watching || request.reading {
 		r.clients.waiting.Release(request.Group)
 	}
-	request.answered = true
+	request.answered, answer.Created = true, request.created
 	r.effects.Answers = append(r.effects.Answers, answer)
 }
 
@@ -152,7 +154,7 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 		c.reading = append(c.reading, request)
 		c.waiting.Take(request.Group)
 	case receipt.Position != 0:
-		request.position, request.watching = receipt.Position, true
+		request.position, request.watching, request.created = receipt.Position, true, receipt.Created
 		c.watching[request.position] = append(c.watching[request.position], request)
 		c.waiting.Take(request.Group)
 		if request.hurried {

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -20,6 +21,7 @@ import (
 	"unidose/internal/config"
 	"unidose/internal/console"
 	"unidose/internal/desk"
+	"unidose/internal/fhir"
 	"unidose/internal/keys"
 	"unidose/internal/metrics"
 	"unidose/internal/replicad"
@@ -72,7 +74,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		return errors.Join(err, node.Close())
 	}
 
-	handler := api.New(cell.Name, member, node, keeper)
+	handler := withFHIR(api.New(cell.Name, member, node, keeper), fhir.New(node, keeper))
 	watch := vitals.WatchReplica(node, cell, deployment.Systems)
 	monitor := metrics.ForReplica(cell.Name, name, member.Zone, watch, node.answers)
 	page := console.New(desk.Desk{Replica: node}, watch, keeper)
@@ -92,6 +94,17 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		_ = https.Shutdown(draining) // Those still waiting will ask another replica.
 	}
 	return errors.Join(err, node.Close())
+}
+
+// withFHIR puts the FHIR door beside the JSON one.
+func withFHIR(jsonDoor, fhirDoor http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, fhir.Path) {
+			fhirDoor.ServeHTTP(w, r)
+		} else {
+			jsonDoor.ServeHTTP(w, r)
+		}
+	})
 }
 
 func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {

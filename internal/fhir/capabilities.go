@@ -1,0 +1,41 @@
+package fhir
+
+import (
+	"net/http"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+)
+
+// revised is when what this door can do last changed.
+const revised = "2027-01-04"
+
+func serveCapabilities(w http.ResponseWriter, _ *http.Request) {
+	creatable := capabilityOf(requests)
+	creatable.Interaction = append(creatable.Interaction, r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionCreate})
+	creatable.ConditionalCreate = new(true)
+	creatable.Documentation = new("One request is one release of doses, from the cabinet in dispenseRequest.performer. " +
+		"Its identifier names the order, so every create is conditional on it.")
+
+	_ = write(w, http.StatusOK, r4.CapabilityStatement{ // It is constant, and encodes.
+		Name: new("Unidose"), Status: r4.PublicationStatusActive, Date: revised,
+		Kind: r4.CapabilityStatementKindInstance, FhirVersion: r4.FHIRVersion4_0_1, Format: []string{"json"},
+		Software:       &r4.CapabilityStatementSoftware{Name: "unidose"},
+		Implementation: &r4.CapabilityStatementImplementation{Description: "Pharmacy ordering. Each hospital's base is /fhir/HOSPITAL."},
+		Rest: []r4.CapabilityStatementRest{{
+			Mode:     r4.RestfulCapabilityModeServer,
+			Security: &r4.CapabilityStatementRestSecurity{Description: new("A bearer token for the hospital: the role ordering creates, and reading reads and searches.")},
+			Resource: []r4.CapabilityStatementRestResource{creatable, capabilityOf(dispenses)},
+		}},
+	})
+}
+
+func capabilityOf(v view) r4.CapabilityStatementRestResource {
+	resource := r4.CapabilityStatementRestResource{
+		Type: v.kind, Versioning: new(r4.ResourceVersionPolicyNoVersion),
+		Interaction: []r4.CapabilityStatementRestResourceInteraction{{Code: r4.TypeRestfulInteractionRead}, {Code: r4.TypeRestfulInteractionSearchType}},
+	}
+	for _, p := range v.searchBy {
+		resource.SearchParam = append(resource.SearchParam, r4.CapabilityStatementRestResourceSearchParam{Name: p.name, Type: p.kind, Documentation: &p.doc})
+	}
+	return resource
+}

@@ -1,0 +1,108 @@
+package fhir
+
+import (
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+
+	"unidose/internal/access"
+	"unidose/internal/desk"
+	"unidose/internal/engine"
+	"unidose/internal/pharmacy"
+)
+
+const maxBodyBytes = 64 << 10
+
+// create is conditional whether or not it is asked to be. It answers 200 or 201
+// only for a dispensed order, since many clients look no further than that.
+func (d *door) create(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if err := desk.Allow(grant, access.Ordering, r.PathValue("hospital")); err != nil {
+		return err
+	}
+	order, err := d.readOrder(w, r)
+	if err != nil {
+		return err
+	}
+	place := d.desk.Place
+	if order.OrderedAt == "" {
+		place, order.OrderedAt = d.desk.PlaceUndated, time.Now().UTC().Format(time.RFC3339)
+	}
+	record, err := place(r.Context(), grant, order, desk.PreferredWait(r.Header.Values("Prefer")))
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Location", baseURL(r)+"/MedicationRequest/"+resourceID(record.OrderID))
+	status := http.StatusOK
+	switch {
+	case record.State == pharmacy.Rejected:
+		return notDispensed(http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule, record)
+	case record.State == engine.Failed:
+		return notDispensed(http.StatusFailedDependency, r4.IssueTypeProcessing, record)
+	case record.State != pharmacy.Dispensed:
+		status = http.StatusAccepted
+	case record.Created:
+		status = http.StatusCreated
+	}
+	return write(w, status, requests.show(record, d.settings))
+}
+
+func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error {
+	o := refuse(status, code, "the order is "+record.State+" for good, and released nothing: "+record.Reason)
+	o.issues[0].Details = reason(record)
+	return o
+}
+
+func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (pharmacy.Order, error) {
+	body, err := readBody(w, r)
+	if err != nil {
+		return pharmacy.Order{}, err
+	}
+	request, err := decode(body)
+	if err != nil {
+		return pharmacy.Order{}, err
+	}
+	order, identifier, err := translate(r.PathValue("hospital"), request, d.settings)
+	if err != nil {
+		return order, err
+	}
+	for _, condition := range r.Header.Values("If-None-Exist") {
+		if !names(condition, identifier) {
+			return order, errCondition
+		}
+	}
+	return order, nil
+}
+
+func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != mediaType && given != "application/json" {
+		return nil, errNotJSON
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, errTooLarge
+	}
+	if err != nil {
+		return nil, errCutShort
+	}
+	return body, nil
+}
+
+// names reports whether a condition is a search for just this identifier. That is
+// the one condition which admission checks atomically.
+func names(condition string, identifier r4.Identifier) bool {
+	if before, after, found := strings.Cut(condition, "?"); found && !strings.Contains(before, "=") {
+		condition = after // Some clients send the whole URL.
+	}
+	query, err := url.ParseQuery(condition)
+	if err != nil || len(query) != 1 || len(query["identifier"]) != 1 {
+		return false
+	}
+	token, value := query.Get("identifier"), text(identifier.Value)
+	return token == value || token == text(identifier.System)+"|"+value
+}

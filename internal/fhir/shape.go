@@ -1,0 +1,131 @@
+package fhir
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"reflect"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+)
+
+const maxDepth = 16
+
+var elementName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9]{0,63}$`)
+
+// medicationRequest adds what the library's type lacks.
+type medicationRequest struct {
+	r4.MedicationRequest
+	ResourceType string      `json:"resourceType"`
+	Contained    []contained `json:"contained"`
+}
+
+// contained may be any resource, and is read only as far as a Medication's code.
+type contained struct {
+	ResourceType string              `json:"resourceType"`
+	ID           string              `json:"id"`
+	Status       string              `json:"status"`
+	Code         *r4.CodeableConcept `json:"code"`
+}
+
+// decode is strict where encoding/json is not. That would pass over a misspelt
+// doNotPerform, take "Status" for "status", and keep the last of two quantities.
+func decode(body []byte) (*medicationRequest, error) {
+	var kind struct{ ResourceType string }
+	if !utf8.Valid(body) || json.Unmarshal(body, &kind) != nil {
+		return nil, errNotObject
+	}
+	if kind.ResourceType != "MedicationRequest" {
+		return nil, refuse(http.StatusBadRequest, r4.IssueTypeInvalid, "resourceType must be MedicationRequest")
+	}
+	s := shapeCheck{outcome{status: http.StatusBadRequest}}
+	s.check(bytes.TrimSpace(body), reflect.TypeFor[medicationRequest](), root, 0)
+	if err := s.err(); err != nil {
+		return nil, err
+	}
+	var request medicationRequest
+	if json.Unmarshal(body, &request) != nil {
+		return nil, refuse(http.StatusBadRequest, r4.IssueTypeStructure, "an extension or a contained resource is malformed")
+	}
+	return &request, nil
+}
+
+// A shapeCheck holds valid JSON against the Go type that it will be decoded into.
+// Where the type is nil, anything goes except what could change the meaning.
+type shapeCheck struct{ outcome }
+
+func (s *shapeCheck) check(value json.RawMessage, want reflect.Type, path string, depth int) {
+	if want != nil && want.Kind() == reflect.Pointer {
+		want = want.Elem()
+	}
+	switch {
+	case depth > maxDepth:
+		s.add(r4.IssueTypeTooCostly, path, "is nested too deeply")
+	case value[0] == '{' && (want == nil || want.Kind() == reflect.Struct):
+		s.object(value, want, path, depth)
+	case value[0] == '[' && (want == nil || want.Kind() == reflect.Slice):
+		var items []json.RawMessage
+		_ = json.Unmarshal(value, &items) // It is valid, and an array.
+		if want != nil {
+			want = want.Elem()
+		}
+		for i, item := range items {
+			s.check(item, want, fmt.Sprintf("%s[%d]", path, i), depth+1)
+		}
+	case want != nil && (value[0] == 'n' || json.Unmarshal(value, reflect.New(want).Interface()) != nil):
+		s.add(r4.IssueTypeStructure, path, "is not of the type, or among the codes, that R4 gives it")
+	}
+}
+
+func (s *shapeCheck) object(value json.RawMessage, want reflect.Type, path string, depth int) {
+	decoder, seen := json.NewDecoder(bytes.NewReader(value)), map[string]bool{}
+	_, _ = decoder.Token() // It is valid, and an object.
+	for decoder.More() {
+		key, _ := decoder.Token()
+		var member json.RawMessage
+		_ = decoder.Decode(&member)
+
+		// "_name" holds the extensions of the primitive "name".
+		name, extends := strings.CutPrefix(key.(string), "_")
+		memberType, known := typeOfMember(want, name)
+		at, folded := path+"."+name, strings.ToLower(key.(string))
+		switch {
+		case !elementName.MatchString(name):
+			s.add(r4.IssueTypeStructure, path, "has a member whose name no element could have")
+		case seen[folded]:
+			s.add(r4.IssueTypeStructure, at, "is given twice")
+		case strings.EqualFold(name, "modifierExtension") || strings.EqualFold(name, "implicitRules"):
+			s.add(r4.IssueTypeNotSupported, at, "changes the meaning in a way that this service does not know")
+		case !known:
+			s.add(r4.IssueTypeStructure, at, "is not an element of R4")
+		case extends && (name == "doNotPerform" || name == "comparator" || name == "authoredOn"):
+			s.add(r4.IssueTypeNotSupported, at, "cannot be extended, since an extension may stand in for its value")
+		case extends || name == "extension":
+			s.check(member, nil, at, depth+1)
+		default:
+			s.check(member, memberType, at, depth+1)
+		}
+		seen[folded] = true
+	}
+}
+
+func typeOfMember(object reflect.Type, name string) (member reflect.Type, known bool) {
+	if object == nil || object == reflect.TypeFor[contained]() && name != "code" {
+		return nil, true
+	}
+	for field := range object.Fields() {
+		if tag, _, _ := strings.Cut(field.Tag.Get("json"), ","); tag == name {
+			return field.Type, true
+		}
+		if field.Anonymous {
+			if member, known = typeOfMember(field.Type, name); known {
+				return member, true
+			}
+		}
+	}
+	return nil, false
+}
