@@ -44,7 +44,7 @@ func (a *api) getPage(w http.ResponseWriter, r *http.Request, grant access.Grant
 
 func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	hospital := r.PathValue("hospital")
-	if err := desk.Allow(grant, access.Admin, hospital); err != nil {
+	if err := desk.AllowMove(grant, hospital); err != nil {
 		return err
 	}
 	step := &wire.MoveStep{}

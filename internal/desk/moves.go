@@ -14,6 +14,15 @@ import (
 // the orders that a move holds back cannot crowd out the move.
 const moving = "/move"
 
+// AllowMove is not for the admin of just that hospital: a move writes records into
+// a cell that others share.
+func AllowMove(grant access.Grant, hospital string) error {
+	if !grant.Operates() {
+		return ErrForbidden
+	}
+	return pharmacy.CheckName("hospital", hospital)
+}
+
 // Standing returns this cell's account of a hospital, whichever cell owns it.
 func (d Desk) Standing(ctx context.Context, grant access.Grant, hospital string) (*wire.Standing, error) {
 	var encoded []byte
@@ -37,7 +46,7 @@ func (d Desk) Page(ctx context.Context, grant access.Grant, hospital string, aft
 }
 
 func (d Desk) readMove(ctx context.Context, grant access.Grant, hospital string, read func(*engine.Engine)) error {
-	if err := Allow(grant, access.Admin, hospital); err != nil {
+	if err := AllowMove(grant, hospital); err != nil {
 		return err
 	}
 	return refusal(d.Replica.Do(ctx, &replica.Request{Group: moving, Read: func(e *engine.Engine, _ uint64) bool {
@@ -48,7 +57,7 @@ func (d Desk) readMove(ctx context.Context, grant access.Grant, hospital string,
 
 // Step puts one step of a hospital's move into the log.
 func (d Desk) Step(ctx context.Context, grant access.Grant, hospital string, step *wire.MoveStep) error {
-	if err := Allow(grant, access.Admin, hospital); err != nil {
+	if err := AllowMove(grant, hospital); err != nil {
 		return err
 	}
 	if engine.GroupOf(step) != hospital {
