@@ -44,7 +44,7 @@ func TestHAPIAcceptsEveryKindOfFHIRResourceThatWeEmit(t *testing.T) {
 	const create = "/MedicationRequest"
 
 	keep("capabilities", 200, "CapabilityStatement", "GET", "/metadata", nil)
-	keep("created", 200, "completed", "POST", create, medicationRequest(fhirOrder("dispensed")))
+	keep("resent", 200, "completed", "POST", create, medicationRequest(fhirOrder("dispensed")))
 	show("dispensed", "completed", "completed")
 	keep("read", 200, "quantity", "GET", "/MedicationDispense/dispensed", nil)
 	keep("by-patient", 200, "match", "GET", "/MedicationDispense?patient=p-dispensed", nil)
@@ -112,10 +112,11 @@ func TestEachFHIRExampleGetsAnOrderOrAPreciseOutcome(t *testing.T) {
 		succeed(t, err)
 		succeed(t, json.Unmarshal(text, &example))
 
-		// As published, none names a cabinet or a time of day.
+		// As published, none gives a time of day, and few say who is to dispense.
 		got := insist(func() httpAnswer { return s.curl("POST", url, example) })
 		blamed := blamedElements(t, file, got)
-		if !slices.Contains(blamed, "dispenseRequest.performer") && example["id"] != "medrx0301" ||
+		dispense, _ := example["dispenseRequest"].(object)
+		if slices.Contains(blamed, "dispenseRequest.performer") == strings.Contains(fmt.Sprint(dispense["performer"]), "Organization/") ||
 			!slices.Contains(blamed, "authoredOn") || slices.Contains(blamed, "status") != (example["status"] != "active") {
 			t.Errorf("%s: %v", file, got)
 		}
