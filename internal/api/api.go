@@ -37,6 +37,7 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 	a := &api{member: member, cell: cell, node: node, desk: desk.Desk{Replica: node}, keeper: keeper}
 	const order = "/v1/hospitals/{hospital}/orders/{order_id}"
 	mux := http.NewServeMux()
+	mux.HandleFunc("GET /openapi.yaml", serveOpenAPI)
 	for pattern, methods := range map[string]methods{
 		order:                  {http.MethodPut: a.placeOrder, http.MethodGet: a.getOrder},
 		order + "/resolutions": {http.MethodPost: a.resolve},

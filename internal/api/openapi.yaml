@@ -1,0 +1,420 @@
+openapi: 3.0.3
+info:
+  title: unidose
+  version: "1"
+  description: |
+    Pharmacy ordering that never releases a dose twice. Any replica answers any request.
+    Reads respect real time, or answer 503. Later versions may add fields and reasons.
+    Each operation names the role that its token needs. The FHIR door describes itself
+    at /fhir/metadata.
+security:
+  - bearer: []
+
+paths:
+  /v1/hospitals/{hospital}/orders/{order_id}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - $ref: "#/components/parameters/OrderID"
+    put:
+      operationId: placeOrder
+      summary: Place an order and wait for it
+      description: |
+        Role: ordering. Sending it again, with every field the same, to any replica and at
+        any time, never releases a second dose.
+      parameters:
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Order"}}}
+      responses:
+        "200":
+          description: The acknowledgment. The state is dispensed or rejected.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "202":
+          description: Admitted on a majority, and pending or in_doubt. Send it again to keep waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "422":
+          description: The id is taken by a different order, or is new and ordered_at is too old or too far ahead. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "424":
+          description: The order failed. No dose was or ever will be released for it.
+          content:
+            application/problem+json:
+              schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {type: object, required: [order]}]}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getOrder
+      summary: Read an order's record, in any state
+      description: "Role: reading."
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "404":
+          description: There is no such order, or it is past retention.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/patients/{patient}/doses:
+    get:
+      operationId: getDoses
+      summary: Read a patient's doses of the last 24 hours
+      description: "Role: reading. It waits for the patient's earlier orders."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200":
+          description: The doses released by orders up to that position.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Doses"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/orders/{order_id}/resolutions:
+    post:
+      operationId: resolve
+      summary: Settle a call in doubt
+      description: "Role: pharmacist. The order's record keeps who did it and why."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: It has reply or void, and not both.
+              required: [call, why]
+              properties:
+                call: {type: string}
+                reply: {type: object, description: The reply that the call got.}
+                void: {type: boolean, description: The call never happened and never will.}
+                why: {type: string, maxLength: 1000}
+      responses:
+        "204": {description: It is in the log.}
+        "409":
+          description: That call is not in doubt.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/doubts:
+    get:
+      operationId: listDoubts
+      summary: List this cell's calls in doubt at the token's hospitals, oldest first
+      description: "Role: pharmacist."
+      parameters:
+        - {name: system, in: query, schema: {$ref: "#/components/schemas/System"}}
+      responses:
+        "200":
+          description: The calls.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Doubt"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/export:
+    get:
+      operationId: export
+      summary: Read the next finished orders of the token's hospitals in this cell
+      description: "Role: reading. A page may be empty and yet not be the last."
+      parameters:
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/placement:
+    get:
+      operationId: getPlacement
+      summary: Learn which cell has which of the token's hospitals
+      description: Any token. It may be out of date, which costs a redirect.
+      responses:
+        "200":
+          description: The map.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Read this replica's own view
+      description: Any token.
+      responses:
+        "200":
+          description: The view.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/vouch:
+    post:
+      operationId: vouch
+      summary: Attest that this replica's disk is current
+      description: "Role: admin, of every hospital. The replica logs who did it."
+      responses:
+        "204": {description: The replica has been told.}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /v1/moves/{hospital}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+    get:
+      operationId: getStanding
+      summary: Read this cell's account of a hospital, for `unidose move`
+      description: "Role: admin, of every hospital."
+      responses:
+        "200":
+          description: The protobuf JSON of a Standing, of internal/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+    put:
+      operationId: putStep
+      summary: Take one step of a hospital's move, for `unidose move`
+      description: "Role: admin, of every hospital. Each step is safe to repeat."
+      requestBody:
+        description: The protobuf JSON of a MoveStep, of internal/wire.
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+      responses:
+        "204": {description: It is in the log.}
+        "400": {$ref: "#/components/responses/Bad"}
+        "409": {$ref: "#/components/responses/OutOfStep"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/moves/{hospital}/records:
+    get:
+      operationId: getPage
+      summary: Read the next records of a hospital that is moving away, for `unidose move`
+      description: "Role: admin, of every hospital."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: The protobuf JSON of a Page, of internal/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "409": {$ref: "#/components/responses/OutOfStep"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+components:
+  securitySchemes:
+    bearer:
+      type: http
+      scheme: bearer
+      description: A token from `unidose token issue`, or a JWT from a configured issuer.
+
+  parameters:
+    Hospital: {name: hospital, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    OrderID: {name: order_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    After: {name: after, in: query, description: The slot to go on after., schema: {type: integer, minimum: 0, default: 0}}
+    Prefer:
+      name: Prefer
+      in: header
+      description: wait=SECONDS, up to 120. The default is 10.
+      schema: {type: string, example: wait=30}
+
+  responses:
+    Elsewhere:
+      description: The hospital belongs to another cell. Send the same request, and token, there.
+      headers: {Location: {required: true, schema: {type: string}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Bad:
+      description: The request is malformed. Nothing changed.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unauthorized:
+      description: The token is missing, unknown, revoked or expired.
+      headers: {WWW-Authenticate: {required: true, schema: {type: string}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Forbidden:
+      description: The token lacks the role or the hospital.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    OutOfStep:
+      description: The move is not at the stage for that.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    TooLarge:
+      description: The body is over 64 KiB.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NotJSON:
+      description: Content-Type is not application/json.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Again:
+      description: Overloaded, or no majority. The request may or may not take effect, so send it again.
+      headers: {Retry-After: {required: true, schema: {type: integer}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    ID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$", description: Not dots alone.}
+    Quantity: {type: integer, minimum: 1, maximum: 1000}
+    Time: {type: string, format: date-time}
+    System: {type: string, enum: [formulary, cabinet, billing, register]}
+    Reply: {type: object, description: As the outside system gave it.}
+    Message: {type: object, description: "A message between unidose's own parts, which may change with the version."}
+    Order:
+      type: object
+      required: [patient, cabinet, drug, quantity, ordered_at]
+      properties:
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+    Record:
+      type: object
+      description: Once final it never changes, and is kept for 7 days by default.
+      required: [hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, position, state, replies]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+        cell: {type: string}
+        position: {type: integer, description: Its place in the serial order of the cell.}
+        state: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed]}
+        reason:
+          type: string
+          description: |
+            If rejected: not_on_formulary, interaction, dose_limit or out_of_stock.
+            If failed: SYSTEM_unavailable, blocked or deadline.
+        daily_total: {type: integer, description: The quantity and the patient's recent doses of this drug.}
+        replies:
+          type: object
+          properties:
+            formulary: {$ref: "#/components/schemas/Reply"}
+            cabinet: {$ref: "#/components/schemas/Reply"}
+            billing: {$ref: "#/components/schemas/Reply"}
+            register: {$ref: "#/components/schemas/Reply"}
+        resolutions:
+          type: array
+          items:
+            type: object
+            required: [call, performed, by, why, at]
+            properties:
+              call: {type: string}
+              performed: {type: boolean}
+              by: {type: string}
+              why: {type: string}
+              at: {$ref: "#/components/schemas/Time"}
+        slot: {type: integer, description: Only in an export.}
+    Doses:
+      type: object
+      required: [cell, position, doses]
+      properties:
+        cell: {type: string}
+        position: {type: integer}
+        doses:
+          type: array
+          items:
+            type: object
+            required: [order_id, drug, quantity, ordered_at]
+            properties:
+              order_id: {$ref: "#/components/schemas/ID"}
+              drug: {$ref: "#/components/schemas/ID"}
+              quantity: {$ref: "#/components/schemas/Quantity"}
+              ordered_at: {$ref: "#/components/schemas/Time"}
+    Doubt:
+      type: object
+      required: [call, system, hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, position, behind]
+      properties:
+        call: {type: string}
+        system: {$ref: "#/components/schemas/System"}
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+        cell: {type: string}
+        position: {type: integer, description: Its place in the serial order of the cell.}
+        behind: {type: array, items: {type: string}, description: The first few orders that wait for it.}
+    Export:
+      type: object
+      required: [cell, orders, through, last, expired]
+      properties:
+        cell: {type: string}
+        orders: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        through: {type: integer, description: The slot to go on after. The export has caught up once it is last.}
+        last: {type: integer}
+        expired: {type: integer, description: "The newest slot that is past retention, and gone."}
+    Placement:
+      type: object
+      required: [founding, hospitals, cells]
+      properties:
+        founding: {type: array, items: {type: string}, description: The cells over which other hospitals are hashed.}
+        hospitals: {type: object, additionalProperties: {type: string}, description: Each hospital's cell.}
+        cells: {type: object, additionalProperties: {type: array, items: {type: string}}, description: The URLs of each cell's replicas.}
+    Status:
+      type: object
+      required: [name, cell, role, in_flight, in_doubt]
+      properties:
+        name: {type: string}
+        cell: {type: string}
+        zone: {type: string}
+        role: {type: string, enum: [leader, follower, recovering]}
+        serving: {type: boolean}
+        trusted: {type: boolean}
+        term: {type: integer}
+        applied: {type: integer}
+        in_flight: {type: integer}
+        in_doubt: {type: integer}
+    Problem:
+      type: object
+      description: RFC 9457.
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        field: {type: string, description: The field at fault.}
+        order: {$ref: "#/components/schemas/Record"}
