@@ -70,7 +70,7 @@ func preferring(header string) time.Duration {
 
 func TestPreferSetsTheWaitAndWhatCannotBeReadIsIgnored(t *testing.T) {
 	for header, want := range map[string]time.Duration{
-		"wait=0": 0, `respond-async, WAIT = "3"; x=y`: 3 * time.Second, "wait=1e99": maxWait,
+		"wait=0": 0, `respond-async, WAIT = "3"; x=y`: 3 * time.Second, "wait=1e99": desk.MaxWait,
 		"": desk.DefaultWait, "wait=-1": desk.DefaultWait, "wait=NaN": desk.DefaultWait, "await=1": desk.DefaultWait,
 	} {
 		if got := preferring(header); got != want {
@@ -83,7 +83,7 @@ func FuzzPrefer(f *testing.F) {
 	f.Add(`handling=lenient, wait="1.5"; x`)
 	f.Add("wait=Inf")
 	f.Fuzz(func(t *testing.T, header string) {
-		if wait := preferring(header); wait < 0 || wait > maxWait {
+		if wait := preferring(header); wait < 0 || wait > desk.MaxWait {
 			t.Fatalf("Prefer: %q gives %v", header, wait)
 		}
 	})
