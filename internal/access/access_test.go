@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func succeed(t testing.TB, err error) {
@@ -108,6 +110,23 @@ func TestRunningKeeperFollowsIssueAndRevoke(t *testing.T) {
 	}
 	if _, err := Issue(dir, "ward", []string{"h1"}, []Role{Reading}); err == nil {
 		t.Error("a revoked token's name was used again")
+	}
+}
+
+func TestChangesMadeSideBySideAreAllKept(t *testing.T) {
+	dir := t.TempDir()
+	succeed(t, Init(dir))
+	var changes errgroup.Group
+	changes.Go(func() error { return Revoke(dir, "operator") })
+	for i := range 8 {
+		changes.Go(func() error {
+			_, err := Issue(dir, fmt.Sprint("ward", i), []string{"h1"}, []Role{Reading})
+			return err
+		})
+	}
+	succeed(t, changes.Wait())
+	if entries := must(List(dir)); len(entries) != 9 || entries[0].Revoked == nil {
+		t.Errorf("got %+v, want eight more tokens, and the first revoked", entries)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/sys/unix"
 
 	"unidose/internal/durable"
 )
@@ -108,13 +109,16 @@ func List(dir string) ([]Entry, error) {
 	return entries, nil
 }
 
-// change holds a lock, or else an issue could undo the revocation beside it.
+// change waits for a lock, or else an issue could undo the revocation beside it.
 func change(dir string, edit func([]Entry) ([]Entry, error)) error {
-	lock, err := durable.Lock(dir)
+	lock, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
 	entries, err := List(dir)
 	if err != nil {
 		return err

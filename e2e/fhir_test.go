@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"unidose/internal/history"
+)
+
+const fhirBase = "/fhir/h900/"
+
+func medicationRequestOf(order history.Request) []byte {
+	var date string
+	if order.OrderedAt != "" {
+		date = fmt.Sprintf(`"authoredOn":%q,`, order.OrderedAt)
+	}
+	return fmt.Appendf(nil, `{"resourceType":"MedicationRequest","status":"active","intent":"order",%s
+		"identifier":[{"value":%q}],"subject":{"reference":"Patient/%s"},"medicationCodeableConcept":{"coding":[{"code":%q}]},
+		"dispenseRequest":{"performer":{"identifier":{"value":%q}},"quantity":{"value":%d}}}`,
+		date, order.OrderID, order.Patient, order.Drug, order.Cabinet, order.Quantity)
+}
+
+// create sends an order through FHIR until the answer is final.
+func (c *caller) create(replica string, order history.Request, headers ...string) answer {
+	return insist(func() answer {
+		return c.send(replica, http.MethodPost, fhirBase+"MedicationRequest", medicationRequestOf(order), headers...)
+	})
+}
+
+func wantFHIR(t *testing.T, what string, got answer, status int, mentions ...string) {
+	t.Helper()
+	ok := got.status == status && strings.HasPrefix(got.header.Get("Content-Type"), "application/fhir+json")
+	for _, mention := range mentions {
+		ok = ok && bytes.Contains(got.body, []byte(mention))
+	}
+	if !ok {
+		t.Errorf("%s: want %d with %q, got %v", what, status, mentions, got)
+	}
+}
+
+func TestAnUndatedFHIROrderIsOneOrderAtEveryReplicaAndDoor(t *testing.T) {
+	c := startCell(t)
+	order := newOrder("o_1", "p1", "d0003", 2)
+	order.OrderedAt = ""
+	var first answer // The audit reads no FHIR, so it is told only that the order was sent.
+	c.record("order", order, func() answer { first = c.caller.create("a1", order); return answer{} })
+	wantFHIR(t, "creating it", first, 201, `"completed"`)
+
+	time.Sleep(time.Second) // A resend would now be given a later date.
+	if again := c.caller.create("a2", order, "If-None-Exist", "identifier=o_1"); again.status != 200 || !bytes.Equal(again.body, first.body) {
+		t.Errorf("the answer was %v and is now %v", first, again)
+	}
+	different := order
+	different.Quantity++
+	wantFHIR(t, "a different order", c.caller.create("a3", different), 422, "duplicate")
+	wantFHIR(t, "another condition", c.caller.create("a3", order, "If-None-Exist", "patient=p1"), 400, "If-None-Exist")
+
+	_, location, _ := strings.Cut(first.header.Get("Location"), fhirBase)
+	for path, mention := range map[string]string{
+		location:                  `"intent":"order"`,
+		"MedicationDispense/o.-1": `"quantity":{"value":2}`,
+		"MedicationDispense?prescription=" + location: `"total":1`,
+		"MedicationDispense?patient=p1":               `"total":1`,
+		"MedicationDispense?patient=p2":               `"total":0`,
+	} {
+		wantFHIR(t, path, insist(func() answer { return c.caller.send("a4", http.MethodGet, fhirBase+path, nil) }), 200, mention)
+	}
+	wantFHIR(t, "a filter that we lack", c.caller.send("a4", http.MethodGet, fhirBase+"MedicationDispense?patient=p1&status=completed", nil), 400, "not-supported")
+	wantFHIR(t, "a deletion", c.caller.send("a4", http.MethodDelete, fhirBase+location, nil), 404, "not-supported")
+	wantFHIR(t, "XML", c.caller.create("a4", order, "Content-Type", "application/fhir+xml"), 415)
+
+	order.OrderedAt = insist(func() answer { return c.caller.get("a5", order) }).record().OrderedAt.Format(time.RFC3339)
+	c.attempts[0].Request = order
+	if got := c.caller.place("a5", order); got.status != 200 || got.record().Position != 1 {
+		t.Errorf("the same order through the JSON door: %v", got)
+	}
+	c.auditAllAcknowledged()
+}

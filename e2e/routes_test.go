@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"go/ast"
+	"go/constant"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/tools/go/packages"
+)
+
+var routePattern = regexp.MustCompile(`^([A-Z]+ )?/[a-z][\w./{}$-]*$`)
+
+// notRoutes look like routes, but are prefixes or parts of one.
+var notRoutes = []string{"/console", "/console/", "/fhir/", "/healthz", "/metrics", "/readyz", "/v1/hospitals/{hospital}/orders/{order_id}"}
+
+// routesInSource returns every "METHOD PATH" that a replica's code mentions. A
+// ServeMux cannot be asked, and a list kept by hand would miss the very route that
+// somebody forgot, so it takes every constant that looks like a route from every
+// package of a replica that has to do with serving HTTP.
+func routesInSource(t *testing.T) []string {
+	t.Helper()
+	graph, err := packages.Load(&packages.Config{Mode: packages.NeedName | packages.NeedImports | packages.NeedDeps}, "unidose/internal/server")
+	must(t, err)
+	var serving []string
+	for p := range packages.Postorder(graph) {
+		if strings.HasPrefix(p.PkgPath, "unidose/internal/") && p.Imports["net/http"] != nil {
+			serving = append(serving, p.PkgPath)
+		}
+	}
+	typed, err := packages.Load(&packages.Config{Mode: packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo}, serving...)
+	must(t, err)
+	found := map[string]bool{}
+	for _, p := range typed {
+		if len(p.Errors) > 0 {
+			t.Fatal(p.Errors)
+		}
+		for _, file := range p.Syntax {
+			ast.Inspect(file, func(node ast.Node) bool {
+				routes, isLeaf := routesAt(p, node)
+				for _, route := range routes {
+					found[route] = routePattern.MatchString(route) && !slices.Contains(notRoutes, route)
+				}
+				return !isLeaf
+			})
+		}
+	}
+	maps.DeleteFunc(found, func(_ string, isRoute bool) bool { return !isRoute })
+	return slices.Sorted(maps.Keys(found))
+}
+
+// routesAt reads a constant, or a path with its table of methods.
+func routesAt(p *packages.Package, node ast.Node) (routes []string, isLeaf bool) {
+	textOf := func(node ast.Node) string {
+		expression, _ := node.(ast.Expr)
+		if value := p.TypesInfo.Types[expression].Value; value != nil && value.Kind() == constant.String {
+			return constant.StringVal(value)
+		}
+		return ""
+	}
+	if text := textOf(node); text != "" {
+		return []string{text}, true
+	}
+	if entry, ok := node.(*ast.KeyValueExpr); ok && routePattern.MatchString(textOf(entry.Key)) {
+		if methods, ok := entry.Value.(*ast.CompositeLit); ok {
+			for _, method := range methods.Elts {
+				routes = append(routes, textOf(method.(*ast.KeyValueExpr).Key)+" "+textOf(entry.Key))
+			}
+		}
+	}
+	return routes, len(routes) > 0
+}
+
+func TestEveryRouteHasARuleOfAccess(t *testing.T) {
+	routes := routesInSource(t)
+	for _, route := range routes {
+		if _, ok := rules[route]; !ok {
+			t.Errorf("%s has no entry in rules", route)
+		}
+	}
+	for route := range rules {
+		if !slices.Contains(routes, route) {
+			t.Errorf("%s has a rule, but was not found in the source", route)
+		}
+	}
+}
