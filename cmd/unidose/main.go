@@ -60,5 +60,6 @@ func newRootCommand() *cobra.Command {
 		newWaitsCommand(),
 	)
 	offerProfiling(root)
+	offerCompletion(root)
 	return root
 }

@@ -36,6 +36,7 @@ could still arrive and be performed twice.`,
 	cell := cmd.Flags().String("cell", "", "where regions have their own systems, any cell that this one serves")
 	logFile := cmd.Flags().String("log", "", "its whole action log (required)")
 	doubtsFile := cmd.Flags().String("void-absent", "", "the output of doubts --json from before the system's restart")
+	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("system"))
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
 	operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
@@ -57,9 +58,13 @@ could still arrive and be performed twice.`,
 		tally, err := operator.Reconciliation{
 			System: *system, Log: log, VoidAbsent: voidAbsent, Total: deployment.Ordering == config.OrderingTotal,
 		}.Run(ctx, replicas)
-		if err == nil {
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %v\n", *system, tally)
+		if err != nil {
+			return err
 		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(tally)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %v\n", *system, tally)
 		return err
 	})
 	return cmd

@@ -54,7 +54,8 @@ type Doubt struct {
 	Call, System string
 	// Record is its task, an encoded wire.Task.
 	Record []byte
-	// Behind has the ids of the tasks that wait behind it in its lane.
+	// Behind has the ids of its group's tasks that wait behind it in its lane. In
+	// total ordering other groups' wait there too, and are none of its business.
 	Behind []string
 }
 
@@ -71,8 +72,10 @@ func (e *Engine) Doubts() []Doubt {
 				continue
 			}
 			doubt := Doubt{Call: call.id, System: call.system.Name, Record: wire.Marshal(task.Task)}
-			for c := call.claim.behind; c != nil && len(doubt.Behind) < maxBehind; c = c.behind {
-				doubt.Behind = append(doubt.Behind, c.task.Id)
+			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
+				if c.task.Group == task.Group {
+					doubt.Behind = append(doubt.Behind, c.task.Id)
+				}
 			}
 			doubts = append(doubts, doubt)
 		}

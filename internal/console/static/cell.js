@@ -12,7 +12,8 @@ export function cellPage({ signal, cell }) {
     redraw(title, `Cell ${now.cell}`);
     redraw(source, `As replica ${now.name} ${cell.live ? 'sees it now' : 'last saw it'}.`);
     body.classList.toggle('stale', !cell.live);
-    redraw(body, figures(now, cell), h('h2', null, 'Replicas'), zones(now), h('h2', null, 'Outside systems'), systems(now, cell.live));
+    redraw(body, figures(now, cell), h('h2', null, 'Replicas'), zones(now), h('h2', null, 'Outside systems'), systems(now, cell.live),
+      h('p', null, h('small', null, `Waits are those of the cell's last ${plural(now.wait.count, 'order')}, from admission to the last reply.`)));
   };
   cell.addEventListener('change', draw, { signal });
   draw();
@@ -35,7 +36,7 @@ function figures(now, { readings, live }) {
   return h('div', { class: 'figures' },
     figure('Orders a second', history.length ? number(history.at(-1)) : '–', trend(history)),
     figure('Median wait', now.wait.count ? duration(now.wait.p50_us) : '–',
-      now.wait.count ? `99% of the last ${number(now.wait.count)} within ${duration(now.wait.p99_us)}` : 'No order has ended lately'),
+      now.wait.count ? `99% within ${duration(now.wait.p99_us)}` : 'No order has ended lately'),
     figure('Orders in flight', number(now.in_flight), `The limit is ${number(now.max_in_flight)}`),
     figure('Orders in doubt', number(now.in_doubt),
       now.in_doubt ? h('a', { id: 'review', href: '#doubts' }, 'Review them') : 'Nothing needs a person', live && now.in_doubt ? 'warn' : ''));

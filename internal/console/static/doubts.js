@@ -21,7 +21,8 @@ export function doubtsPage({ signal, cell }) {
   cell.addEventListener('change', draw, { signal });
   return h('div', null,
     h('div', { class: 'title' }, heading('Calls in doubt'), filter),
-    h('p', { class: 'lead' }, 'The reply to each of these was lost. None is sent again on a guess: it waits until someone finds out what happened.'),
+    h('p', { class: 'lead' }, 'The reply to each of these was lost, and none is sent again on a guess. Until a cabinet call is resolved, later orders ',
+      'for that drug from that cabinet wait and then fail, as do the patient\'s for that drug or one that interacts with it.'),
     list);
 }
 
@@ -60,10 +61,8 @@ function behind(doubt, total) {
   const waiting = doubt.behind.length;
   const links = doubt.behind.map((id, i) => [i > 0 && ', ', orderLink(doubt.hospital, id, doubt.call)]);
   return [
-    waiting === 0 ? 'No order waits directly behind it.'
+    doubt.system !== 'cabinet' && 'The dose was released. ',
+    waiting === 0 ? 'No order is queued directly behind it.'
       : [h('b', null, `${waiting >= maxBehind ? 'At least ' : ''}${plural(waiting, 'order')} waiting behind it: `), links, '.'],
-    doubt.system === 'cabinet' && ' Later orders for this drug from this cabinet wait, and then fail as blocked. So do this patient\'s for it, or for a drug that interacts with it.',
-    doubt.system === 'register' && ' The dose was released. Later orders for this drug from this cabinet wait, and then fail as blocked.',
-    doubt.system === 'billing' && ' The dose was released.',
   ];
 }

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"unidose/internal/access"
+	"unidose/internal/config"
+)
+
+// offerCompletion teaches the shell each command's arguments, from its line of
+// usage, and the values of the flags that have few.
+func offerCompletion(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	for _, cmd := range root.Commands() {
+		if cmd.Name() == "completion" {
+			cmd.Example = "  source <(unidose completion bash)"
+		}
+	}
+	teach(root)
+}
+
+var flagValues = map[string][]string{
+	"system":    config.SystemNames(),
+	"ordering":  {config.OrderingLanes, config.OrderingTotal},
+	"role":      {string(access.Ordering), string(access.Reading), string(access.Pharmacist), string(access.Admin)},
+	"abilities": {"both", "ordered", "settle", "neither"},
+	"faults":    {"all", "replicas"},
+}
+
+func teach(cmd *cobra.Command) {
+	for _, child := range cmd.Commands() {
+		teach(child)
+	}
+	if strings.HasPrefix(cmd.Use, cmd.Name()+" DIR") {
+		cmd.ValidArgsFunction = completeArgument
+	}
+	for flag, values := range flagValues {
+		if cmd.Flags().Lookup(flag) != nil {
+			cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+		}
+	}
+	if cmd.Flags().Lookup("cell") != nil {
+		cobra.CheckErr(cmd.RegisterFlagCompletionFunc("cell", func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+			return cellNames(args), cobra.ShellCompDirectiveNoFileComp
+		}))
+	}
+}
+
+func completeArgument(cmd *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	switch name := cmd.Name(); {
+	case len(args) == 0:
+		return nil, cobra.ShellCompDirectiveFilterDirs
+	case name == "vouch":
+		names = nodeNames(args, config.RoleReplica)
+	case name == "move" && len(args) == 2:
+		names = cellNames(args)
+	case name == "revoke" && len(args) == 1:
+		entries, _ := access.List(args[0]) // With no list there is nothing to offer.
+		for _, entry := range entries {
+			names = append(names, entry.Name)
+		}
+	case len(args) == 1:
+		names = nodeNames(args, config.Role(name)) // A role is also the command that runs it.
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
+// nodeNames leaves out the nodes that args already has.
+func nodeNames(args []string, role config.Role) (names []string) {
+	for _, node := range namedDeployment(args).Nodes("") {
+		if node.Role == role && !slices.Contains(args[1:], node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func cellNames(args []string) (names []string) {
+	for _, cell := range namedDeployment(args).Cells {
+		names = append(names, cell.Name)
+	}
+	return names
+}
+
+// namedDeployment returns an empty deployment unless the first argument is a good one.
+func namedDeployment(args []string) *config.Deployment {
+	if len(args) > 0 {
+		if d, err := config.Load(args[0]); err == nil {
+			return d
+		}
+	}
+	return &config.Deployment{}
+}
