@@ -82,3 +82,14 @@ out. Three things made a backlog feed on itself:
 
 The same command then showed a fourth, with 187,000 orders being resent: a full cell logged each of them, and all five
 replicas applied it, only to refuse it. The replica that is asked now refuses it alone.
+
+## A doubt named other hospitals' orders
+
+Found by reading what the console was to show, and then shown by an end-to-end test. In total ordering all hospitals
+share a lane, so `behind` gave a pharmacist the ids of orders that their token does not cover. It now has only their own
+hospital's.
+
+## A folder stayed locked after it was closed
+
+Found when a test issued two tokens in a row while another test was starting nodes. A forked child shares the lock's
+descriptor until it starts its program, so closing ours did not end the lock. It is now ended explicitly.

@@ -46,8 +46,8 @@ func SyncFolder(path string) error {
 }
 
 // Lock makes a folder if need be, and keeps other processes out of it until the
-// returned file is closed.
-func Lock(path string) (*os.File, error) {
+// lock is closed.
+func Lock(path string) (io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
@@ -59,5 +59,13 @@ func Lock(path string) (*os.File, error) {
 		folder.Close()
 		return nil, &os.PathError{Op: "another process is using", Path: path, Err: err}
 	}
-	return folder, nil
+	return lock{folder}, nil
+}
+
+type lock struct{ folder *os.File }
+
+// Close unlocks first. A child that has been forked and has not yet started its
+// program shares the descriptor, and would otherwise keep the lock that long.
+func (l lock) Close() error {
+	return errors.Join(unix.Flock(int(l.folder.Fd()), unix.LOCK_UN), l.folder.Close())
 }

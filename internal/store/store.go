@@ -11,6 +11,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -38,7 +39,7 @@ type Options struct {
 // checkpoints, and one may call Get and Install.
 type Store struct {
 	Options
-	lock   *os.File
+	lock   io.Closer
 	marker *marker
 
 	log     *pebble.DB
