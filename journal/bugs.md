@@ -93,3 +93,13 @@ hospital's.
 
 Found when a test issued two tokens in a row while another test was starting nodes. A forked child shares the lock's
 descriptor until it starts its program, so closing ours did not end the lock. It is now ended explicitly.
+
+## The admin of one hospital could act on a whole cell
+
+Found while writing a rule for every route. Vouching asked only for the admin role, so one hospital's admin could attest to a disk
+that holds all 140. A move asked only for that hospital, though it writes records into a shared cell. Both now need every hospital.
+
+## Changing a token could fail for no reason
+
+Found by the test of access, which issues tokens while other tests start processes. The lock on `tokens.toml` did not wait, and a
+child holds its parent's locks between fork and exec. It now waits.
