@@ -39,8 +39,11 @@ func (s State) Final() bool { return s == Dispensed || s == Rejected || s == Fai
 // Record is an admitted order and what became of it.
 type Record struct {
 	Order
-	Cell       string `json:"cell"`
-	Position   uint64 `json:"position"`
+	Cell     string `json:"cell"`
+	Position uint64 `json:"position"`
+	// Moves counts the hospital's moves between cells before this order. Its orders
+	// are in serial order by this, and then by Position.
+	Moves      uint64 `json:"moves,omitempty"`
 	State      State  `json:"state"`
 	Reason     string `json:"reason,omitempty"`
 	DailyTotal int    `json:"daily_total,omitempty"`

@@ -36,6 +36,7 @@ type record struct {
 	history.Request
 	Cell       string `json:"cell"`
 	Position   int64  `json:"position"`
+	Moves      int64  `json:"moves"` // 0 if absent
 	State      string `json:"state"`
 	Reason     string `json:"reason"`
 	DailyTotal int    `json:"daily_total"` // 0 if absent

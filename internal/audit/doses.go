@@ -55,6 +55,10 @@ func (h *hospital) placeRead(read *answer) func(*order) certainty {
 			return yes
 		case o.record != nil && next < len(inCell) && o.rank >= inCell[next].rank:
 			return no
+		case o.record != nil && h.moved && o.record.Moves < read.record.Moves:
+			return yes
+		case o.record != nil && h.moved:
+			return no
 		case o.endedUS < read.StartUS:
 			return yes
 		case read.EndUS < o.sentUS:

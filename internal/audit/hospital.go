@@ -24,6 +24,7 @@ type hospital struct {
 	doses  map[string][]*order // by patient, the orders that released a dose
 	serial []*order            // the orders with a position, in serial order
 	byCell map[string][]*order // the same, for each cell
+	moved  bool                // the records count its moves
 
 	found                findings
 	searched, unsearched int

@@ -117,7 +117,7 @@ func (h *hospital) checkRecord(o *order, a *answer, repliedUS [systems]int64) {
 		h.found.add(NoGuess, "wrong_order", fmt.Sprintf("sent %+v, and got the record of %+v", a.Request, got.Request), o)
 	case !sameOrder(got.Request, want.Request):
 		h.found.add(Durable, "record_changed", fmt.Sprintf("both %+v and %+v were admitted", want.Request, got.Request), o)
-	case got.Cell != want.Cell, got.Position != want.Position:
+	case got.Cell != want.Cell, got.Position != want.Position, got.Moves != want.Moves:
 		h.found.add(Durable, "position_changed", fmt.Sprintf("both %s:%d and %s:%d", want.Cell, want.Position, got.Cell, got.Position), o)
 	case got.final() && !sameOutcome(got, want):
 		h.found.add(Durable, "record_changed", fmt.Sprintf("ended as %s, and differently as %s", want.outcome(), got.outcome()), o)

@@ -9,9 +9,13 @@ import (
 // arrange puts the orders that have a position into one serial order.
 //
 // Within a cell that is position order. Positions say nothing about two cells,
-// so the hospital is taken to start where it was first seen, and to move only
-// when real time shows that it must have.
+// so unless the records count its moves, the hospital is taken to start where it
+// was first seen, and to move only when real time shows that it must have.
 func (h *hospital) arrange() {
+	if h.moved = h.hasMoved(); h.moved {
+		h.arrangeByMoves()
+		return
+	}
 	h.byCell = map[string][]*order{}
 	for _, o := range h.orders {
 		if o.record != nil {

@@ -76,7 +76,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 
 	e.state.LastPosition++
 	saved := &wire.Task{
-		Cell: e.cell, Position: e.state.LastPosition,
+		Cell: e.cell, Position: e.state.LastPosition, Moves: e.Moves(admit.Group),
 		Group: admit.Group, Id: admit.Id, Request: admit.Request,
 		AdmittedMs: e.state.NowMs, StampUs: e.stampUS,
 		HoldsSubject: true, Calls: make([]*wire.Call, len(e.systems)),

@@ -58,6 +58,9 @@ func (e *Engine) Owner(group string) string {
 	return e.founding.Cell(group)
 }
 
+// Moves counts the moves of the group that this cell knows of, undone ones among them.
+func (e *Engine) Moves(group string) uint64 { return e.group(group).GetHome().GetVersion() }
+
 // Serves returns Accepted if this cell may answer for the group, and otherwise
 // Elsewhere or Moving.
 func (e *Engine) Serves(group string) Refusal {

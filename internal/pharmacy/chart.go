@@ -67,6 +67,7 @@ func (o *order) Forget(store engine.Store) {
 type Doses struct {
 	Cell     string `json:"cell"`
 	Position uint64 `json:"position"`
+	Moves    uint64 `json:"moves,omitempty"`
 	Doses    []Dose `json:"doses"`
 }
 
@@ -88,7 +89,7 @@ func ReadDoses(e *engine.Engine, hospital, patient string, position uint64) *Dos
 	store := e.Store(hospital)
 	doses := dosesSince(store, patient, position, store.NowNS()-store.WindowNS())
 	slices.SortStableFunc(doses, func(a, b *wire.Dose) int { return cmp.Compare(a.Position, b.Position) })
-	answer := &Doses{Cell: e.Cell(), Position: position, Doses: make([]Dose, len(doses))}
+	answer := &Doses{Cell: e.Cell(), Position: position, Moves: e.Moves(hospital), Doses: make([]Dose, len(doses))}
 	for i, dose := range doses {
 		answer.Doses[i] = Dose{dose.OrderId, dose.Drug, dose.Quantity, dose.OrderedAt}
 	}

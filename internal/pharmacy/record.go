@@ -20,6 +20,7 @@ type Record struct {
 	Order
 	Cell        string       `json:"cell"`
 	Position    uint64       `json:"position"`
+	Moves       uint64       `json:"moves,omitempty"`
 	State       string       `json:"state"`
 	Reason      string       `json:"reason,omitempty"`
 	DailyTotal  int64        `json:"daily_total,omitempty"`
@@ -62,7 +63,7 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 	}
 	record := &Record{
 		Order: Order{task.Group, task.Id, order.Patient, order.Cabinet, order.Drug, order.Quantity, order.OrderedAt},
-		Cell:  task.Cell, Position: task.Position, State: Pending, DailyTotal: task.Memo,
+		Cell:  task.Cell, Position: task.Position, Moves: task.Moves, State: Pending, DailyTotal: task.Memo,
 		Replies: Replies{task.Calls[formulary].Reply, task.Calls[cabinet].Reply, task.Calls[billing].Reply, task.Calls[register].Reply},
 	}
 	for _, call := range task.Calls {

@@ -49,20 +49,24 @@ func (w *world) ask(r *replicaNode, request *replica.Request, wait time.Duration
 }
 
 // attempt is one HTTP exchange, and one line of the history. Respond is the part
-// of the API that depends on the operation.
-func (w *world) attempt(r *replicaNode, line history.Attempt, request *replica.Request, wait time.Duration,
+// of the API that depends on the operation. A redirect changes the order's cell.
+func (w *world) attempt(o *order, r *replicaNode, line history.Attempt, request *replica.Request, wait time.Duration,
 	respond func(*replica.Answer) (status int, body any), done func(status int),
 ) {
 	line.StartUS = w.clock().UnixMicro()
 	line.DueUS, request.Group = line.StartUS, line.Request.Hospital
+	request.OwnedOnly = true
 	w.ask(r, request, wait, func(answer *replica.Answer) {
 		var body any
 		switch {
 		case answer == nil:
-		case answer.Unavailable:
+		case answer.Unavailable, answer.Refusal == engine.Moving:
 			line.HTTP = http.StatusServiceUnavailable
 		case answer.Refusal == engine.Overloaded:
 			line.HTTP = http.StatusTooManyRequests
+		case answer.Refusal == engine.Elsewhere:
+			w.reached["request redirected"]++
+			line.HTTP, o.cell = http.StatusTemporaryRedirect, w.cell(answer.Cell)
 		default:
 			line.HTTP, body = respond(answer)
 		}
@@ -118,7 +122,7 @@ func (w *world) put(o *order, r *replicaNode, wait time.Duration, done func()) {
 		}
 		return w.respondToPut(o, answer)
 	}
-	w.attempt(r, history.Attempt{Op: "order", Request: o.Request}, request, wait, respond, func(status int) {
+	w.attempt(o, r, history.Attempt{Op: "order", Request: o.Request}, request, wait, respond, func(status int) {
 		o.status = status
 		switch status {
 		case http.StatusOK, http.StatusFailedDependency, http.StatusUnprocessableEntity:
@@ -180,12 +184,22 @@ func (w *world) get(o *order, r *replicaNode) {
 		return true
 	}}
 	line := history.Attempt{Op: "get", Request: history.Request{Hospital: o.Hospital, OrderID: o.OrderID}}
-	w.attempt(r, line, request, w.patience(), func(*replica.Answer) (int, any) {
+	w.attempt(o, r, line, request, w.patience(), func(*replica.Answer) (int, any) {
 		if record == nil {
 			return http.StatusNotFound, nil
 		}
 		return http.StatusOK, w.decodeRecord(record)
-	}, func(int) {})
+	}, w.following(o, w.get))
+}
+
+// following repeats a read that was redirected. A loop of redirects that did not
+// end would keep the world from ever coming to rest.
+func (w *world) following(o *order, read func(*order, *replicaNode)) func(status int) {
+	return func(status int) {
+		if status == http.StatusTemporaryRedirect {
+			read(o, oneOf(w.random, o.cell.replicas...))
+		}
+	}
 }
 
 // readDoses reads the doses of the order's patient.
@@ -196,5 +210,5 @@ func (w *world) readDoses(o *order, r *replicaNode) {
 		return doses != nil
 	}}
 	line := history.Attempt{Op: "doses", Request: history.Request{Hospital: o.Hospital, Patient: o.Patient}}
-	w.attempt(r, line, request, w.patience(), func(*replica.Answer) (int, any) { return http.StatusOK, doses }, func(int) {})
+	w.attempt(o, r, line, request, w.patience(), func(*replica.Answer) (int, any) { return http.StatusOK, doses }, w.following(o, w.readDoses))
 }

@@ -24,6 +24,7 @@ func (w *world) finish() {
 	}
 	w.healAll()
 	w.demandService(w.unrest)
+	w.demandMoves()
 	for _, o := range w.orders {
 		w.get(o, oneOf(w.random, o.cell.replicas...))
 	}
@@ -63,6 +64,9 @@ func (w *world) unfinished() string {
 			return "order " + o.OrderID + " is not final"
 		}
 	}
+	if len(w.movers)+w.interruptedMoves > 0 {
+		return "a move has not ended"
+	}
 	if w.unanswered > 0 {
 		return "a request has no answer"
 	}
@@ -92,17 +96,17 @@ func (r *replicaNode) unrest() string {
 func (w *world) demandService(pending func() string) {
 	const tries = 5
 	w.demandNo(pending)
-	for _, c := range w.cells {
+	for _, hospital := range w.probed() {
 		for try := 1; w.err == nil; try++ {
 			name := fmt.Sprint("probe", len(w.orders))
-			probe := w.newOrder(c.index, name, name, controlledDrug)
+			probe := w.newOrder(hospital, name, name, controlledDrug)
 			w.place(probe)
 			w.demandNo(pending)
 			if probe.record != nil && probe.record.State == pharmacy.Dispensed {
 				break
 			}
 			if try == tries {
-				w.fail("no progress: cell %s dispensed none of %d new orders", c.name, tries)
+				w.fail("no progress: cell %s dispensed none of %d new orders", probe.cell.name, tries)
 			}
 		}
 	}

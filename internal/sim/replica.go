@@ -50,7 +50,7 @@ type replicaNode struct {
 func (r *replicaNode) boot() {
 	w := r.w
 	core, err := replica.New(replica.Config{
-		ID: r.id, Cell: r.cell.name, Rules: pharmacy.Rules{}, Settings: w.setup.settings(), Life: w.random.Uint64(),
+		ID: r.id, Cell: r.cell.name, Rules: pharmacy.Rules{}, Settings: w.setup.settings(), Placement: w.placement(), Life: w.random.Uint64(),
 		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker,

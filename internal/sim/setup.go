@@ -24,6 +24,7 @@ type setup struct {
 	hop, sync, busy time.Duration
 	weather         weather
 	traffic         traffic
+	moving          moving
 
 	// For the storm, one of the faults strikes about every faultGap.
 	storm, faultGap time.Duration
@@ -73,6 +74,7 @@ func drawSetup(seed uint64) setup {
 	if oneIn(16) {
 		s.cells++
 	}
+	s.drawMoves(seed)
 	s.stock = oneOf(random, 5, 30, 1000)
 	s.keepLogBytes = oneOf(random, 1, 2<<10, 16<<10, 1<<20)
 	s.hop, s.sync, s.busy = oneOf(random, 200*us, 2*ms, 10*ms), oneOf(random, 200*us, 2*ms, 20*ms), oneOf(random, 0, 200*us, 3*ms)

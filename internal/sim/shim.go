@@ -75,6 +75,9 @@ func (s *shimNode) flush() {
 	for _, dissent := range effects.Dissent {
 		s.checkDissent(dissent)
 	}
+	if effects.More {
+		s.after(0, func() {})
+	}
 }
 
 // checkDissent fails if an honest replica was outvoted.

@@ -38,12 +38,16 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		if panicked := recover(); panicked != nil {
 			w.fail("panic: %v\n%s", panicked, debug.Stack())
 		}
+		for _, run := range w.movers {
+			run.stop()
+		}
 		w.reached["simulated seconds"] = int(w.now / time.Second)
 		result = Result{Seed: seed, Err: w.err, Reached: w.reached, Fingerprint: w.fingerprint.Sum64()}
 	}()
 	w.logf("%+v", w.setup)
 	w.start()
 	w.playTraffic()
+	w.playMoves()
 	w.strikeAtRandom()
 	w.run(w.setup.storm)
 	w.finish()

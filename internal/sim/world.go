@@ -38,6 +38,9 @@ type world struct {
 	attempts []history.Attempt
 	// unanswered counts the attempts under way.
 	unanswered int
+	movers     []*moverRun
+	// interruptedMoves are still to be run again.
+	interruptedMoves int
 	// healed says that no fault will begin or end, except by healing.
 	healed bool
 
