@@ -18,3 +18,14 @@ still queued when the last socket goes is in doubt although it was never sent. T
 Over MLLP, calls are pipelined on one socket, so `ordered` can hold. Each gets a random MSH-10, since a call's id can be
 longer than the 20 characters allowed, and only MSA-2 says whose an ACK is. A bare AA is not a reply, because an interface
 engine gives one for a message that it has merely queued.
+
+`unidose chaos --protocol P`, once each, on a machine that was oversubscribed. Every run passed, with a clean audit:
+
+| flags | `http`: orders, failed | `mllp`: orders, failed |
+| --- | --- | --- |
+| `--rate 300 --seed 1` | 17,508, 0 | 17,500, 0 |
+| `--rate 300 --seed 2 --abilities neither --standby` | 15,034, 63 | 14,535, 13 |
+| `--rate 3000 --seed 3 --count 25` | 103,012, 20 | 94,440, 0 |
+
+At the peak, HTTP took 19 s to work off the backlog and MLLP 4 s. We have not separated the likely causes: it is not
+`ordered`, and 512 sockets carry about 4,600 calls a second.
