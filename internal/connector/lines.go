@@ -2,8 +2,6 @@ package connector
 
 import (
 	"bufio"
-	"cmp"
-	"io"
 	"log/slog"
 	"net"
 	"strconv"
@@ -17,13 +15,11 @@ import (
 // lines is the contract's protocol: one JSON object a line, over TCP.
 type lines struct {
 	*spool.Spool
-	scanner *bufio.Scanner
+	reader *bufio.Reader
 }
 
 func newLines(socket net.Conn) *lines {
-	scanner := bufio.NewScanner(socket)
-	scanner.Buffer(make([]byte, maxReplyBytes), maxReplyBytes)
-	return &lines{spool.New(socket), scanner}
+	return &lines{spool.New(socket), bufio.NewReaderSize(socket, maxReplyBytes)}
 }
 
 func (l *lines) Send(votes []*wire.Vote) {
@@ -46,14 +42,17 @@ func appendLine(buffer []byte, vote *wire.Vote) []byte {
 }
 
 func (l *lines) Receive() (*wire.Reply, error) {
-	for l.scanner.Scan() {
-		if reply := decodeLine(l.scanner.Bytes()); reply != nil {
+	for {
+		line, err := l.reader.ReadSlice('\n')
+		if err != nil {
+			return nil, err
+		}
+		if reply := decodeLine(line); reply != nil {
 			return reply, nil
 		}
 		// Its call will time out. Hanging up would put all the others in doubt too.
-		slog.Warn("ignored a line that is neither a reply nor a void", "bytes", len(l.scanner.Bytes()))
+		slog.Warn("ignored a line that is neither a reply nor a void", "bytes", len(line))
 	}
-	return nil, cmp.Or(l.scanner.Err(), io.EOF)
 }
 
 // decodeLine returns nil unless the line is plainly one thing or the other.

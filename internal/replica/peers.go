@@ -21,6 +21,10 @@ type peer struct {
 	pulse   *wire.Pulse
 	pulseAt time.Duration
 
+	// acked is the term and index of the last acknowledgment that it was sent.
+	acked   entryID
+	ackedAt time.Duration
+
 	raft []*raftpb.Message
 	out  *wire.PeerMessage
 }

@@ -157,6 +157,15 @@ func (r *Replica) release(messages []*raftpb.Message) {
 
 func (r *Replica) sendRaft(m *raftpb.Message) {
 	peer := &r.peers[m.GetTo()]
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+		// Raft acknowledges even the news of a commit, which would be a third of all
+		// messages. An ack is repeated only once it may have been lost.
+		ack := entryID{m.GetTerm(), m.GetIndex()}
+		if ack == peer.acked && r.now < peer.ackedAt+r.pulseInterval()/2 {
+			return
+		}
+		peer.acked, peer.ackedAt = ack, r.now
+	}
 	if n := len(peer.raft); n > 0 && supersedes(m, peer.raft[n-1]) {
 		peer.raft = peer.raft[:n-1]
 	}

@@ -92,7 +92,7 @@ func (r *Replica) vote(pulse bool) {
 			votes = epoch.Stream[min(link.voted-epoch.Forwarded, uint64(len(epoch.Stream))):]
 		}
 		news := shimNews{r.leading(), epoch.Open, epoch.Number}
-		if !pulse && len(votes) == 0 && len(link.committed) == 0 && news == link.told {
+		if !pulse && len(votes) == 0 && news == link.told {
 			continue
 		}
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{

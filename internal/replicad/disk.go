@@ -15,7 +15,8 @@ func (n *Node) writeLog() {
 				n.stop(err)
 				return
 			}
-			n.loop.Post(n.core.LogWritten)
+			n.loop.Queue(n.core.LogWritten)
+			n.loop.Turn()
 		case <-n.ctx.Done():
 			return
 		}

@@ -67,7 +67,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n := &Node{
 		deployment: deployment, cell: cell, id: id, identity: identity,
 		logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
-		loop: loop.New(), links: transport.Links{},
+		links: transport.Links{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	listener, err := net.Listen("tcp", config.ListenAddress(n.member(id).Peer))
@@ -84,7 +84,8 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 		now := time.Now()
 		n.core.Advance(now.Sub(started), now)
 	}
-	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx, advance, n.flush)) })
+	n.loop = loop.New(advance, n.flush)
+	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx)) })
 	n.workers.Go(n.writeLog)
 	n.workers.Go(n.writeCheckpoints)
 	n.latest.Store(deployment)

@@ -38,9 +38,7 @@ func (n *Node) sendSnapshot(send replica.SnapshotSend) {
 }
 
 func (n *Node) streamSnapshot(conn *transport.Conn, offer *wire.SnapshotOffer) error {
-	if err := conn.WriteMessage(offer); err != nil {
-		return err
-	}
+	conn.Send(offer)
 	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)}); err != nil {
 		return err
 	}
@@ -81,6 +79,6 @@ func (n *Node) receiveSnapshot(from uint64, conn *transport.Conn) {
 		return n.store.Install(snapshot)
 	}
 	if n.loop.Call(func() { n.core.SnapshotReceived(from, offer, snapshot.Checkpoint, install) }) {
-		_ = conn.WriteMessage(offer) // If this is lost, the leader finds out by asking.
+		conn.Send(offer) // If this is lost, the leader finds out by asking.
 	}
 }

@@ -69,15 +69,16 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	defer stop()
 	n := &node{
 		ctx: running, deployment: deployment, system: system, journal: journal,
-		loop: loop.New(), core: shim.New(coreConfig(deployment, system, name), saved),
+		core:  shim.New(coreConfig(deployment, system, name), saved),
 		links: transport.Links{}, connections: map[uint64]connector.Connection{}, dissents: map[string]uint64{},
 	}
+	started := time.Now()
+	n.loop = loop.New(func() { n.core.Advance(time.Since(started)) }, n.flush)
 	n.connect(identity, name)
 	n.serveMonitor(member)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.leave) })()
 
-	started := time.Now()
-	if err := n.loop.Run(running, func() { n.core.Advance(time.Since(started)) }, n.flush); err != errDrained {
+	if err := n.loop.Run(running); err != errDrained {
 		return err
 	}
 	return nil
@@ -147,7 +148,8 @@ func (n *node) attendOutside(number uint64) {
 	for err == nil {
 		var reply *wire.Reply
 		if reply, err = connection.Receive(); err == nil {
-			n.loop.Post(func() { n.core.FromOutside(number, reply) })
+			n.loop.Queue(func() { n.core.FromOutside(number, reply) })
+			n.loop.Turn()
 		} else if errors.Is(err, connector.ErrWorn) {
 			n.loop.Post(func() { n.core.Worn(number) })
 			err = nil

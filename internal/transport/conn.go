@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 const (
 	headerBytes   = 4
 	maxFrameBytes = 32 << 20
+	bufferBytes   = 32 << 10
+	// maxKeptBytes is the largest frame whose buffer is used again.
+	maxKeptBytes = 256 << 10
 )
 
 // Message is any message of package wire.
@@ -32,26 +36,49 @@ type Conn struct {
 	Name     string
 	Protocol Protocol
 
-	conn   *tls.Conn
-	reader *bufio.Reader
-	frame  []byte
-	spool  *spool.Spool
-	// idle is how long a read or write may get nowhere. TCP alone would take
-	// minutes to give up on a cut cable, or to notice that it is mended.
-	idle time.Duration
+	conn           *tls.Conn
+	socket         *socket
+	reader         *bufio.Reader
+	frame, sending []byte
 }
 
-func newConn(conn *tls.Conn, idle time.Duration) *Conn {
-	state := conn.ConnectionState()
-	return &Conn{
-		Name: keys.PeerName(state), Protocol: Protocol(state.NegotiatedProtocol),
-		conn: conn, reader: bufio.NewReaderSize(conn, 32<<10), spool: spool.New(conn), idle: idle,
+// A socket lies beneath TLS, so that the sender encrypts and writes by itself.
+type socket struct {
+	net.Conn
+	// spool is nil while writes may wait: in a handshake, and for a snapshot.
+	spool *spool.Spool
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if s.spool == nil {
+		return s.Conn.Write(p)
 	}
+	s.spool.Add(func(buffer []byte) []byte { return append(buffer, p...) })
+	return len(p), nil
 }
 
-// Send queues a message and never waits.
+func newConn(conn *tls.Conn) *Conn {
+	state := conn.ConnectionState()
+	c := &Conn{
+		Name: keys.PeerName(state), Protocol: Protocol(state.NegotiatedProtocol),
+		conn: conn, socket: conn.NetConn().(*socket), reader: bufio.NewReaderSize(conn, bufferBytes),
+	}
+	if c.Protocol == Messages {
+		c.socket.spool = spool.New(c.socket.Conn)
+	}
+	return c
+}
+
+// Send never waits on a Messages connection. Only one goroutine may send at a
+// time. If it fails, so will the next Receive.
 func (c *Conn) Send(message Message) {
-	c.spool.Add(func(buffer []byte) []byte { return appendFrame(buffer, message) })
+	frame := appendFrame(c.sending[:0], message)
+	if len(frame) <= maxKeptBytes {
+		c.sending = frame
+	}
+	if _, err := c.Write(frame); err != nil {
+		c.Close()
+	}
 }
 
 func appendFrame(buffer []byte, message Message) []byte {
@@ -76,7 +103,7 @@ func (c *Conn) Receive(message Message) error {
 		return fmt.Errorf("a frame of %d bytes is too large", size)
 	}
 	frame := slices.Grow(c.frame[:0], size)[:size]
-	if size <= c.reader.Size() {
+	if size <= maxKeptBytes {
 		c.frame = frame
 	}
 	if _, err := io.ReadFull(c, frame); err != nil {
@@ -88,22 +115,33 @@ func (c *Conn) Receive(message Message) error {
 // Read reads raw bytes, for bulk data.
 func (c *Conn) Read(p []byte) (int, error) {
 	if c.reader.Buffered() == 0 {
-		_ = c.conn.SetReadDeadline(time.Now().Add(c.idle)) // It fails only if the read will.
+		_ = c.conn.SetReadDeadline(time.Now().Add(c.Protocol.idle())) // It fails only if the read will.
 	}
 	return c.reader.Read(p)
 }
 
-// Write writes raw bytes and waits, for bulk data. It must not be mixed with Send.
+// Write writes raw bytes, for bulk data.
 func (c *Conn) Write(p []byte) (int, error) {
-	_ = c.conn.SetWriteDeadline(time.Now().Add(c.idle)) // It fails only if the write will.
+	if c.socket.spool == nil {
+		_ = c.conn.SetWriteDeadline(time.Now().Add(c.Protocol.idle())) // It fails only if the write will.
+	}
 	return c.conn.Write(p)
 }
 
-// WriteMessage is Send for a connection that uses Write.
-func (c *Conn) WriteMessage(message Message) error {
-	_, err := c.Write(appendFrame(nil, message))
-	return err
+// hasMessage reports whether Receive would return without waiting.
+func (c *Conn) hasMessage() bool {
+	if c.reader.Buffered() < headerBytes {
+		return false
+	}
+	header, _ := c.reader.Peek(headerBytes)
+	return c.reader.Buffered()-headerBytes >= int(binary.BigEndian.Uint32(header))
 }
 
 // Close ends the connection, and may be called more than once.
-func (c *Conn) Close() { c.spool.Close() }
+func (c *Conn) Close() {
+	if c.socket.spool != nil {
+		c.socket.spool.Close()
+	} else {
+		c.socket.Close()
+	}
+}

@@ -24,6 +24,8 @@ var (
 	Snapshot = Protocol(fmt.Sprintf("unidose-snapshot/%d", wire.Version))
 )
 
+// idle is how long a read or write may get nowhere. TCP alone would take minutes
+// to give up on a cut cable, or to notice that it is mended.
 func (p Protocol) idle() time.Duration {
 	if p == Snapshot {
 		return time.Minute // Either end may be waiting for its disk.
@@ -42,12 +44,12 @@ const (
 func Dial(ctx context.Context, identity *keys.Identity, name, address string, protocol Protocol) (*Conn, error) {
 	config := identity.Dialing(name)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(protocol)}, true
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: config}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	dialer := net.Dialer{Timeout: handshakeTimeout}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return newConn(conn.(*tls.Conn), protocol.idle()), nil
+	return handshake(ctx, tls.Client(&socket{Conn: raw}, config))
 }
 
 // Keep calls handle with one connection to a node after another, until ctx ends.
@@ -85,29 +87,27 @@ func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, 
 		}
 		handshakes <- struct{}{}
 		go func() {
-			conn, err := accept(ctx, raw, config)
+			conn, err := handshake(ctx, tls.Server(&socket{Conn: raw}, config))
 			<-handshakes
-			if err != nil {
-				raw.Close()
-				return
+			if err == nil {
+				conn.use(ctx, handle)
 			}
-			conn.use(ctx, handle)
 		}()
 	}
 }
 
-func accept(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error) {
+func handshake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn := tls.Server(raw, config)
-	if err := conn.HandshakeContext(ctx); err != nil {
+	err := conn.HandshakeContext(ctx)
+	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" {
+		err = errors.New("no protocol was named")
+	}
+	if err != nil {
+		conn.NetConn().Close()
 		return nil, err
 	}
-	protocol := Protocol(conn.ConnectionState().NegotiatedProtocol)
-	if protocol == "" {
-		return nil, errors.New("no protocol was named")
-	}
-	return newConn(conn, protocol.idle()), nil
+	return newConn(conn), nil
 }
 
 func (c *Conn) use(ctx context.Context, handle func(*Conn)) {

@@ -31,11 +31,14 @@ func Attend[M any, P interface {
 		if conn.Receive(message) != nil {
 			break
 		}
-		on.Post(func() {
+		on.Queue(func() {
 			if links[conn.Name] == conn {
 				deliver(message)
 			}
 		})
+		if !conn.hasMessage() {
+			on.Turn()
+		}
 	}
 	on.Post(func() {
 		if links[conn.Name] == conn {

@@ -93,8 +93,8 @@ func TestKeepDialsAgainWhenAConnectionEnds(t *testing.T) {
 }
 
 func TestANewerConnectionTakesThePlaceOfTheOlder(t *testing.T) {
-	on, links, events := loop.New(), transport.Links{}, make(chan string, 8)
-	go on.Run(t.Context(), func() {}, func() (bool, error) { return false, nil })
+	on, links, events := loop.New(func() {}, func() (bool, error) { return false, nil }), transport.Links{}, make(chan string, 8)
+	go on.Run(t.Context())
 	p := serve(t, func(conn *transport.Conn) {
 		transport.Attend(on, links, conn, func(vote *wire.Vote) { events <- vote.Call }, func() { events <- "lost" })
 	})
