@@ -23,6 +23,9 @@ type table struct {
 	disk Disk
 	// layers has one for each checkpoint not yet written, and then the open one.
 	layers []layer
+	// recent has what the rules read from the disk since the last checkpoint.
+	// Tasks of one subject come together, and each reads it twice.
+	recent map[string][]byte
 	err    error
 }
 
@@ -44,7 +47,18 @@ func (t *table) get(key string) []byte {
 	return value
 }
 
+// getRecent is get for a key that is likely to be read again soon.
+func (t *table) getRecent(key string) []byte {
+	value, ok := t.recent[key]
+	if !ok {
+		value = t.get(key)
+		t.recent[key] = value
+	}
+	return value
+}
+
 func (t *table) set(key string, value []byte) {
+	delete(t.recent, key)
 	open := &t.layers[len(t.layers)-1]
 	if i, ok := open.byKey[key]; ok {
 		open.writes[i].Value = value
@@ -61,6 +75,7 @@ func (t *table) fail(err error) {
 }
 
 func (t *table) openLayer(size int) {
+	t.recent = make(map[string][]byte, len(t.recent))
 	t.layers = append(t.layers, layer{writes: make([]Write, 0, size), byKey: make(map[string]int, size)})
 }
 
@@ -74,7 +89,7 @@ type Store struct {
 func (e *Engine) Store(group string) Store { return Store{e, group} }
 
 // Get returns nil for a key that is not there. The value must not be changed.
-func (s Store) Get(key string) []byte { return s.engine.table.get(s.key(key)) }
+func (s Store) Get(key string) []byte { return s.engine.table.getRecent(s.key(key)) }
 
 // Set deletes the key if the value is empty.
 func (s Store) Set(key string, value []byte) {

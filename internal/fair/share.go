@@ -33,5 +33,8 @@ func (s *Share) Release(group string) {
 	}
 }
 
+// Total returns what all groups hold.
+func (s *Share) Total() int { return s.total }
+
 // Held returns what the group holds.
 func (s *Share) Held(group string) int { return s.held[group] }

@@ -15,7 +15,7 @@ import (
 const (
 	// checkpointTicks is counted in the log, so that all replicas take their
 	// checkpoints at the same entries and can compare them.
-	checkpointTicks = 5
+	checkpointTicks = 10
 	keptDigests     = 4
 )
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"unidose/internal/engine"
 	"unidose/internal/fair"
@@ -10,9 +11,11 @@ import (
 )
 
 const (
-	// maxUnapplied bounds the requests that wait for their entry. When the cell
-	// has more than it can do, this is the queue that fills, so it is short.
-	maxUnapplied = 2048
+	// maxUnapplied bounds the requests that wait for their entry, and is enough to
+	// ride out an election. A queue that stays long is not a hiccup but more than
+	// the cell can do, and then maxStanding keeps the wait short for those let in.
+	maxUnapplied = 4096
+	maxStanding  = 512
 	// maxWaiting bounds those that wait for a task, and maxReading the reads
 	// among them, which are tried again after every entry.
 	maxWaiting = 1 << 16
@@ -64,6 +67,8 @@ type clients struct {
 	// watching has the requests that wait for the task at each position to end.
 	watching map[uint64][]*Request
 	reading  []*Request
+	// shortAt is when few requests last waited for their entry.
+	shortAt time.Duration
 }
 
 // Submit takes a request.
@@ -72,7 +77,7 @@ func (r *Replica) Submit(request *Request) {
 	switch {
 	case !r.serving() || r.election.leaving:
 		r.answer(Answer{Request: request, Unavailable: true})
-	case !c.hasRoom(request) || r.wouldOverload(request):
+	case !r.hasRoom(request) || r.wouldOverload(request):
 		r.answer(Answer{Request: request, Refusal: engine.Overloaded})
 	default:
 		c.queue(request).Take(request.Group)
@@ -96,9 +101,17 @@ func (c *clients) queue(request *Request) *fair.Share {
 	return &c.unapplied
 }
 
-func (c *clients) hasRoom(request *Request) bool {
-	queue := c.queue(request)
-	return queue.Room(request.Group, maxUnapplied) && (queue == &c.resolving || c.waiting.Room(request.Group, maxWaiting))
+func (r *Replica) hasRoom(request *Request) bool {
+	c, limit := &r.clients, maxUnapplied
+	if c.queue(request) == &c.resolving {
+		return c.resolving.Room(request.Group, limit)
+	}
+	if c.unapplied.Total() < maxStanding/4 {
+		c.shortAt = r.now
+	} else if r.now-c.shortAt > 2*r.Election {
+		limit = maxStanding
+	}
+	return c.unapplied.Room(request.Group, limit) && c.waiting.Room(request.Group, maxWaiting)
 }
 
 // Cancel answers a request with what is known by now, if it has no answer yet.

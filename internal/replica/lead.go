@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"unidose/internal/pace"
 	"unidose/internal/wire"
 )
 
 const (
-	// entrySpacing is the least time between entries while one is uncommitted.
-	// An idle cell proposes at once, and a busy one in batches.
-	entrySpacing = 500 * time.Microsecond
+	// entriesInFlight trades the wait for the next entry against its cost.
+	entriesInFlight = 3
 	// maxEntryBytes ends an entry after the proposal that passes it.
 	maxEntryBytes = 512 << 10
 	// maxQueuedProposals is far more than peers send unless Raft has stopped
@@ -24,7 +24,11 @@ type leader struct {
 	// newest keeps a resent proposal from being put in the log again.
 	newest [Size + 1]struct{ life, seq uint64 }
 	// tickAt is zero in a new leader, whose first entry is therefore a tick.
-	tickAt, entryAt time.Duration
+	tickAt time.Duration
+	pacer  pace.Pacer
+	// timed is the entry, proposed at timedAt, whose commit the pacer will be told of.
+	timed   uint64
+	timedAt time.Duration
 	// outreached counts the pulses in a row at which a peer had the greater reach.
 	outreached int
 }
@@ -41,11 +45,15 @@ func (r *Replica) enqueue(proposal *wire.Proposal) {
 // lead proposes one entry, if one is due.
 func (r *Replica) lead() {
 	l := &r.leader
+	if l.timed != 0 && r.status.GetCommit() >= l.timed {
+		l.pacer.Committed(r.now - l.timedAt)
+		l.timed = 0
+	}
 	tick := r.now >= l.tickAt
 	if !r.leading() || r.logIsFull() || !tick && len(l.queue) == 0 {
 		return
 	}
-	if r.now < l.entryAt && r.status.GetCommit() < r.log.last().index {
+	if l.pacer.Holds(r.now, entriesInFlight) && r.status.GetCommit() < r.log.last().index {
 		return
 	}
 	entry := &wire.Entry{StampUs: r.clockUS}
@@ -69,7 +77,10 @@ func (r *Replica) lead() {
 		return // The lead is being handed over, or too much is uncommitted.
 	}
 	l.queue = slices.Delete(l.queue, 0, taken)
-	l.entryAt = r.now + entrySpacing
+	l.pacer.Sent(r.now)
+	if l.timed == 0 {
+		l.timed, l.timedAt = r.log.last().index+1, r.now
+	}
 	if tick {
 		l.tickAt = r.now + TickInterval
 	}

@@ -6,8 +6,13 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"unidose/internal/pace"
 	"unidose/internal/wire"
 )
+
+// proposalsInFlight is high because a follower's proposals are few anyway, until
+// the cell is busy.
+const proposalsInFlight = 6
 
 // proposer gets this replica's commands into the log, each exactly once, through
 // whichever replica leads.
@@ -17,6 +22,7 @@ type proposer struct {
 	unsent   []item
 	sent     []sentProposal
 	resendAt time.Duration
+	pacer    pace.Pacer
 	// reports has the ids of the shims' reports among those, and reported counts
 	// their commands.
 	reports  map[uint64]bool
@@ -32,7 +38,8 @@ type item struct {
 
 type sentProposal struct {
 	*wire.Proposal
-	items []item
+	items  []item
+	madeAt time.Duration
 }
 
 func (i item) commands() []*wire.Command {
@@ -61,15 +68,16 @@ func (r *Replica) propose() {
 		}
 		p.resendAt = r.now + r.Election/2
 	}
-	if len(p.unsent) == 0 {
+	if len(p.unsent) == 0 || !r.leading() && len(p.sent) > 0 && p.pacer.Holds(r.now, proposalsInFlight) {
 		return
 	}
+	p.pacer.Sent(r.now)
 	var commands []*wire.Command
 	for _, item := range p.unsent {
 		commands = append(commands, item.commands()...)
 	}
 	proposal := r.newProposal(commands)
-	p.sent, p.unsent = append(p.sent, sentProposal{proposal, p.unsent}), nil
+	p.sent, p.unsent = append(p.sent, sentProposal{proposal, p.unsent, r.now}), nil
 	r.sendProposal(proposal)
 }
 
@@ -90,6 +98,7 @@ func (r *Replica) takeApplied(seq uint64) []item {
 		return nil
 	}
 	items := p.sent[i].items
+	p.pacer.Committed(r.now - p.sent[i].madeAt)
 	p.sent = slices.Delete(p.sent, i, i+1)
 	p.resendAt = max(p.resendAt, r.now+r.Election/2)
 	return items

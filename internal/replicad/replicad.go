@@ -42,6 +42,8 @@ type Node struct {
 	logWrites        chan *replica.LogWrite
 	checkpointWrites chan checkpointWrite
 	receiving        sync.Mutex
+	// unseen counts the requests that wait for the loop.
+	unseen atomic.Int32
 
 	// The rest belongs to the loop.
 	loop  *loop.Loop

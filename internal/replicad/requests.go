@@ -4,17 +4,29 @@ import (
 	"context"
 	"time"
 
+	"unidose/internal/engine"
 	"unidose/internal/replica"
 )
 
-// admissionGrace is how much longer than its wait an order may take to be admitted.
-const admissionGrace = 2 * time.Second
+const (
+	// admissionGrace is how much longer than its wait an order may take to be admitted.
+	admissionGrace = 2 * time.Second
+	// maxUnseen bounds the requests that the core has not had time even to refuse.
+	maxUnseen = 2048
+)
 
 // Do submits a request and returns its answer, or after wait what is known by then.
 func (n *Node) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
 	answers := make(chan replica.Answer, 1)
 	request.Owner = answers
-	n.loop.Post(func() { n.core.Submit(request) })
+	if n.unseen.Add(1) > maxUnseen {
+		n.unseen.Add(-1)
+		return replica.Answer{Request: request, Refusal: engine.Overloaded}
+	}
+	n.loop.Post(func() {
+		n.unseen.Add(-1)
+		n.core.Submit(request)
+	})
 
 	timer := time.NewTimer(wait)
 	defer timer.Stop()

@@ -40,7 +40,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	if latest := &c.latest; message.Epoch > latest.number || message.Epoch == latest.number && !message.Open {
 		latest.number, latest.owner, latest.shim, latest.open = message.Epoch, message.Owner, message.Shim, message.Open
 	}
-	c.outbox.forget(message.Committed)
+	c.outbox.forget(message.Committed, s.now)
 	if c.epoch != nil && message.Open && message.Owner == c.epoch.owner {
 		c.count(id, message.First, message.Votes)
 	}

@@ -4,11 +4,19 @@ import (
 	"slices"
 	"time"
 
+	"unidose/internal/pace"
 	"unidose/internal/wire"
 )
 
-// maxReportCommands keeps a backlog from becoming one huge entry.
-const maxReportCommands = 1024
+const (
+	// maxReportCommands keeps a backlog from becoming one huge entry.
+	maxReportCommands = 1024
+	// reportsInFlight trades the wait for the next report against the leader's cost.
+	reportsInFlight = 5
+	// overduePulses is more than one because a replica with no votes to send says
+	// what is committed only with its pulse.
+	overduePulses = 2
+)
 
 // An outbox keeps what a cell must learn until the cell has committed it. It needs
 // no limit of its own: the engine binds no more calls while replies are owed.
@@ -23,6 +31,7 @@ type outbox struct {
 	// waitingSince is when the reports were last sent afresh or one was committed.
 	waitingSince time.Duration
 	progressed   bool
+	pacer        pace.Pacer
 }
 
 type sentReport struct {
@@ -35,9 +44,10 @@ func (o *outbox) add(command *wire.Command) { o.unsent = append(o.unsent, comman
 
 func (o *outbox) empty() bool { return len(o.unsent) == 0 && len(o.sent) == 0 }
 
-func (o *outbox) forget(committed []uint64) {
+func (o *outbox) forget(committed []uint64, now time.Duration) {
 	for _, id := range committed {
 		if i := slices.IndexFunc(o.sent, func(sent sentReport) bool { return sent.Id == id }); i >= 0 {
+			o.pacer.Committed(now - o.sent[i].madeAt)
 			o.sent = slices.Delete(o.sent, i, i+1)
 			o.progressed = o.progressed || i == 0
 		}
@@ -107,6 +117,10 @@ func (c *cell) seal(pulse bool) {
 		e.reported = e.next - 1
 		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: s.System, Owner: e.owner, Through: e.reported}}})
 	}
+	if len(o.unsent) == 0 || !pulse && !c.announce && len(o.sent) > 0 && o.pacer.Holds(s.now, reportsInFlight) {
+		return
+	}
+	o.pacer.Sent(s.now)
 	for commands := range slices.Chunk(o.unsent, maxReportCommands) {
 		o.sent = append(o.sent, sentReport{Report: &wire.Report{Id: s.random.Uint64(), Commands: commands}, madeAt: s.now})
 	}
@@ -116,7 +130,7 @@ func (c *cell) seal(pulse bool) {
 // journal saves the reports that are overdue, in case this process dies before
 // the cell is back. While all is well it writes nothing.
 func (s *Shim) journal() {
-	overdue := func(sent sentReport) bool { return s.now-sent.madeAt >= s.Silence/pulsesPerSilence }
+	overdue := func(sent sentReport) bool { return s.now-sent.madeAt >= overduePulses*s.Silence/pulsesPerSilence }
 	anyOverdue, anyNew := false, false
 	for _, c := range s.cells {
 		for _, sent := range c.outbox.sent {
