@@ -19,11 +19,12 @@ const internal = "unidose/internal/"
 // pure has each package that must be deterministic, with those of ours that it may import.
 var pure = map[string][]string{
 	"fair":      {},
+	"pace":      {},
 	"placement": {"wire"},
 	"engine":    {"fair", "placement", "wire"},
 	"pharmacy":  {"engine", "wire"},
-	"replica":   {"engine", "fair", "placement", "wire"},
-	"shim":      {"wire"},
+	"replica":   {"engine", "fair", "pace", "placement", "wire"},
+	"shim":      {"pace", "wire"},
 }
 
 // pureLibraries are all else that they may import.
