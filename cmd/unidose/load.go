@@ -20,6 +20,7 @@ import (
 )
 
 type loadFlags struct {
+	untilEOF                   bool
 	traffic                    load.Traffic
 	trace, writeTrace, history string
 	cells                      []string
@@ -55,6 +56,7 @@ was still unfinished when --patience ran out.`,
 	flags.StringSliceVar(&f.cells, "cells", nil, "play only these cells' hospitals, which then share the whole --rate")
 	flags.Float64Var(&t.HotRate, "hot-rate", 0, "extra orders a second, all for one bin")
 	flags.Func("id-prefix", "starts every order id (default: a fresh one)", func(s string) error { t.IDPrefix = s; return nil })
+	flags.BoolVar(&f.untilEOF, "until-eof", false, "send no more orders once standard input ends")
 	flags.StringVar(&f.trace, "trace", "", "play this trace in place of made-up traffic")
 	flags.StringVar(&f.writeTrace, "write-trace", "", "write the traffic to this file and send nothing")
 	flags.StringVar(&f.history, "history", "", "where to write the history (default: DIR/history-PREFIX.jsonl)")
@@ -77,6 +79,9 @@ func (f *loadFlags) run(cmd *cobra.Command, dir string) error {
 	events, err := f.events(cmd)
 	if err != nil {
 		return err
+	}
+	if f.untilEOF {
+		events = load.UntilEOF(cmd.InOrStdin(), events)
 	}
 	if f.writeTrace != "" {
 		return load.WriteTrace(f.writeTrace, events)

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"unidose/internal/audit"
-	"unidose/internal/load"
 )
 
 // Options describes a run.
@@ -54,7 +53,6 @@ type Report struct {
 	DoubtsLasted []time.Duration
 	// Performed and Void count the calls that the operator reconciled.
 	Performed, Void int
-	Load            load.Progress
 	ReadBack        int
 	// Audit is nil if the run did not get that far.
 	Audit *audit.Report
@@ -92,7 +90,7 @@ func (r *rig) exercise(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer func() { r.report.Load = traffic.abandon() }()
+	defer traffic.abandon()
 
 	storm := newStorm(ctx, r)
 	defer storm.close()
@@ -103,7 +101,7 @@ func (r *rig) exercise(ctx context.Context) error {
 		if err := r.checkRecovery(ctx); err != nil {
 			return fmt.Errorf("after healing: %w", err)
 		}
-		r.logf("%v", traffic.progress.Load())
+		r.logf("%v", traffic.lastLine.Load())
 	}
 	if err := r.checkOrdersEnd(ctx, traffic); err != nil {
 		return err
@@ -123,7 +121,7 @@ func (r Report) String() string {
 		fmt.Fprintf(&text, "doubts outlived each healing by %v\n", r.DoubtsLasted)
 	}
 	fmt.Fprintf(&text, "reconciled %d calls as performed and %d as void\n", r.Performed, r.Void)
-	fmt.Fprintf(&text, "%v\nread back %d acknowledged orders\n", r.Load, r.ReadBack)
+	fmt.Fprintf(&text, "read back %d acknowledged orders\n", r.ReadBack)
 	if r.Audit != nil {
 		fmt.Fprint(&text, r.Audit)
 	}

@@ -75,7 +75,7 @@ func (r *rig) timeDoubts(ctx context.Context) (lasted time.Duration, err error) 
 
 // checkOrdersEnd ends the load, and demands that it leaves nothing behind.
 func (r *rig) checkOrdersEnd(ctx context.Context, t *traffic) error {
-	t.ending.Store(true)
+	_ = t.input.Close() // It may have exited.
 	for ended := false; !ended; {
 		select {
 		case <-t.done:
@@ -88,11 +88,8 @@ func (r *rig) checkOrdersEnd(ctx context.Context, t *traffic) error {
 			}
 		}
 	}
-	switch progress := t.progress.Load(); {
-	case progress.Abandoned > 0:
-		return fmt.Errorf("%d orders had not ended %v after they were due", progress.Abandoned, orderPatience)
-	case progress.Failed > 0 && r.Minority:
-		return fmt.Errorf("%d orders failed, though only a minority of replicas was ever faulty", progress.Failed)
+	if t.err != nil {
+		return t.err
 	}
 	return eventually(ctx, recoveryLimit, r.checkIdle)
 }
@@ -125,7 +122,7 @@ func (r *rig) readBack(ctx context.Context) error {
 		reads = append(reads, load.Event{AtMS: float64(i) * readBackGapMS, Hospital: order.Hospital, ReadOrder: order.OrderID})
 	}
 
-	player := r.player(r.client, "read-back.jsonl")
+	player := load.Player{Client: r.client, History: r.newHistory("read-back.jsonl"), Patience: orderPatience}
 	if _, err := player.Play(ctx, slices.Values(reads)); err != nil {
 		return err
 	}
@@ -153,8 +150,14 @@ func (r *rig) audit() error {
 	if err != nil {
 		return err
 	}
-	if r.report.Audit = new(audit.Check(evidence)); !r.report.Audit.OK() {
+	r.report.Audit = new(audit.Check(evidence))
+	switch counts := r.report.Audit.Counts; {
+	case !r.report.Audit.OK():
 		return errors.New("the audit did not pass")
+	case counts.Unfinished()+counts.Refused > 0:
+		return fmt.Errorf("%d orders never ended", counts.Unfinished()+counts.Refused)
+	case counts.Failed > 0 && r.Minority:
+		return fmt.Errorf("%d orders failed, though only a minority of replicas was ever faulty", counts.Failed)
 	}
 	return nil
 }

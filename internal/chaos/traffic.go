@@ -1,66 +1,75 @@
 package chaos
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"time"
-
-	"unidose/client"
-	"unidose/internal/load"
 )
 
 // orderPatience is how long after it was due an order must have ended.
 const orderPatience = 3 * time.Minute
 
-// traffic is the load, which goes on until it is told to end.
+// traffic is `unidose load`, which goes on until it is told to end.
+//
+// It has a process of its own. In this one, a backlog's hundred thousand senders
+// would starve the proxies, and so be a network fault that no healing ends.
 type traffic struct {
-	ending   atomic.Bool
-	progress atomic.Pointer[load.Progress]
+	// input is closed to end the new orders.
+	input    io.Closer
+	lastLine atomic.Value
 	cancel   context.CancelFunc
-	// done is closed when every order has ended or been given up on.
+	// done is closed when it has exited, and err then says whether all orders ended.
 	done chan struct{}
+	err  error
 }
 
-func (r *rig) startTraffic(ctx context.Context) (*traffic, error) {
-	rounds := load.FreshTraffic()
-	rounds.Seed, rounds.IDPrefix, rounds.Rate, rounds.Duration = r.Seed, "o", r.Rate, 24*time.Hour
-	if err := rounds.Validate(); err != nil {
+func (r *rig) startTraffic(ctx context.Context) (_ *traffic, err error) {
+	t := &traffic{done: make(chan struct{})}
+	ctx, t.cancel = context.WithCancel(ctx)
+	cmd := exec.CommandContext(ctx, r.Binary, "load", r.deployment.Dir, "--until-eof", "--duration", "24h",
+		"--seed", fmt.Sprint(r.Seed), "--id-prefix", "o", "--rate", fmt.Sprint(r.Rate),
+		"--patience", orderPatience.String(), "--history", r.newHistory("history.jsonl"))
+	// An interrupt leaves the history whole, for the audit.
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, recoveryLimit
+	if t.input, err = cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
-	replicas, err := load.Connect(r.deployment, 4)
+	output, err := cmd.StderrPipe()
 	if err != nil {
 		return nil, err
 	}
-	t := &traffic{done: make(chan struct{})}
-	t.progress.Store(&load.Progress{})
-	ctx, t.cancel = context.WithCancel(ctx)
-	player := r.player(replicas, "history.jsonl")
-	player.Progress = func(p load.Progress) { t.progress.Store(&p) }
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
 	go func() {
 		defer close(t.done)
-		defer replicas.Close()
-		progress, err := player.Play(ctx, func(yield func(load.Event) bool) {
-			rounds.Events()(func(event load.Event) bool { return !t.ending.Load() && yield(event) })
-		})
-		t.progress.Store(&progress)
-		if err != nil && ctx.Err() == nil {
-			r.abort(fmt.Errorf("the load: %w", err))
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			t.lastLine.Store(lines.Text())
+		}
+		if err := cmd.Wait(); err != nil {
+			t.err = fmt.Errorf("the load: %w: %s", err, t.lastLine.Load())
+			if ctx.Err() == nil {
+				r.abort(t.err)
+			}
 		}
 	}()
 	return t, nil
 }
 
-// player writes a history that the audit will read.
-func (r *rig) player(replicas *client.Client, file string) load.Player {
+// newHistory names a history that the audit will read.
+func (r *rig) newHistory(file string) string {
 	r.histories = append(r.histories, filepath.Join(r.deployment.Dir, file))
-	return load.Player{Client: replicas, History: r.histories[len(r.histories)-1], Patience: orderPatience}
+	return r.histories[len(r.histories)-1]
 }
 
 // abandon gives up on any order that has not ended.
-func (t *traffic) abandon() load.Progress {
+func (t *traffic) abandon() {
 	t.cancel()
 	<-t.done
-	return *t.progress.Load()
 }
