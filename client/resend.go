@@ -78,7 +78,7 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 		}
 		last = send(ctx, to, conn, r.Request)
 		switch {
-		case last.HTTP == http.StatusTemporaryRedirect:
+		case last.HTTP == http.StatusTemporaryRedirect, last.HTTP == http.StatusServiceUnavailable && last.location != "":
 			if err := c.follow(ctx, hospital, to, last.location); err != nil {
 				return last, false, err
 			}

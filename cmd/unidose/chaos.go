@@ -49,7 +49,7 @@ order may fail. A run that fails keeps its folder.`,
 	flags.StringVar(&f.abilities, "abilities", "both", "of the outside systems: both, ordered, settle or neither")
 	flags.StringVar(&f.Protocol, "protocol", config.ProtocolLines, "of the outside systems: lines, mllp or http, which can't be ordered")
 	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
-	flags.IntVar(&f.Cells, "cells", 1, "how many cells")
+	flags.IntVar(&f.Cells, "cells", 1, "how many cells; with several, hospitals are moved too")
 	flags.BoolVar(&f.Standby, "standby", false, "give every system a second shim")
 	flags.StringVar(&f.Dir, "dir", "", "run in this new folder, and keep it (default: a temporary one)")
 	return cmd

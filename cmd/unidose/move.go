@@ -33,6 +33,9 @@ hospital where it was. A hospital with a call in doubt does not move.`,
 		m := mover.Mover{
 			Cells:    mover.Remote{Deployment: deployment, Client: replicas, Patience: patience},
 			Hospital: cmd.Flags().Arg(1), Say: out.Printf,
+			Untold: func(cell string, why error) {
+				out.Printf("cell %s was not told: run this again once it is back (%v)", cell, why)
+			},
 			Copied: func(p mover.Progress) {
 				everySecond.Do(func() { out.Printf("  %d records copied, at slot %d of %d", p.Records, p.Slot, p.LastSlot) })
 			},

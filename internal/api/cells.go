@@ -9,19 +9,29 @@ import (
 	"unidose/internal/desk"
 )
 
-// redirect turns another cell's hospital into a 307 to any replica of that cell,
-// and leaves every other error as it is.
+// redirect turns another cell's hospital into a 307 to any replica of that cell. A
+// hospital between two cells stays a 503, or they would send its clients to and
+// fro, but that too says where else to ask.
 func (a *api) redirect(w http.ResponseWriter, r *http.Request, err error) error {
+	if arriving, ok := errors.AsType[*desk.ArrivingError](err); ok {
+		a.pointTo(w, r, arriving.From)
+	}
 	elsewhere, ok := errors.AsType[*desk.ElsewhereError](err)
 	if !ok {
 		return err
 	}
-	cell, unknown := a.node.Deployment().Cell(elsewhere.Cell)
-	if unknown != nil {
+	if !a.pointTo(w, r, elsewhere.Cell) {
 		return &problem{Status: http.StatusServiceUnavailable, Detail: elsewhere.Error() + ", which this replica's configuration lacks"}
 	}
-	w.Header().Set("Location", cell.Replicas[rand.IntN(len(cell.Replicas))].URL()+r.URL.RequestURI())
 	return &problem{Status: http.StatusTemporaryRedirect, Detail: elsewhere.Error()}
+}
+
+func (a *api) pointTo(w http.ResponseWriter, r *http.Request, name string) (known bool) {
+	cell, err := a.node.Deployment().Cell(name)
+	if err == nil {
+		w.Header().Set("Location", cell.Replicas[rand.IntN(len(cell.Replicas))].URL()+r.URL.RequestURI())
+	}
+	return err == nil
 }
 
 func (a *api) getPlacement(w http.ResponseWriter, r *http.Request, grant access.Grant) error {

@@ -286,7 +286,9 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Again:
       description: Overloaded, or no majority. The request may or may not take effect, so send it again.
-      headers: {Retry-After: {required: true, schema: {type: integer}}}
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+        Location: {description: "For a hospital between two cells, the other place to ask.", schema: {type: string}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
@@ -319,6 +321,7 @@ components:
         ordered_at: {$ref: "#/components/schemas/Time"}
         cell: {type: string}
         position: {type: integer, description: Its place in the serial order of the cell.}
+        moves: {type: integer, description: "Counts the moves of its hospital between cells, and is absent if 0. A hospital's serial order is by this, and then by position."}
         state: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed]}
         reason:
           type: string
@@ -351,6 +354,7 @@ components:
       properties:
         cell: {type: string}
         position: {type: integer}
+        moves: {type: integer, description: As in a record.}
         doses:
           type: array
           items:

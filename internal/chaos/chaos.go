@@ -47,6 +47,8 @@ type Options struct {
 type Report struct {
 	// Faults counts those inflicted, by kind.
 	Faults map[string]int
+	// Moves counts the moves of hospitals, by how they ended.
+	Moves map[string]int
 	// MostAtOnce is the most faults that overlapped.
 	MostAtOnce int
 	// DoubtsLasted has, with settle, how long doubts outlived each healing.
@@ -117,6 +119,9 @@ func (r Report) String() string {
 		total += r.Faults[kind]
 	}
 	fmt.Fprintf(&text, "%5d  faults, up to %d at once\n", total, r.MostAtOnce)
+	for _, outcome := range slices.Sorted(maps.Keys(r.Moves)) {
+		fmt.Fprintf(&text, "%5d  moves %s\n", r.Moves[outcome], outcome)
+	}
 	if len(r.DoubtsLasted) > 0 {
 		fmt.Fprintf(&text, "doubts outlived each healing by %v\n", r.DoubtsLasted)
 	}

@@ -25,6 +25,8 @@ type kind struct {
 	losesDisk bool
 	// operator says that it is a person's work where there is no settle.
 	operator bool
+	// cells says that it needs more than one.
+	cells bool
 }
 
 var kinds = []kind{
@@ -59,10 +61,12 @@ var kinds = []kind{
 	{name: "reset a system's connections", weight: 2, aim: aSystem, inflict: reset, network: true},
 	{name: "lose a system's replies", weight: 2, aim: aSystem, inflict: loseReplies},
 	{name: "restart a system and reconcile", weight: 3, aim: aSystem, inflict: reconcileAmidFaults, operator: true},
+
+	{name: "move a hospital", weight: 15, aim: twoCells, inflict: move, minority: true, cells: true},
 }
 
 func (k *kind) suits(o Options) bool {
-	return (k.minority || !o.Minority) && (!k.operator || !o.Settle)
+	return (k.minority || !o.Minority) && (!k.operator || !o.Settle) && (!k.cells || o.Cells > 1)
 }
 
 // A strike is one fault.

@@ -44,7 +44,7 @@ func newRig(options Options, abort context.CancelCauseFunc) (*rig, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &rig{Options: options, network: newNetwork(), releasePorts: release, abort: abort, report: Report{Faults: map[string]int{}}}
+	r := &rig{Options: options, network: newNetwork(), releasePorts: release, abort: abort, report: Report{Faults: map[string]int{}, Moves: map[string]int{}}}
 	if err = r.deploy(basePort); err == nil {
 		r.client, err = load.Connect(r.deployment, 1)
 	}

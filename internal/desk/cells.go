@@ -23,6 +23,14 @@ type ElsewhereError struct{ Cell string }
 
 func (e *ElsewhereError) Error() string { return "this hospital belongs to cell " + e.Cell }
 
+// ArrivingError is ErrUnavailable for a hospital that this cell expects, and has not
+// been handed. If that move was undone, only the other cell may know it.
+type ArrivingError struct{ From string }
+
+func (e *ArrivingError) Error() string { return "this hospital is on its way from cell " + e.From }
+
+func (e *ArrivingError) Unwrap() error { return ErrUnavailable }
+
 // hold calls ask, with what is left of wait, until it does not find the hospital
 // in the middle of a move.
 func hold(ctx context.Context, wait time.Duration, ask func(wait time.Duration) replica.Answer) replica.Answer {

@@ -144,5 +144,8 @@ func refusal(answer replica.Answer) error {
 	if answer.Refusal == engine.Elsewhere {
 		return &ElsewhereError{answer.Cell}
 	}
+	if answer.Refusal == engine.Moving && answer.Cell != "" {
+		return &ArrivingError{answer.Cell}
+	}
 	return refusals[answer.Refusal]
 }

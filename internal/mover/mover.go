@@ -18,6 +18,9 @@ import (
 // ErrOutOfStep is a cell's word that the move is not at the stage for a step.
 var ErrOutOfStep = errors.New("the move was undone, by another command or because it held the hospital's orders too long")
 
+// ErrHandedOver is why a move can no longer be undone.
+var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
+
 // Cells reaches each cell by name. Every method resends until it has an answer.
 type Cells interface {
 	Names() []string
@@ -34,6 +37,8 @@ type Mover struct {
 	// Say is told of each stage, and Copied of each page.
 	Say    func(format string, args ...any)
 	Copied func(Progress)
+	// Untold is given each cell that could not be told where the hospital is now.
+	Untold func(cell string, why error)
 }
 
 // announceTimeout keeps a cell that is down from holding up the end of a move.
@@ -85,7 +90,7 @@ func (m Mover) Undo(ctx context.Context, to string) error {
 	}
 	m.announce(ctx, owner)
 	if owner.Cell == to {
-		return fmt.Errorf("%s has been handed over, and cell %s serves it: to take it back, move it again", m.Hospital, to)
+		return fmt.Errorf("%s is in cell %s: %w", m.Hospital, to, ErrHandedOver)
 	}
 	m.Say("%s stays in cell %s", m.Hospital, owner.Cell)
 	return nil
@@ -181,7 +186,7 @@ func (m Mover) announce(ctx context.Context, owner *wire.Standing) {
 		}
 		telling, cancel := context.WithTimeout(ctx, announceTimeout)
 		if err := m.step(telling, cell, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: home}}); err != nil {
-			m.Say("cell %s was not told; run this again once it is back (%v)", cell, err)
+			m.Untold(cell, err)
 		}
 		cancel()
 	}

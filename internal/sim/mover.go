@@ -33,7 +33,7 @@ type moverRun struct {
 func (w *world) runMover(run *moverRun, hospital string, command func(mover.Mover) error, done func(error)) {
 	m := mover.Mover{Cells: run, Hospital: hospital, Say: func(format string, args ...any) {
 		w.logf("a mover of %s: %s", hospital, fmt.Sprintf(format, args...))
-	}, Copied: func(mover.Progress) {}}
+	}, Copied: func(mover.Progress) {}, Untold: func(string, error) {}}
 	var err error
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
 		run.suspend = yield

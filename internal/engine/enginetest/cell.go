@@ -44,11 +44,18 @@ type Cell struct {
 	Now  time.Time
 
 	t     testing.TB
+	name  string
 	saved []byte
 }
 
 // New returns a cell in which each system has an open epoch, with both abilities.
 func New(t testing.TB, edits ...func(*wire.Settings)) *Cell {
+	t.Helper()
+	return NewIn(t, "a", nil, edits...)
+}
+
+// NewIn is New for the named cell of a deployment with that placement.
+func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*wire.Settings)) *Cell {
 	t.Helper()
 	settings := &wire.Settings{
 		WindowMs: (24 * time.Hour).Milliseconds(), AheadMs: (5 * time.Minute).Milliseconds(),
@@ -57,9 +64,9 @@ func New(t testing.TB, edits ...func(*wire.Settings)) *Cell {
 	for _, edit := range edits {
 		edit(settings)
 	}
-	c := &Cell{t: t, Disk: Disk{}, Now: time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)}
+	c := &Cell{t: t, name: name, Disk: Disk{}, Now: time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)}
 	c.Engine = c.restore()
-	c.commit(&wire.Entry{Settings: settings, TickMs: c.Now.UnixMilli()})
+	c.commit(&wire.Entry{Settings: settings, Placement: founding, TickMs: c.Now.UnixMilli()})
 	for _, system := range (pharmacy.Rules{}).Systems() {
 		c.Open(system.Name, Ordered|Settle)
 	}
@@ -67,7 +74,7 @@ func New(t testing.TB, edits ...func(*wire.Settings)) *Cell {
 }
 
 func (c *Cell) restore() *engine.Engine {
-	restored, err := engine.Restore("a", pharmacy.Rules{}, c.Disk, c.saved)
+	restored, err := engine.Restore(c.name, pharmacy.Rules{}, c.Disk, c.saved)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -78,6 +85,12 @@ func (c *Cell) restore() *engine.Engine {
 func (c *Cell) Commit(command *wire.Command) engine.Receipt {
 	c.t.Helper()
 	return c.commit(&wire.Entry{Proposals: []*wire.Proposal{{Commands: []*wire.Command{command}}}})
+}
+
+// Found applies an entry that brings a placement.
+func (c *Cell) Found(founding *wire.Placement) {
+	c.t.Helper()
+	c.commit(&wire.Entry{Placement: founding})
 }
 
 // Tick applies an entry that moves the time on.

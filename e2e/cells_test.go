@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"unidose/internal/cluster"
+	"unidose/internal/config"
+	"unidose/internal/layout"
+)
+
+// grow adds cell b, and returns its processes.
+func (c *cell) grow() *cluster.Cluster {
+	c.t.Helper()
+	basePort, release, err := cluster.ReservePorts(1)
+	must(c.t, err)
+	c.t.Cleanup(release)
+	grown, err := config.Load(c.deployment.Dir)
+	must(c.t, err)
+	_, err = layout.Grow(grown, layout.Growth{BasePort: basePort})
+	must(c.t, err)
+	b := cluster.New(grown, cluster.Options{Binary: c.binary(), Only: func(n config.Node) bool { return n.Cell == "b" }})
+	c.t.Cleanup(func() { must(c.t, b.Close()) })
+	must(c.t, b.StartAll())
+	return b
+}
+
+func (c *cell) binary() string { return c.Nodes()[0].Command[0] }
+
+func (c *cell) command(name string, args ...string) (string, error) {
+	output, err := exec.Command(c.binary(), append([]string{name, c.deployment.Dir}, args...)...).Output()
+	return string(output), err
+}
+
+func TestAHospitalMovesUnderLoadToACellAddedMeanwhileAndBack(t *testing.T) {
+	c := startCell(t)
+	traffic := c.play()
+	first := newOrder("first", "ann", "d0005", 4) // Its daily limit is 4.
+	acknowledged := c.caller.place("a1", first)
+	b := c.grow()
+
+	for _, move := range [][]string{{"h001", "b"}, {"h900", "b"}} {
+		// It is refused until the shims have taken up the new cell.
+		eventually(t, func() error { _, err := c.command("move", move...); return err })
+	}
+	traffic.awaitAcknowledged()
+	if resent := c.caller.place("a2", first); string(resent.body) != string(acknowledged.body) {
+		t.Errorf("a resend got %v, and not %v", resent, acknowledged)
+	}
+	if second := c.caller.place("a3", newOrder("second", "ann", "d0005", 1)); second.status != http.StatusOK ||
+		second.record().Cell != "b" || second.record().Reason != "dose_limit" {
+		t.Errorf("a second dose got %v", second)
+	}
+	if _, err := c.command("move", "h001", "b", "--undo"); err == nil {
+		t.Error("a finished move was undone")
+	}
+	eventually(t, func() error { _, err := c.command("move", "h001", "a"); return err })
+	traffic.awaitAcknowledged()
+	traffic.finish()
+	c.auditAllAcknowledged()
+	must(t, b.Crashed())
+
+	exported := 0
+	for _, name := range []string{"a", "b"} {
+		lines, err := c.command("export", "--cell", name)
+		must(t, err)
+		exported += strings.Count(lines, "\n")
+	}
+	if orders := c.audit().Orders; exported != orders {
+		t.Errorf("the cells export %d orders of %d", exported, orders)
+	}
+}
