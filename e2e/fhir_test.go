@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"unidose/internal/access"
+	"unidose/internal/config"
 	"unidose/internal/history"
 )
 
@@ -78,5 +82,70 @@ func TestAnUndatedFHIROrderIsOneOrderAtEveryReplicaAndDoor(t *testing.T) {
 	if got := c.caller.place("a5", order); got.status != 200 || got.record().Position != 1 {
 		t.Errorf("the same order through the JSON door: %v", got)
 	}
+	c.auditAllAcknowledged()
+}
+
+// fhirSender places undated orders one after another until told to stop. It takes
+// each to the next replica until it has been acknowledged twice.
+func (c *cell) fhirSender(name, token string, acknowledged *atomic.Int64, stop *atomic.Bool) {
+	for n := 0; !stop.Load(); n++ {
+		order := newOrder(fmt.Sprint(name, "-", n), fmt.Sprint("p", name, "-", n), "d0003", 1)
+		order.OrderedAt = ""
+		startUS, turn := time.Now().UnixMicro(), n
+		atNext := func(method, path string, body []byte, bearer string) answer {
+			return insist(func() answer {
+				turn++
+				return c.caller.send(replicas[turn%len(replicas)], method, path, body, "Authorization", "Bearer "+bearer)
+			})
+		}
+		first := atNext(http.MethodPost, fhirBase+"MedicationRequest", medicationRequestOf(order), token)
+		endUS := time.Now().UnixMicro()
+		again := atNext(http.MethodPost, fhirBase+"MedicationRequest", medicationRequestOf(order), token)
+		record := atNext(http.MethodGet, pathOf(order), nil, c.caller.token)
+		if again.status != http.StatusOK || !bytes.Equal(again.body, first.body) {
+			c.t.Errorf("the answer was %v and is now %v", first, again)
+			return
+		}
+		// The audit reads no FHIR, so it gets the record, with the FHIR answer's times.
+		order.OrderedAt = record.record().OrderedAt.Format(time.RFC3339)
+		c.mu.Lock()
+		c.attempts = append(c.attempts, history.Attempt{
+			Op: "order", Request: order, DueUS: startUS, StartUS: startUS, EndUS: endUS, HTTP: record.status, Body: record.body,
+		})
+		c.mu.Unlock()
+		acknowledged.Add(1)
+	}
+}
+
+func TestUndatedFHIROrdersDispenseOnceWhileLeadersDieUnderLoad(t *testing.T) {
+	var token string
+	c := startCell(t, func(d *config.Deployment) { token = trustIssuer(t, d, "h900")(access.Ordering, time.Hour) })
+	traffic := c.play()
+	var (
+		senders      sync.WaitGroup
+		acknowledged atomic.Int64
+		stop         atomic.Bool
+	)
+	finish := func() { stop.Store(true); senders.Wait() }
+	defer finish()
+	for i := range 12 {
+		senders.Go(func() { c.fhirSender(fmt.Sprint("s", i), token, &acknowledged, &stop) })
+	}
+	awaitMore := func() {
+		goal := acknowledged.Load() + 30
+		eventually(t, func() error {
+			if now := acknowledged.Load(); now < goal {
+				return fmt.Errorf("the senders are stuck at %d orders", now)
+			}
+			return nil
+		})
+	}
+	for range 2 {
+		awaitMore()
+		c.kill(c.byRank()[0])
+	}
+	awaitMore()
+	finish()
+	traffic.finish()
 	c.auditAllAcknowledged()
 }
