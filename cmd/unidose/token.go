@@ -19,9 +19,7 @@ func newTokenCommand() *cobra.Command {
 		Short: "Issue, list and revoke client tokens",
 		Long: `These commands change DIR/tokens.toml, which holds each token's digest and who
 issued and revoked it. A running replica follows its copy of that file within a
-second, so on separate machines copy it to each.
-
-Other commands act with $UNIDOSE_TOKEN if it is set, and otherwise with DIR/token.`,
+second, so on separate machines copy it to each.`,
 		Example: "  unidose token issue run ehr-h017 --hospital h017 --role ordering,reading",
 	}
 	command.AddCommand(newTokenIssueCommand(), newTokenListCommand(), newTokenRevokeCommand())

@@ -59,12 +59,8 @@ func Init(dir string) error {
 	return os.WriteFile(tokenFile(dir), []byte(token+"\n"), 0o600)
 }
 
-// Token returns the token with which commands act: $UNIDOSE_TOKEN, so that each
-// person can act in their own name, or else the one that Init made.
+// Token returns the token that Init made.
 func Token(dir string) (string, error) {
-	if token := os.Getenv("UNIDOSE_TOKEN"); token != "" {
-		return token, nil
-	}
 	text, err := os.ReadFile(tokenFile(dir))
 	return strings.TrimSpace(string(text)), err
 }
