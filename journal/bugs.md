@@ -103,3 +103,13 @@ that holds all 140. A move asked only for that hospital, though it writes record
 
 Found by the test of access, which issues tokens while other tests start processes. The lock on `tokens.toml` did not wait, and a
 child holds its parent's locks between fork and exec. It now waits.
+
+## A backlog of large replies could never be reported
+
+Found by reading, while the shim's tests were written. Reports were limited by count, so 500 replies of 64 KiB made a
+message above the frame limit, which broke the connection and was sent again for ever. They are now limited by bytes.
+
+## A leader that woke from a pause could tick the time of its sleep
+
+Found by reading, while the simulator was written. Pulses that had waited in its sockets looked fresh, so an order
+admitted just then got less than its deadline. A replica now takes no clock from the first pulses after a pause.

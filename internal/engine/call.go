@@ -15,6 +15,8 @@ type call struct {
 	claim  claim
 	// id names the attempt while it is bound.
 	id string
+	// boundAt is its place among the bound calls.
+	boundAt int
 	// counted is what count last added to the system's and the lane's totals.
 	counted struct{ needed, awaited, inDoubt, unsure bool }
 }
@@ -123,15 +125,32 @@ func (c *call) count(sign int) {
 		c.claim.lane.unsure += sign
 	}
 	if bound && sign > 0 {
-		c.id = c.attemptID()
-		e.bound[c.id] = c
+		e.bound.add(c)
 	} else if bound {
-		delete(e.bound, c.id)
+		e.bound.remove(c)
 	}
 }
 
+// boundCalls has every call that is out, in no order that may matter.
+type boundCalls struct {
+	calls []*call
+	byID  map[string]*call
+}
+
+func (b *boundCalls) add(c *call) {
+	c.id, c.boundAt = c.attemptID(), len(b.calls)
+	b.calls, b.byID[c.id] = append(b.calls, c), c
+}
+
+func (b *boundCalls) remove(c *call) {
+	last := len(b.calls) - 1
+	b.calls[c.boundAt], b.calls[last].boundAt = b.calls[last], c.boundAt
+	b.calls[last], b.calls = nil, b.calls[:last]
+	delete(b.byID, c.id)
+}
+
 func (e *Engine) reply(reply *wire.Reply) {
-	call := e.bound[reply.Call]
+	call := e.bound.byID[reply.Call]
 	if call == nil {
 		return // A copy, or the reply to a harmless call that was dropped.
 	}

@@ -40,7 +40,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	if group, _, _ := ParseCall(resolve.GetReply().GetCall()); e.Serves(group) == Elsewhere {
 		return Receipt{Refusal: Elsewhere, Owner: e.Owner(group)}
 	}
-	call := e.bound[resolve.GetReply().GetCall()]
+	call := e.bound.byID[resolve.GetReply().GetCall()]
 	if call == nil || !call.inDoubt() {
 		return Receipt{Refusal: NotInDoubt}
 	}

@@ -32,7 +32,7 @@ type Engine struct {
 	// Everything below follows from the saved state, and Restore rebuilds it.
 	tasks  btree.Map[uint64, *Task]
 	byName map[taskName]*Task
-	bound  map[string]*call
+	bound  boundCalls
 	lanes  map[laneName]*lane
 	share  fair.Share
 	woken  btree.Map[uint64, *Task]

@@ -12,7 +12,7 @@ import (
 func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
 	e := &Engine{
 		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{},
-		byName: map[taskName]*Task{}, bound: map[string]*call{}, lanes: map[laneName]*lane{},
+		byName: map[taskName]*Task{}, bound: boundCalls{byID: map[string]*call{}}, lanes: map[laneName]*lane{},
 	}
 	e.table.openLayer(0)
 	if err := e.state.UnmarshalVT(saved); err != nil {

@@ -50,7 +50,7 @@ func (e *Engine) due(nowMS int64) (tasks []*Task) {
 		}
 		return late // Those behind it were admitted no earlier.
 	})
-	for _, call := range e.bound {
+	for _, call := range e.bound.calls {
 		if call.inDoubt() || e.state.Ticks+1 >= call.Binding.Tick+uint64(e.state.Settings.CallTicks) {
 			tasks = append(tasks, call.task)
 		}

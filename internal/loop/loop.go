@@ -67,6 +67,9 @@ func (l *Loop) Turn() {
 		return
 	}
 	more := l.takeTurn()
+	if more { // But only once: the caller has work of its own.
+		more = l.takeTurn()
+	}
 	l.turn.Unlock()
 	if more || len(l.events) > 0 {
 		l.signal()

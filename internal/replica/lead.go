@@ -90,7 +90,9 @@ func (r *Replica) lead() {
 func (r *Replica) medianClockMS() int64 {
 	clocks := []int64{r.clockUS / 1000}
 	for _, peer := range r.heard() {
-		clocks = append(clocks, peer.pulse.ClockMs+(r.now-peer.pulseAt).Milliseconds())
+		if peer.pulseAt >= r.drowsyUntil {
+			clocks = append(clocks, peer.pulse.ClockMs+(r.now-peer.pulseAt).Milliseconds())
+		}
 	}
 	if len(clocks) < quorum {
 		return 0

@@ -67,6 +67,8 @@ type Replica struct {
 	// which may be wrong.
 	now     time.Duration
 	clockUS int64
+	// drowsyUntil follows a pause. Pulses read before then may have waited through it.
+	drowsyUntil time.Duration
 
 	node *raft.RawNode
 	// status is the node's, as of the last look.
@@ -86,6 +88,8 @@ type Replica struct {
 	shims    []*shimLink
 
 	effects Effects
+	// announced says that the last Flush put off applying.
+	announced bool
 }
 
 // New starts a replica from its disk.
@@ -121,6 +125,9 @@ func New(config Config, saved Saved) (*Replica, error) {
 // Advance gives the time since New, and the wall clock. With nothing else to do
 // it should be called, and then Flush, every few milliseconds.
 func (r *Replica) Advance(now time.Duration, clock time.Time) {
+	if now-r.now > r.Election {
+		r.drowsyUntil = now + r.pulseInterval()
+	}
 	r.now, r.clockUS = now, clock.UnixMicro()
 }
 
@@ -129,20 +136,9 @@ func (r *Replica) Advance(now time.Duration, clock time.Time) {
 func (r *Replica) Flush() Effects {
 	r.watchLeader()
 	r.drainRaft()
-	r.apply()
-	r.serveClients()
-	pulse := r.now >= r.pulseAt
-	if pulse {
-		r.pulseAt = r.now + r.pulseInterval()
-		r.pulse()
+	if !r.announce() {
+		r.work()
 	}
-	r.propose()
-	r.lead()
-	r.drainRaft()
-	r.vote(pulse)
-	r.addressPeers()
-	r.writeLog()
-
 	effects := r.effects
 	r.effects.reset()
 	if err := r.engine.Err(); err != nil {
@@ -152,6 +148,39 @@ func (r *Replica) Flush() Effects {
 		return Effects{Stop: effects.Stop}
 	}
 	return effects
+}
+
+// announce reports whether this Flush is given over to the peers and the disk, so
+// that they work while the next one applies entries, and not after it.
+func (r *Replica) announce() bool {
+	if r.announced || r.applier.index == r.status.GetCommit() {
+		r.announced = false
+		return false
+	}
+	r.replicate()
+	r.announced = len(r.effects.Peers) > 0 || r.effects.Log != nil
+	r.effects.More = r.announced
+	return r.announced
+}
+
+func (r *Replica) work() {
+	r.apply()
+	r.serveClients()
+	pulse := r.now >= r.pulseAt
+	if pulse {
+		r.pulseAt = r.now + r.pulseInterval()
+		r.pulse()
+	}
+	r.replicate()
+	r.vote(pulse)
+}
+
+func (r *Replica) replicate() {
+	r.propose()
+	r.lead()
+	r.drainRaft()
+	r.addressPeers()
+	r.writeLog()
 }
 
 // The roles of the contract's status.

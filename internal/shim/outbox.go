@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// maxReportCommands keeps a backlog from becoming one huge entry.
-	maxReportCommands = 1024
+	// A backlog must not become one huge entry, nor, when all that is uncommitted
+	// is sent again, a message too large to arrive.
+	maxReportBytes = 256 << 10
+	maxSentBytes   = 4 << 20
 	// reportsInFlight trades the wait for the next report against the leader's cost.
 	reportsInFlight = 5
 	// overduePulses is more than one because a replica with no votes to send says
@@ -21,8 +23,9 @@ const (
 // An outbox keeps what a cell must learn until the cell has committed it. It needs
 // no limit of its own: the engine binds no more calls while replies are owed.
 type outbox struct {
-	unsent []*wire.Command
-	sent   []sentReport
+	unsent    []*wire.Command
+	sent      []sentReport
+	sentBytes int
 	// to is the replica that gets the reports. Any can take them, but the leader
 	// saves a hop.
 	to uint64
@@ -37,6 +40,7 @@ type outbox struct {
 type sentReport struct {
 	*wire.Report
 	madeAt    time.Duration
+	bytes     int
 	journaled bool
 }
 
@@ -48,6 +52,7 @@ func (o *outbox) forget(committed []uint64, now time.Duration) {
 	for _, id := range committed {
 		if i := slices.IndexFunc(o.sent, func(sent sentReport) bool { return sent.Id == id }); i >= 0 {
 			o.pacer.Committed(now - o.sent[i].madeAt)
+			o.sentBytes -= o.sent[i].bytes
 			o.sent = slices.Delete(o.sent, i, i+1)
 			o.progressed = o.progressed || i == 0
 		}
@@ -121,10 +126,15 @@ func (c *cell) seal(pulse bool) {
 		return
 	}
 	o.pacer.Sent(s.now)
-	for commands := range slices.Chunk(o.unsent, maxReportCommands) {
-		o.sent = append(o.sent, sentReport{Report: &wire.Report{Id: s.random.Uint64(), Commands: commands}, madeAt: s.now})
+	for len(o.unsent) > 0 && o.sentBytes < maxSentBytes {
+		count, bytes := 0, 0
+		for ; count < len(o.unsent) && bytes < maxReportBytes; count++ {
+			bytes += o.unsent[count].SizeVT()
+		}
+		report := &wire.Report{Id: s.random.Uint64(), Commands: o.unsent[:count:count]}
+		o.sent, o.unsent = append(o.sent, sentReport{Report: report, madeAt: s.now, bytes: bytes}), o.unsent[count:]
+		o.sentBytes += bytes
 	}
-	o.unsent = nil
 }
 
 // journal saves the reports that are overdue, in case this process dies before

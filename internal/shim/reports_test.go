@@ -1,6 +1,8 @@
 package shim_test
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 
 	"unidose/internal/wire"
@@ -113,5 +115,23 @@ func TestALeavingShimSeesItsLastCallThrough(t *testing.T) {
 	}
 	if !r.Drained() {
 		t.Error("it would not stop")
+	}
+}
+
+func TestABacklogOfLargeRepliesIsReportedAPartAtATime(t *testing.T) {
+	const calls = 600
+	r, large := newRig(t), strings.Repeat("x", 64<<10)
+	for number := range uint64(calls) {
+		r.vote(number+1, strconv.FormatUint(number, 10), 1, 2, 3)
+		r.reply(strconv.FormatUint(number, 10), large)
+	}
+	for parts, total := 0, 0; total < calls; parts++ {
+		part := r.replies()
+		if part == 0 || part*len(large) > 5<<20 {
+			t.Fatalf("part %d has %d replies, with %d reported before it", parts, part, total)
+		}
+		total += part
+		r.commit()
+		r.wait(pulse)
 	}
 }
