@@ -113,3 +113,9 @@ message above the frame limit, which broke the connection and was sent again for
 
 Found by reading, while the simulator was written. Pulses that had waited in its sockets looked fresh, so an order
 admitted just then got less than its deadline. A replica now takes no clock from the first pulses after a pause.
+
+## A mover could say that a move was undone, and leave it under way
+
+Found by the simulator, on one seed in about 11,000. A freeze was refused because a call was in doubt, and the doubt
+was settled before the mover looked for the reason. It stopped without undoing the move, which then barred any move to
+another cell. It now undoes the move whenever a freeze is refused.

@@ -41,6 +41,8 @@ func (c *copier) copyAll(ctx context.Context) error {
 			if why := c.look(ctx); why != nil {
 				return why
 			}
+			// The doubt that refused the freeze may be settled by now, with the move still on.
+			return c.giveUp(ctx, c.move, err)
 		}
 		return err
 	}
