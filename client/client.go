@@ -37,6 +37,7 @@ type Options struct {
 
 // Client is safe for use by many goroutines.
 type Client struct {
+	queues        sync.Map // of *queue, by hospital
 	authorization string
 	options       Options
 	directory     atomic.Pointer[directory]

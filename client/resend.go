@@ -44,6 +44,9 @@ type request struct {
 }
 
 func (c *Client) resend(ctx context.Context, r request, out any) error {
+	// A refused request keeps its turn in the queue for as long as it was told to wait.
+	leave := func(refused bool) {}
+	defer func() { leave(false) }()
 	for rounds, backoff := 0, minBackoff; ; rounds, backoff = rounds+1, min(backoff*3/2, maxBackoff) {
 		last, done, err := c.round(ctx, r, rounds)
 		if err != nil {
@@ -52,12 +55,18 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 		if done {
 			return last.decode(out)
 		}
-		wait := backoff
-		if last.HTTP == http.StatusTooManyRequests {
+		wait, overloaded := backoff, last.HTTP == http.StatusTooManyRequests
+		if overloaded {
 			wait = last.retryAfter()
 		}
 		// The random part keeps those who were refused together from returning together.
-		if err := c.pause(ctx, wait+rand.N(wait/2)); err != nil {
+		err = c.pause(ctx, wait+rand.N(wait/2))
+		// An outage that has lasted builds a backlog just as an overload does.
+		if err == nil && (overloaded || backoff == maxBackoff) {
+			leave(true)
+			leave, err = c.queue(hospitalOf(r.Path)).wait(ctx), ctx.Err()
+		}
+		if err != nil {
 			return fmt.Errorf("%w (last attempt: %v)", err, last.decode(nil))
 		}
 	}
