@@ -1,0 +1,28 @@
+"""Holds a record against each promise. It knows the contract and the documents, and none of the product's code."""
+
+from . import answers, calls, failures, reads, serial
+from .evidence import Evidence
+
+# The names are those of docs/promises.md. Each rule yields a sentence for each violation.
+RULES = {
+    "at-most-once": calls.at_most_once,
+    "exactly-once": calls.exactly_once,
+    "no-rollback": calls.no_rollback,
+    "durable": answers.durable,
+    "one-answer": answers.one_answer,
+    "refusals": answers.refusals,
+    "finishes": answers.finishes,
+    "serial": serial.replay,
+    "real-time": serial.real_time,
+    "log-order": serial.log_order,
+    "fresh-records": reads.fresh_records,
+    "fresh-doses": reads.fresh_doses,
+    "no-guess": failures.no_guess,
+    "fair-failure": failures.fair_failure,
+}
+
+
+def judge(record):
+    """Returns the evidence in a record, and each rule's violations."""
+    evidence = Evidence(record)
+    return evidence, {name: list(rule(evidence)) for name, rule in RULES.items()}

@@ -1,0 +1,74 @@
+"""The answers about each order against each other, and against what was left at the end."""
+
+from .claims import ADMITTED, FINAL
+from .evidence import DAY_US, instant_us
+
+FIXED_AT_ADMISSION = ("patient", "cabinet", "drug", "quantity", "ordered_at", "cell", "position")
+
+
+def durable(evidence):
+    """What a client was told is admitted is there after the last fault, once, and unchanged."""
+    for order in evidence.orders.values():
+        if evidence.has_export and _was_admitted(order) and order.exported != [order.record]:
+            yield f"{order}: clients saw {order.record}, but the cells hold {order.exported}"
+
+
+def one_answer(evidence):
+    """Every door and every replica tells one story, and it is of an order that somebody sent."""
+    for order in evidence.ended:
+        if not any(order.is_(claim.attempt["request"]) for claim in order.sendings):
+            yield f"{order}: nobody sent {order.record}"
+        for claim in order.claims:
+            if claim.state in ADMITTED and (flaw := _contradiction(order, claim)):
+                yield f"{order}: {flaw}: {claim.attempt} against {order.record}"
+
+
+def _contradiction(order, claim):
+    record = order.record
+    if claim.attempt["op"] == "order" and not order.is_(claim.attempt["request"]):
+        return "a different order passed for a resend"
+    if claim.state in FINAL and (claim.state, claim.reason) != (record["state"], record.get("reason")):
+        return "two outcomes"
+    if claim.record and claim.state in FINAL and claim.record != record:
+        return "a final record changed"
+    if claim.record and any(claim.record[name] != record[name] for name in FIXED_AT_ADMISSION):
+        return "an admitted order changed"
+    if claim.record and any(record.get("replies", {}).get(system) != reply
+                            for system, reply in claim.record.get("replies", {}).items()):
+        return "an agreed reply changed"
+    return None
+
+
+def refusals(evidence):
+    """A bad order is never admitted, a good one never refused, and an id is taken only by a different order."""
+    for order in evidence.orders.values():
+        for claim in order.claims:
+            attempt = claim.attempt
+            if claim.state == "undocumented":
+                yield f"{order}: an answer that no document describes: {attempt}"
+            elif attempt.get("flaw"):
+                if order.record or claim.state not in ("refused", "unknown"):
+                    yield f"{order}: a bad order was let in: {attempt}"
+            elif claim.state == "refused" and not _has_aged(attempt):
+                yield f"{order}: a good request was refused: {attempt}"
+            elif claim.state == "taken" and (not order.record or order.is_(attempt["request"])):
+                yield f"{order}: was called taken, by no other order: {attempt}"
+
+
+def finishes(evidence):
+    """Once all is mended, every order that was sent ends, unless it was refused."""
+    for order in evidence.orders.values():
+        excused = any(claim.state == "refused" or claim.attempt.get("flaw") for claim in order.sendings)
+        if not order.record and (_was_admitted(order) or order.sendings and not excused):
+            yield f"{order}: never ended"
+    if not any(order.record["state"] == "dispensed" for order in evidence.ended):
+        yield "nothing was dispensed, so the record shows nothing"
+
+
+def _was_admitted(order):
+    return any(claim.state in ADMITTED for claim in order.claims)
+
+
+def _has_aged(attempt):
+    ordered_at = attempt["request"].get("ordered_at")
+    return ordered_at and instant_us(ordered_at) < attempt["end_us"] - DAY_US

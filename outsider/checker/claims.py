@@ -1,0 +1,74 @@
+"""What an answer asserts about one order, whichever door it came through."""
+
+from dataclasses import dataclass
+
+FINAL = {"dispensed", "rejected", "failed"}
+ADMITTED = FINAL | {"pending", "in_doubt", "admitted"}
+REJECTIONS = {"not_on_formulary", "interaction", "dose_limit", "out_of_stock"}
+DISPENSE_STATES = {"in-progress": "pending", "on-hold": "in_doubt", "completed": "dispensed",
+                   "declined": "rejected", "cancelled": "failed"}
+
+
+@dataclass(slots=True)
+class Claim:
+    """state is one of ADMITTED, or absent, taken, refused, unknown, or undocumented."""
+    attempt: dict
+    state: str
+    reason: str | None = None
+    record: dict | None = None
+
+
+def claim_of(attempt):
+    status, door = attempt["http"], attempt.get("door", "json")
+    if status in (0, 307, 429, 503):
+        return Claim(attempt, "unknown")
+    if status in (400, 401, 403, 413, 415):
+        return Claim(attempt, "refused")
+    if status == 404 and attempt["op"] == "get":
+        return Claim(attempt, "absent")
+    read = {"json": _json, "fhir": _fhir}.get(door, _hl7)
+    return Claim(attempt, *read(attempt["op"], status, attempt["body"]))
+
+
+def _json(op, status, body):
+    if status == 422:
+        return ("taken" if "taken" in body["detail"] else "refused",)
+    record = body.get("order", body) if body else {}
+    state = record.get("state")
+    due = {"dispensed": 200, "rejected": 200, "failed": 424, "pending": 202, "in_doubt": 202}
+    if state not in due or status != (200 if op == "get" else due[state]):
+        return ("undocumented",)
+    return state, record.get("reason"), record
+
+
+def _fhir(op, status, body):
+    if op == "get" and status == 200:
+        return DISPENSE_STATES[body["status"]], _code(body.get("statusReasonCodeableConcept"))
+    if status in (200, 201, 202):
+        return ("pending" if status == 202 else "dispensed",)
+    if status not in (422, 424):
+        return ("undocumented",)
+    issue = body["issue"][0]
+    reason = _code(issue.get("details"))
+    if status == 424 or reason in REJECTIONS:
+        return "failed" if status == 424 else "rejected", reason
+    return ("taken" if issue["code"] == "duplicate" else "refused",)
+
+
+def _code(concept):
+    return concept["coding"][0]["code"] if concept else None
+
+
+def _hl7(_op, _status, ack):
+    segments = {line[:3]: line.split("|") for line in ack.split("\r")}
+    code = segments["MSA"][1]
+    reason = segments["ERR"][5] if "ERR" in segments else None
+    if code in ("AA", "CA"):
+        return ("dispensed" if code == "AA" else "admitted",)
+    if code in ("AR", "CR"):
+        return (reason if reason in ("pending", "in_doubt") else "unknown",)
+    if reason in REJECTIONS:
+        return "rejected", reason
+    if reason in ("blocked", "deadline") or reason.endswith("_unavailable"):
+        return "failed", reason
+    return ("taken" if reason == "taken" else "refused",)

@@ -1,0 +1,96 @@
+"""A record, sorted by order."""
+
+import math
+from collections import defaultdict
+from datetime import datetime
+from functools import cached_property
+
+from .claims import ADMITTED, FINAL, claim_of
+
+DAY_US = 24 * 3600 * 10**6
+
+
+def instant_us(rfc3339):
+    return round(datetime.fromisoformat(rfc3339).timestamp() * 10**6)
+
+
+def rank(body):
+    """Where a record or a read stands among its hospital's: positions start afresh with each move."""
+    return body.get("moves", 0), body["position"]
+
+
+class Order:
+    """All that is known of one id. record is the first final record seen, and None if there was none."""
+
+    def __init__(self, key):
+        self.key, self.claims, self.record, self.exported = key, [], None, []
+        self.actions = defaultdict(list)
+
+    def __str__(self):
+        return "/".join(self.key)
+
+    def is_(self, request):
+        """Says whether a request is this order, and not another under the same id."""
+        fields = ("patient", "cabinet", "drug", "quantity")
+        return (all(request[name] == self.record[name] for name in fields)
+                and (not request["ordered_at"] or instant_us(request["ordered_at"]) == self.ordered_us))
+
+    @cached_property
+    def sendings(self):
+        return [claim for claim in self.claims if claim.attempt["op"] == "order"]
+
+    @cached_property
+    def sent_us(self):
+        return min((claim.attempt["start_us"] for claim in self.sendings), default=-math.inf)
+
+    @cached_property
+    def admitted_us(self):
+        return self._first_seen_us(ADMITTED)
+
+    @cached_property
+    def ended_us(self):
+        return self._first_seen_us(FINAL)
+
+    @cached_property
+    def ordered_us(self):
+        return instant_us(self.record["ordered_at"])
+
+    @property
+    def patient(self):
+        return self.key[0], self.record["patient"]
+
+    @property
+    def bin(self):
+        return self.key[0], self.record["cabinet"], self.record["drug"]
+
+    def _first_seen_us(self, states):
+        return min((claim.attempt["end_us"] for claim in self.claims if claim.state in states), default=math.inf)
+
+
+class Evidence:
+    def __init__(self, record):
+        self.setup, self.logs, self.faults = record.setup, record.logs, record.faults
+        self.attempts, self.has_export = record.attempts, record.export is not None
+        self.skew_us = record.setup["skew_us"]
+        self.orders, self.dose_reads = {}, []
+        for attempt in record.attempts:
+            if attempt["op"] != "doses":
+                self.order(attempt["request"]).claims.append(claim_of(attempt))
+            elif attempt["http"] == 200:
+                self.dose_reads.append(attempt)
+        for line in record.export or []:
+            self.order(line).exported.append({name: value for name, value in line.items() if name != "slot"})
+        for system, log in record.logs.items():
+            for line in log:
+                if "request" in line:
+                    self.order(line["request"]).actions[system].append(line)
+        for order in self.orders.values():
+            finals = [claim.record for claim in order.claims if claim.record and claim.state in FINAL]
+            order.record = next(iter(finals + order.exported), None)
+        self.ended = sorted((order for order in self.orders.values() if order.record), key=lambda o: rank(o.record))
+
+    def order(self, fields):
+        key = fields["hospital"], fields["order_id"]
+        if key not in self.orders:
+            self.orders[key] = Order(key)
+        return self.orders[key]

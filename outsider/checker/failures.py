@@ -1,0 +1,64 @@
+"""Out of reach means delayed or refused, and an order fails only for a cause that the contract permits."""
+
+from collections import defaultdict
+
+from .evidence import rank
+from .record import SYSTEMS
+
+# A fault excuses failures for this long after it was mended.
+HEALING_US = 5 * 10**6
+
+
+def no_guess(evidence):
+    """While a cell has no trusted majority, it admits no order and answers no read."""
+    for outage in (fault["outage"] for fault in evidence.faults if "outage" in fault):
+        def inside(attempt):
+            return (attempt.get("cell") == outage["cell"] and outage["start_us"] + evidence.skew_us < attempt["start_us"]
+                    and attempt["end_us"] < outage["end_us"] - evidence.skew_us)
+        for attempt in evidence.attempts:
+            if attempt["op"] != "order" and attempt["http"] in (200, 404) and inside(attempt):
+                yield f"a read was answered without a majority: {attempt}"
+        for order in evidence.ended:
+            if (order.record["cell"] == outage["cell"] and outage["start_us"] + evidence.skew_us < order.sent_us
+                    and order.admitted_us < outage["end_us"] - evidence.skew_us):
+                yield f"{order}: admitted without a majority"
+
+
+def fair_failure(evidence):
+    neighbours = defaultdict(list)
+    for order in evidence.ended:
+        neighbours[order.patient].append(order)
+        neighbours[order.bin].append(order)
+    for order in evidence.ended:
+        if order.record["state"] == "failed":
+            ahead = [other for other in neighbours[order.patient] + neighbours[order.bin]
+                     if rank(other.record) < rank(order.record) and other.ended_us > order.sent_us]
+            if not _has_cause(evidence, order, ahead):
+                yield f"{order}: failed for no permitted cause, between {order.sent_us} and {order.ended_us}: {order.record}"
+
+
+def _has_cause(evidence, order, ahead):
+    reason, troubles = order.record.get("reason"), _troubles(evidence, order)
+    if reason in ("formulary_unavailable", "cabinet_unavailable"):
+        return reason.removesuffix("_unavailable") in troubles
+    if reason == "blocked":
+        doubtful = [order] if evidence.setup["ordering"] == "total" else ahead
+        return any(_troubles(evidence, other) & set(SYSTEMS) for other in doubtful)
+    if reason == "deadline":
+        deadline_us = evidence.setup["deadline_s"] * 10**6
+        waited = order.ended_us - order.sent_us + evidence.skew_us >= deadline_us
+        return waited and (bool(troubles) or _busy_us(order, ahead) >= deadline_us / 2)
+    return False
+
+
+def _troubles(evidence, order):
+    """What was out of reach at some time in an order's life. The loss of a minority excuses nothing."""
+    return set(evidence.setup["lossy"]).union(*(
+        fault["excuses"] for fault in evidence.faults
+        if fault["start_us"] < order.ended_us and order.sent_us < fault["end_us"] + HEALING_US))
+
+
+def _busy_us(order, ahead):
+    """How long the cabinet spent on the orders ahead in the same bin."""
+    return sum(line["latency_ms"] * 1000 for other in set(ahead) if other.bin == order.bin
+               for line in other.actions.get("cabinet", []))

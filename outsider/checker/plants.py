@@ -1,0 +1,164 @@
+"""Violations to plant in a clean record, which show that each rule can fail.
+
+A plant edits the record in place, through the evidence, whose lines are the record's own.
+"""
+
+import pickle
+
+from . import RULES
+from .claims import FINAL
+from .evidence import Evidence
+
+PLANTS = []
+
+
+def missed(record):
+    """Returns the plants that their rule did not catch."""
+    frozen, names = pickle.dumps(record), []
+    for rule, plant in PLANTS:
+        spoiled = pickle.loads(frozen)
+        plant(spoiled, Evidence(spoiled))
+        if not any(RULES[rule](Evidence(spoiled))):
+            names.append(plant.__name__)
+    return names
+
+
+def breaks(rule):
+    return lambda plant: PLANTS.append((rule, plant))
+
+
+def _order(evidence, outcome="dispensed"):
+    return next(o for o in evidence.ended if o.record.get("reason", "dispensed") == outcome and o.sendings)
+
+
+def _claim(evidence, door, op, state):
+    return next((order, claim) for order in evidence.ended for claim in order.claims
+                if (claim.attempt.get("door"), claim.attempt["op"], claim.state) == (door, op, state))
+
+
+def _rewrite(order, **fields):
+    """Changes every copy of a record alike, so that the copies still agree."""
+    for copy in [c.record for c in order.claims if c.record and c.state in FINAL] + order.exported:
+        copy.update(fields)
+
+
+def _later(record, order, **fields):
+    record.attempts.append({"op": "get", "request": order.record, "start_us": order.ended_us + 10**6,
+                            "end_us": order.ended_us + 2 * 10**6} | fields)
+
+
+@breaks("at-most-once")
+def second_dose_under_a_new_call_id(record, evidence):
+    record.logs["cabinet"].append(_order(evidence).actions["cabinet"][0] | {"call": "another"})
+
+
+@breaks("exactly-once")
+def empty_drawer(record, evidence):
+    record.logs["cabinet"].remove(_order(evidence).actions["cabinet"][0])
+
+
+@breaks("exactly-once")
+def guessed_reply(_, evidence):
+    _order(evidence).actions["formulary"][0]["reply"]["ref"] = "another"
+
+
+@breaks("no-rollback")
+def dose_for_no_order(record, evidence):
+    line = _order(evidence).actions["cabinet"][0]
+    record.logs["cabinet"].append(line | {"call": "another", "request": line["request"] | {"order_id": "forgotten"}})
+
+
+@breaks("no-rollback")
+def call_from_a_state_that_was_undone(_, evidence):
+    _order(evidence).actions["cabinet"][0]["request"]["daily_total"] += 1
+
+
+@breaks("durable")
+def acknowledged_and_lost(record, _):
+    record.export.pop(0)
+
+
+@breaks("one-answer")
+def hl7_accepts_a_rejected_order(_, evidence):
+    _claim(evidence, "hl7", "order", "rejected")[1].attempt["body"] = "MSA|AA|1"
+
+
+@breaks("one-answer")
+def fhir_takes_a_different_order_for_a_resend(_, evidence):
+    _claim(evidence, "fhir", "order", "taken")[1].attempt["http"] = 202
+
+
+@breaks("refusals")
+def resend_called_taken(_, evidence):
+    _claim(evidence, "json", "order", "dispensed")[1].attempt.update(http=422, body={"detail": "taken"})
+
+
+@breaks("finishes")
+def order_left_waiting(record, evidence):
+    request = _order(evidence).sendings[0].attempt["request"] | {"order_id": "stuck"}
+    record.attempts.append({"op": "order", "request": request, "start_us": 0, "end_us": 1, "http": 503})
+
+
+@breaks("serial")
+def limit_from_nowhere(_, evidence):
+    _rewrite(_order(evidence, "dose_limit"), reason="interaction")
+
+
+@breaks("serial")
+def dose_not_counted(_, evidence):
+    order = next(o for o in evidence.ended if o.record.get("daily_total", 0) > o.record["quantity"]
+                 and o.record["state"] == "dispensed")
+    _rewrite(order, daily_total=order.record["quantity"])
+
+
+@breaks("real-time")
+def last_order_placed_first(_, evidence):
+    _rewrite(evidence.ended[-1], position=0)
+
+
+@breaks("real-time")
+def doses_from_the_past(record, evidence):
+    order = _order(evidence)
+    _later(record, order, op="doses", http=200, body={"cell": order.record["cell"], "position": 0, "doses": []})
+
+
+@breaks("log-order")
+def bin_out_of_order(record, _):
+    record.logs["register"].reverse()
+
+
+@breaks("fresh-records")
+def not_found_after_the_answer(record, evidence):
+    _later(record, _order(evidence), http=404)
+
+
+@breaks("fresh-records")
+def pending_after_the_answer(record, evidence):
+    order = _order(evidence)
+    _later(record, order, http=200, body=order.record | {"state": "pending"})
+
+
+@breaks("fresh-doses")
+def doses_left_out(_, evidence):
+    next(read for read in evidence.dose_reads if len(read["body"].get("doses", [])) > 2)["body"]["doses"].clear()
+
+
+@breaks("fresh-doses")
+def search_finds_nothing(record, evidence):
+    order = next(o for o in evidence.ended if o.record["state"] == "dispensed" and o.ordered_us > o.sent_us - 10**7)
+    _later(record, order, op="doses", door="fhir", http=200, body={})
+
+
+@breaks("no-guess")
+def served_without_a_majority(record, evidence):
+    order = _order(evidence)
+    outage = {"cell": order.record["cell"], "start_us": order.sent_us - 10**6, "end_us": order.ended_us + 10**6}
+    record.faults.append(outage | {"excuses": [], "outage": outage})
+
+
+@breaks("fair-failure")
+def failed_by_a_minority(record, evidence):
+    order = next(o for o in evidence.ended if any(c.attempt["op"] == "get" and c.record for c in o.claims))
+    record.attempts[:] = [c.attempt for c in order.claims if c.attempt["op"] == "get"]
+    record.faults.clear()
+    _rewrite(order, state="failed", reason="cabinet_unavailable")

@@ -1,0 +1,67 @@
+"""A stale answer is a wrong answer."""
+
+from collections import defaultdict
+
+from .claims import ADMITTED
+from .evidence import DAY_US, instant_us, rank
+from .serial import Frontier
+
+# A dose that turns a day old within this of a read may be listed or not: the cell has its own clock.
+CLOCK_US = 30 * 10**6
+
+
+def fresh_records(evidence):
+    """No answer shows an order less far on than an answer that had come before it was asked for."""
+    finished = _finished_by_cell(evidence) if evidence.setup["ordering"] == "total" else {}
+    for order in evidence.orders.values():
+        agreed = Frontier((c.attempt["end_us"], len(c.record.get("replies", {}))) for c in order.claims if c.record)
+        for claim in order.claims:
+            start_us, is_get = claim.attempt["start_us"] - evidence.skew_us, claim.attempt["op"] == "get"
+            unfinished = claim.state in ("pending", "in_doubt")
+            if claim.state == "absent" and order.admitted_us < start_us:
+                yield f"{order}: not found after it was admitted: {claim.attempt}"
+            elif unfinished and order.ended_us < start_us:
+                yield f"{order}: unfinished after it had ended: {claim.attempt}"
+            elif is_get and claim.record and len(claim.record.get("replies", {})) < agreed.before(start_us, 0):
+                yield f"{order}: a reply went missing: {claim.attempt}"
+            elif claim.state in ADMITTED and claim.attempt["end_us"] + evidence.skew_us < order.sent_us:
+                yield f"{order}: found before it was sent: {claim.attempt}"
+            elif finished and is_get and unfinished and order.record:
+                if finished[order.record["cell"]].before(start_us, 0) > order.record["position"]:
+                    yield f"{order}: unfinished after a later position had ended, under total: {claim.attempt}"
+
+
+def _finished_by_cell(evidence):
+    ends = defaultdict(list)
+    for order in evidence.ended:
+        ends[order.record["cell"]].append((order.ended_us, order.record["position"]))
+    return {cell: Frontier(pairs) for cell, pairs in ends.items()}
+
+
+def fresh_doses(evidence):
+    """A read lists exactly the doses up to its position. real-time holds that position to the clock."""
+    charts = defaultdict(list)
+    for order in evidence.ended:
+        if order.record["state"] == "dispensed":
+            charts[order.patient].append(order)
+    for read in evidence.dose_reads:
+        chart = charts[read["request"]["hospital"], read["request"]["patient"]]
+        listed, due = _fhir_search(read, chart, evidence.skew_us) if read.get("door") == "fhir" else _json(read, chart)
+        may = {order.key[1] for order in due if order.ordered_us > read["start_us"] - DAY_US - CLOCK_US}
+        must = {order.key[1] for order in due if order.ordered_us > read["end_us"] - DAY_US + CLOCK_US}
+        if len(set(listed)) < len(listed) or not must <= set(listed) <= may:
+            yield f"should list {sorted(must)}: {read}"
+
+
+def _json(read, chart):
+    """Returns the ids that a read lists, with None for a dose that is not as ordered, and the orders it should."""
+    true = {(o.key[1], o.record["drug"], o.record["quantity"], o.ordered_us) for o in chart}
+    doses = [(d["order_id"], d["drug"], d["quantity"], instant_us(d["ordered_at"])) for d in read["body"]["doses"]]
+    return [dose[0] if dose in true else None for dose in doses], [o for o in chart if rank(o.record) <= rank(read["body"])]
+
+
+def _fhir_search(read, chart, skew_us):
+    """A search names no position, so it must be a prefix of the chart that has all that had ended."""
+    listed = [entry["resource"]["identifier"][0]["value"] for entry in read["body"].get("entry", [])]
+    reached = [i for i, o in enumerate(chart) if o.key[1] in listed or o.ended_us < read["start_us"] - skew_us]
+    return listed, [o for o in chart[:max(reached, default=-1) + 1] if o.sent_us < read["end_us"] + skew_us]

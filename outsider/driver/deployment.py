@@ -1,0 +1,44 @@
+"""A deployment folder, as `unidose nodes --json` describes it."""
+
+import json
+import ssl
+import subprocess
+import tomllib
+import urllib.request
+
+
+class Deployment:
+    def __init__(self, binary, folder):
+        self.binary, self.folder = str(binary), folder
+        listing = json.loads(self.command("nodes", "--json"))
+        self.config = tomllib.loads((folder / "unidose.toml").read_text())
+        self.token = listing["token"]
+        self.tls = ssl.create_default_context(cafile=listing["ca"])
+        self.nodes = {node["name"]: node for node in listing["nodes"]}
+        self.replicas = [node for node in listing["nodes"] if node["role"] == "replica"]
+        self.cells = sorted({replica["cell"] for replica in self.replicas})
+
+    def command(self, verb, *args):
+        """Runs `unidose VERB DIR ARGS` and returns what it printed."""
+        argv = [self.binary, verb, str(self.folder), *map(str, args)]
+        done = subprocess.run(argv, capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(f"unidose {verb} failed: {done.stderr.strip()}")
+        return done.stdout
+
+    def ask(self, replica, path):
+        """Returns the body of a replica's 200, or None."""
+        request = urllib.request.Request(replica["url"] + path, headers={"Authorization": "Bearer " + self.token})
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls))
+        try:
+            with opener.open(request, timeout=1) as answer:
+                return answer.read()
+        except OSError:
+            return None
+
+    def leader_first(self, cell):
+        """Returns the names of a cell's replicas, with any that says it leads in front."""
+        def follows(replica):
+            return json.loads(self.ask(replica, "/v1/status") or "{}").get("role") != "leader"
+        return [r["name"] for r in sorted((r for r in self.replicas if r["cell"] == cell), key=follows)]

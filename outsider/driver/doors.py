@@ -1,0 +1,99 @@
+"""The three front doors. Each call is one attempt, and returns (HTTP status, body), or (0, None) for no answer."""
+
+import http.client
+import json
+import socket
+import time
+from datetime import datetime, timezone
+
+TIMEOUT_S = 4
+
+
+class Doors:
+    """One client's connections. Not for sharing between threads."""
+
+    def __init__(self, tls):
+        self._tls = tls
+        self._connections = {}
+
+    def send(self, replica, token, door, op, request, wait_s):
+        address = replica["mllp"] if door.startswith("hl7") else replica["url"].removeprefix("https://")
+        try:
+            if door.startswith("hl7"):
+                return self._mllp(address, hl7_message(request, token, enhanced=door == "hl7-enhanced"))
+            method, path, body = (fhir_request if door == "fhir" else json_request)(op, request)
+            headers = {"Authorization": "Bearer " + token, "Prefer": f"wait={wait_s}",
+                       "Content-Type": "application/fhir+json" if door == "fhir" else "application/json"}
+            return self._https(address, method, path, body and json.dumps(body).encode(), headers)
+        except (OSError, http.client.HTTPException):
+            if broken := self._connections.pop(address, None):
+                broken.close()
+            return 0, None
+
+    def close(self):
+        for connection in self._connections.values():
+            connection.close()
+
+    def _https(self, address, method, path, body, headers):
+        if address not in self._connections:
+            self._connections[address] = http.client.HTTPSConnection(address, timeout=TIMEOUT_S, context=self._tls)
+        connection = self._connections[address]
+        connection.request(method, path, body, headers)
+        answer = connection.getresponse()
+        text = answer.read()
+        return answer.status, json.loads(text) if text.startswith(b"{") else None
+
+    def _mllp(self, address, message):
+        """MLLP has no status, so any ACK counts as 200."""
+        if address not in self._connections:
+            host, port = address.rsplit(":", 1)
+            plain = socket.create_connection((host, int(port)), TIMEOUT_S)
+            self._connections[address] = self._tls.wrap_socket(plain, server_hostname=host)
+        connection = self._connections[address]
+        connection.sendall(b"\x0b" + message.encode() + b"\x1c\r")
+        ack = b""
+        while not ack.endswith(b"\x1c\r"):
+            if not (more := connection.recv(65536)):
+                raise ConnectionError("closed before the ACK")
+            ack += more
+        return 200, ack[1:-2].decode()
+
+
+def json_request(op, request):
+    base = "/v1/hospitals/" + request["hospital"]
+    if op == "doses":
+        return "GET", f"{base}/patients/{request['patient']}/doses", None
+    path = f"{base}/orders/{request['order_id']}"
+    if op == "get":
+        return "GET", path, None
+    return "PUT", path, {name: request[name] for name in ("patient", "cabinet", "drug", "quantity", "ordered_at")}
+
+
+def fhir_request(op, request):
+    base = "/fhir/" + request["hospital"]
+    if op == "doses":
+        return "GET", f"{base}/MedicationDispense?patient={request['patient']}", None
+    if op == "get":
+        return "GET", f"{base}/MedicationDispense/{request['order_id']}", None
+    resource = {
+        "resourceType": "MedicationRequest", "status": "active", "intent": "order",
+        "identifier": [{"value": request["order_id"]}],
+        "subject": {"reference": "Patient/" + request["patient"]},
+        "medicationCodeableConcept": {"coding": [{"code": request["drug"]}]},
+        "dispenseRequest": {"performer": {"reference": "Organization/" + request["cabinet"]},
+                            "quantity": {"value": request["quantity"]}},
+    }
+    if request["ordered_at"]:
+        resource["authoredOn"] = request["ordered_at"]
+    return "POST", base + "/MedicationRequest", resource
+
+
+def hl7_message(order, token, enhanced):
+    """Every message has the same MSH-10, which the documents say is no part of an order's identity."""
+    def stamp(unix_s):
+        return datetime.fromtimestamp(unix_s, timezone.utc).strftime("%Y%m%d%H%M%S+0000")
+    dated = stamp(datetime.fromisoformat(order["ordered_at"]).timestamp()) if order["ordered_at"] else ""
+    acks = "|||AL|NE" if enhanced else ""
+    return (f"MSH|^~\\&|outsider|{order['hospital']}|unidose||{stamp(time.time())}|{token}|RDE^O11|1|P|2.5.1{acks}\r"
+            f"PID|1||{order['patient']}\rPV1|1|I|{order['cabinet']}\r"
+            f"ORC|NW|{order['order_id']}|||||||{dated}\rRXE||{order['drug']}||||||||{order['quantity']}\r")

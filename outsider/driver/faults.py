@@ -1,0 +1,174 @@
+"""The faults. Each breaks something, mends it, and leaves a line that says what it may excuse."""
+
+import contextlib
+import json
+import random
+import threading
+import time
+from pathlib import Path
+
+from .record import Journal, now_us
+from .ward import HOSPITALS
+
+SYSTEMS = ["formulary", "cabinet", "billing", "register"]
+# Twice the time for which a shim may be silent before its calls are in doubt.
+NOTICE_S = 2
+
+
+class Faults:
+    def __init__(self, machine, folder, seed):
+        self._machine, self._deployment = machine, machine.deployment
+        self._journal = Journal(folder / "faults.jsonl")
+        self._random = random.Random(seed)
+        self._settles = all(system["settle"] for system in self._deployment.config["system"])
+
+    def inject(self, fault):
+        """Runs a fault given as "method argument...", and waits until the replicas have recovered."""
+        name, *args = fault.split()
+        self._line = {"fault": fault, "start_us": now_us(), "excuses": []}
+        getattr(self, name)(*args)
+        self._machine.await_ready()
+        if not self._settles and (systems := [s for s in SYSTEMS if s in self._line["excuses"]]):
+            self._reconcile(systems)
+        self._journal.write(**self._line, end_us=now_us())
+
+    def crash(self, count, damage="keep"):
+        """Kills the leader and count - 1 others. Up to two come back with the damage done to their disks."""
+        victims = self._replicas()[:int(count)]
+        self._prepare(damage, victims[:2])
+        self._machine.kill(*victims)
+        with self._outage(victims):
+            self._damage(damage, victims[:2])
+            self._linger()
+        self._machine.start(*victims)
+
+    def freeze(self, count, whom="leader"):
+        """Pauses replicas: the leader among them, or only followers, which leaves it leading nobody."""
+        victims = self._replicas()[whom == "followers":][:int(count)]
+        self._machine.pause(*victims)
+        with self._outage(victims):
+            self._linger()
+        self._machine.resume(*victims)
+
+    def blackout(self, damage="keep"):
+        """Reboots a whole cell, and damages the leader's disk and one more."""
+        replicas = self._replicas()
+        self._prepare(damage, replicas[:2])
+        self._machine.kill(*replicas)
+        with self._outage(replicas):
+            self._machine.remove_markers(*replicas)
+            self._damage(damage, replicas[:2])
+            self._machine.start(*replicas[:4])
+            self._linger()
+        self._machine.start(replicas[4])
+
+    def vouch(self):
+        """Reboots a whole cell, and restarts it on three disks, none of them the leader's."""
+        replicas = self._replicas()
+        self._machine.kill(*replicas)
+        with self._outage(replicas):
+            self._machine.remove_markers(*replicas)
+            self._machine.start(*replicas[2:])
+            self._linger()
+        self._deployment.command("vouch", *replicas[2:])
+        self._linger()
+        self._machine.start(*replicas[:2])
+
+    def stale_majority(self):
+        """Three replicas commit orders alone. One returns with an older disk, to the two that missed them."""
+        replicas = self._replicas()
+        holders, old, behind = replicas[:2], replicas[2], replicas[3:]
+        self._machine.back_up(old)
+        self._machine.kill(*behind)
+        self._linger()
+        self._machine.pause(*holders)
+        self._machine.kill(old)
+        with self._outage(replicas):
+            self._machine.roll_back(old)
+            self._machine.start(old, *behind)
+            time.sleep(3)
+        self._machine.resume(*holders)
+
+    def shim(self, system, damage="keep", company=None):
+        """Kills a shim, alone or in the same instant as the leader."""
+        shims = ["shim-" + name for name in self._excuse(system)]
+        victims = shims + (self._replicas()[:1] if company == "leader" else [])
+        self._prepare(damage, shims)
+        self._machine.kill(*victims)
+        self._damage(damage, shims)
+        self._linger()
+        self._machine.start(*victims)
+
+    def hang(self, role, system):
+        """Pauses a shim or a stand-in for longer than it takes to be given up."""
+        victims = [f"{role}-{name}" for name in self._excuse(system)]
+        self._machine.pause(*victims)
+        time.sleep(3.5)
+        self._machine.resume(*victims)
+
+    def restart(self, system, away_s="1"):
+        victims = ["standin-" + name for name in self._excuse(system)]
+        self._machine.kill(*victims)
+        time.sleep(float(away_s))
+        self._machine.start(*victims)
+
+    def move(self, cell, company=None):
+        """Moves the colliding hospitals, in peace or while both cells lose their leaders."""
+        leaders = [self._deployment.leader_first(each)[0] for each in self._deployment.cells if company == "leaders"]
+        killer = threading.Timer(self._random.uniform(0.02, 0.3), self._machine.kill, leaders)
+        killer.start()
+        for hospital in HOSPITALS:
+            self._deployment.command("move", hospital, cell)
+        killer.join()
+        self._machine.start(*leaders)
+
+    def _reconcile(self, systems):
+        """A restart under load leaves doubts of its own, so the second round is made with the shims down."""
+        shims = ["shim-" + system for system in systems]
+        self._void_absent(systems)
+        self._machine.kill(*shims)
+        self._void_absent(systems)
+        self._machine.start(*shims)
+
+    def _void_absent(self, systems):
+        """Follows the runbook: list the doubts, restart the system, and only then read its log."""
+        time.sleep(NOTICE_S)
+        for system in systems:
+            listing, standin = self._deployment.folder / "doubts.json", "standin-" + system
+            listing.write_text(self._deployment.command("doubts", "--system", system, "--json"))
+            self._line["doubts"] = self._line.get("doubts", 0) + len(json.loads(listing.read_text()))
+            self._machine.kill(standin)
+            self._machine.start(standin)
+            log = Path(self._deployment.nodes[standin]["data"], system + ".jsonl")
+            self._deployment.command("reconcile", "--system", system, "--log", log, "--void-absent", listing)
+
+    @contextlib.contextmanager
+    def _outage(self, victims):
+        """Notes a time all through which a cell certainly had no trusted majority."""
+        start_us = now_us() + 50_000  # A signal is delivered after kill(2) returns.
+        yield
+        if len(victims) > 2:
+            self._line["excuses"].append("majority")
+            self._line["outage"] = {"cell": self._deployment.nodes[victims[0]]["cell"],
+                                    "start_us": start_us, "end_us": now_us()}
+
+    def _excuse(self, system):
+        self._line["excuses"] = SYSTEMS[:] if system == "all" else [system]
+        return self._line["excuses"]
+
+    def _replicas(self):
+        leader, *followers = self._deployment.leader_first(self._random.choice(self._deployment.cells))
+        return [leader, *self._random.sample(followers, len(followers))]
+
+    def _prepare(self, damage, names):
+        if damage == "rollback":
+            self._machine.back_up(*names)
+            self._linger()
+
+    def _damage(self, damage, names):
+        if damage != "keep":
+            {"wipe": self._machine.wipe, "rollback": self._machine.roll_back,
+             "reboot": self._machine.remove_markers}[damage](*names)
+
+    def _linger(self):
+        time.sleep(self._random.uniform(1, 2))

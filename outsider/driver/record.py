@@ -1,0 +1,41 @@
+"""The record folder, as the driver writes it. README.md describes its files."""
+
+import json
+import threading
+import time
+
+
+def now_us():
+    return time.time_ns() // 1000
+
+
+class Journal:
+    """A file of JSON lines that many threads append to."""
+
+    def __init__(self, path):
+        self._file = open(path, "a", buffering=1)
+        self._lock = threading.Lock()
+
+    def write(self, **line):
+        with self._lock:
+            self._file.write(json.dumps(line) + "\n")
+
+
+def write_setup(deployment, folder):
+    """Keeps the settings on which the right answers depend."""
+    config = deployment.config
+    standins = {system["name"]: system.get("standin", {}) for system in config["system"]}
+    setup = {
+        "ordering": config["ordering"],
+        "deadline_s": float(config["orders"]["deadline"].removesuffix("s")),
+        "stock": standins["cabinet"].get("stock", 100_000),
+        "lossy": [name for name, standin in standins.items() if standin.get("lost_reply_share")],
+    }
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "setup.json").write_text(json.dumps(setup) + "\n")
+
+
+def write_export(deployment, folder):
+    """Keeps every record that the cells still hold, which shows what survived."""
+    exports = [deployment.command("export", "--cell", cell) for cell in deployment.cells]
+    (folder / "export.jsonl").write_text("".join(exports))

@@ -1,0 +1,108 @@
+"""The scenarios of the whole check, and how one is played on this machine."""
+
+import random
+import re
+import shutil
+import socket
+import subprocess
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .deployment import Deployment
+from .faults import Faults
+from .machine import Machine
+from .record import write_export, write_setup
+from .ward import Ward
+
+WARD_RATE = 250
+
+
+@dataclass
+class Scenario:
+    faults: list
+    rate: int = 300  # Of `unidose load`, in the background.
+    init: list = field(default_factory=list)
+    settings: dict = field(default_factory=dict)
+
+
+# A short deadline lets orders fail within a short fault. Where none may fail, the default stands.
+SHORT = {"deadline": '"5s"'}
+SCENARIOS = {
+    "minority": Scenario(["crash 1", "freeze 1", "crash 2 wipe", "crash 2 rollback", "freeze 2", "crash 2 reboot",
+                          "crash 2", "freeze 2 followers", "crash 1 rollback"], settings={"keep_log_bytes": 1 << 20}),
+    "majority": Scenario(["crash 3", "freeze 3 followers", "blackout", "stale_majority", "blackout wipe",
+                          "blackout rollback", "vouch", "crash 5 rollback"]),
+    "outside": Scenario(["shim cabinet", "shim all wipe leader", "shim all rollback", "hang shim all", "restart all",
+                         "hang standin cabinet", "restart cabinet 7", "restart formulary 7"], settings=SHORT),
+    "bare": Scenario(["crash 1", "shim cabinet wipe leader", "restart all", "hang shim cabinet", "shim all rollback",
+                      "blackout wipe"], settings=SHORT | {"ordered": "false", "settle": "false"}),
+    "total": Scenario(["crash 2 wipe", "shim all wipe leader", "freeze 1", "restart cabinet", "blackout rollback",
+                       "hang shim all", "restart cabinet 7"], init=["--ordering", "total"], settings=SHORT),
+    "moves": Scenario(["move b", "crash 2 wipe", "move a leaders", "shim cabinet wipe", "move b leaders", "blackout",
+                       "move a", "freeze 1", "move b leaders"], init=["--cells", "2"]),
+    "peak": Scenario(["crash 1", "crash 2 wipe", "freeze 1", "shim cabinet wipe leader", "restart cabinet",
+                      "blackout rollback"], rate=3000),
+}
+
+
+def play(scenario, binary, folder, seed):
+    """Plays a scenario in a new deployment under folder, and leaves its record in folder/record."""
+    deployment = _deploy(scenario, binary, folder / "deployment")
+    machine, record = Machine(deployment), folder / "record"
+    write_setup(deployment, record)
+    try:
+        machine.start(*deployment.nodes)
+        machine.await_ready()
+        _attack(scenario, machine, record, seed)
+        write_export(deployment, record)
+    finally:
+        machine.shut_down()
+        for log in (deployment.folder / "data").glob("standin-*/*.jsonl"):
+            shutil.copy(log, record)
+    return record
+
+
+def _attack(scenario, machine, record, seed):
+    deployment = machine.deployment
+    ward, faults = Ward(deployment, record, WARD_RATE, seed), Faults(machine, record, seed)
+    argv = [deployment.binary, "load", deployment.folder, "--rate", str(scenario.rate), "--duration", "1h",
+            "--until-eof", "--seed", str(seed), "--history", record / "history-load.jsonl"]
+    with open(deployment.folder / "load.log", "w") as log, \
+            subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=log, stderr=log) as load:
+        ward.start()
+        try:
+            for fault in scenario.faults:
+                time.sleep(1.5)
+                faults.inject(fault)
+            time.sleep(2)
+        except BaseException:
+            load.kill()
+            raise
+        finally:
+            load.stdin.close()
+            ward.finish()
+
+
+def _deploy(scenario, binary, folder):
+    subprocess.run([binary, "init", folder, "--base-port", str(_free_ports(200)), *scenario.init],
+                   check=True, capture_output=True)
+    config = Path(folder, "unidose.toml")
+    text = config.read_text()
+    for name, value in ({"stock": 60} | scenario.settings).items():
+        text, count = re.subn(rf"(?m)^( *{name} = ).*$", rf"\g<1>{value}", text)
+        assert count, f"unidose.toml has no {name}"
+    config.write_text(text)
+    return Deployment(binary, folder)
+
+
+def _free_ports(count):
+    """Returns the first of a run of free ports, below those that the kernel hands out."""
+    while True:
+        base = random.randrange(10_000, 32_000, count)
+        try:
+            for port in range(base, base + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base
+        except OSError:
+            continue
