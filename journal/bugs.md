@@ -119,3 +119,10 @@ admitted just then got less than its deadline. A replica now takes no clock from
 Found by the simulator, on one seed in about 11,000. A freeze was refused because a call was in doubt, and the doubt
 was settled before the mover looked for the reason. It stopped without undoing the move, which then barred any move to
 another cell. It now undoes the move whenever a freeze is refused.
+
+## An order could fail before its deadline
+
+Found by `outsider/run`: 30 orders ended `deadline` up to 29 ms before it had passed on the client's clock. An order is
+dated by the cell's last tick, which may be 100 ms old and was made from pulses that were older still. The deadline in the
+log is now half a second longer than the configured one, where retention leaves room for that.
+`TestNoOrderFailsBeforeItsDeadline` holds it.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"unidose/internal/pace"
 	"unidose/internal/wire"
 )
@@ -84,6 +86,18 @@ func (r *Replica) lead() {
 	if tick {
 		l.tickAt = r.now + TickInterval
 	}
+}
+
+// allowingForLag makes the deadline a lower bound on a real clock. It lengthens
+// it only as far as retention still covers every dose that an order can count.
+func allowingForLag(s *wire.Settings) *wire.Settings {
+	spareMS := s.GetRetentionMs() - (2*s.GetWindowMs() + s.GetAheadMs() + s.GetDeadlineMs())
+	if spareMS <= 0 {
+		return s
+	}
+	s = proto.CloneOf(s)
+	s.DeadlineMs += min(timeLag.Milliseconds(), spareMS)
+	return s
 }
 
 // medianClockMS returns zero unless three replicas have given the time lately.

@@ -27,6 +27,9 @@ const (
 
 	// TickInterval is how often a leader puts the time into the log.
 	TickInterval = 100 * time.Millisecond
+	// timeLag is how far the cell's time may be behind when it dates an order: a
+	// tick, and the delay of the pulses that the tick was made from.
+	timeLag = 5 * TickInterval
 )
 
 // Config is what a replica is told when it starts.
@@ -95,6 +98,7 @@ type Replica struct {
 // New starts a replica from its disk.
 func New(config Config, saved Saved) (*Replica, error) {
 	r := &Replica{Config: config, disk: saved.Disk, random: rand.New(rand.NewPCG(config.Life, config.ID))}
+	r.Settings = allowingForLag(config.Settings)
 	var err error
 	if r.log, err = openLog(saved); err != nil {
 		return nil, err
