@@ -71,8 +71,8 @@ func reaches(t *testing.T, from, to string) bool {
 
 func TestImportsPointDown(t *testing.T) {
 	const (
-		provingGround = " audit bench chaos cluster demo load sim standin waits engine/enginetest wire/wiretest"
-		frontDoors    = " api console desk server"
+		provingGround = " audit bench chaos cluster demo direct load sim standin waits engine/enginetest wire/wiretest"
+		frontDoors    = " api console desk fhir hl7 server"
 	)
 	for importers, forbidden := range map[string]string{
 		"server shimd":                   provingGround,

@@ -30,7 +30,7 @@ func (w *world) healThree() (healed bool) {
 	healing := w.allBut(processesOf(left...)...)
 	for _, p := range healing {
 		// All three votes are needed now, and a wrong one stands until a restart.
-		if r, ok := p.program.(*replicaNode); ok && r.hasLied {
+		if r, ok := p.program.(*replicaNode); ok && r.wrongVoteStands {
 			r.crash()
 		}
 	}

@@ -43,12 +43,15 @@ type replicaNode struct {
 	lying        bool
 	// hasLied excuses its wrong votes, and hasJumped its view of an order's date.
 	hasLied, hasJumped bool
+	// wrongVoteStands says that this life has sent one, which it will never take back.
+	wrongVoteStands bool
 	// tampered says that a scenario has changed its state, so it should diverge.
 	tampered bool
 }
 
 func (r *replicaNode) boot() {
 	w := r.w
+	r.wrongVoteStands = false
 	core, err := replica.New(replica.Config{
 		ID: r.id, Cell: r.cell.name, Rules: pharmacy.Rules{}, Settings: w.setup.settings(), Placement: w.placement(), Life: w.random.Uint64(),
 		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
@@ -90,8 +93,8 @@ func (r *replicaNode) flush() {
 	}
 	for _, out := range effects.Shims {
 		shim := r.w.shim(out.To)
-		if r.lying {
-			out.Message.Votes = falsify(out.Message.Votes)
+		if r.lying && len(out.Message.Votes) > 0 {
+			out.Message.Votes, r.wrongVoteStands = falsify(out.Message.Votes), true
 		}
 		send(r.process, shim.process, out.Message, func(m *wire.ToShim) { shim.core.FromReplica(r.cell.index, r.id, m) })
 	}
