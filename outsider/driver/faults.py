@@ -42,12 +42,13 @@ class Faults:
             self._linger()
         self._machine.start(*victims)
 
-    def freeze(self, count, whom="leader"):
+    def freeze(self, count, whom="leader", more_s="0"):
         """Pauses replicas: the leader among them, or only followers, which leaves it leading nobody."""
         victims = self._replicas()[whom == "followers":][:int(count)]
         self._machine.pause(*victims)
         with self._outage(victims):
             self._linger()
+            time.sleep(float(more_s))
         self._machine.resume(*victims)
 
     def blackout(self, damage="keep"):
