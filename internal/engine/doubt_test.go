@@ -128,12 +128,14 @@ func TestAFormularyCallThatStaysInDoubtFailsItsOrder(t *testing.T) {
 	c := et.New(t)
 	c.Open("formulary", et.Neither)
 	c.Offer(c.Order("o1", "ann", "aspirin"))
+	c.WantSent("formulary", "o1")
 	c.TimeOut()
 	c.Want("o1", "in_doubt")
 	c.TimeOut() // A late reply gets as long again, and the next tick gives up.
 	c.Want("o1", "in_doubt")
 	c.Tick(0)
 	c.Want("o1", "failed formulary_unavailable")
+	c.WantSent("formulary")
 	c.Reply("formulary", "o1", et.Free)
 	c.WantSent("cabinet")
 }
