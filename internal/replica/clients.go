@@ -149,6 +149,10 @@ func (r *Replica) answer(answer Answer) {
 		r.clients.waiting.Release(request.Group)
 	}
 	request.answered, answer.Created = true, request.created
+	if g := r.applier.lastGuess(); g != nil && !answer.Unavailable {
+		g.answers = append(g.answers, answer)
+		return
+	}
 	r.effects.Answers = append(r.effects.Answers, answer)
 }
 
@@ -236,4 +240,5 @@ func (r *Replica) cancelAll() {
 	for _, request := range waiting {
 		r.Cancel(request)
 	}
+	r.withdrawAnswers()
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -121,7 +122,7 @@ func (n *Node) openCore() error {
 			MaxInFlight: uint32(d.Orders.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
 		},
 		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
-		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
+		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(), Speculate: os.Getenv("UNIDOSE_SPECULATE") == "1",
 	}, saved)
 	if err != nil {
 		return errors.Join(err, n.store.Condemn(err), n.store.Close())
