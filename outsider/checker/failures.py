@@ -39,8 +39,11 @@ def fair_failure(evidence):
 
 def _has_cause(evidence, order, ahead):
     reason, troubles = order.record.get("reason"), _troubles(evidence, order)
-    if reason in ("formulary_unavailable", "cabinet_unavailable"):
-        return reason.removesuffix("_unavailable") in troubles
+    listing = order.record.get("replies", {}).get("formulary", {})
+    needs = {"formulary": True, "cabinet": listing.get("listed"),
+             "billing": listing.get("price_cents"), "register": listing.get("controlled")}
+    if any(reason == system + "_unavailable" and needs[system] for system in troubles & set(SYSTEMS)):
+        return True
     if reason == "blocked":
         doubtful = [order] if evidence.setup["ordering"] == "total" else ahead
         return any(_troubles(evidence, other) & set(SYSTEMS) for other in doubtful)

@@ -36,6 +36,7 @@ SCENARIOS = {
     "outside": Scenario(["shim cabinet", "shim all wipe leader", "shim all rollback", "hang shim all", "restart all",
                          "hang standin cabinet", "restart cabinet 7", "restart formulary 7", "freeze 5 leader 5"],
                         settings=SHORT),
+    "ledgers": Scenario(["restart billing 7", "restart register 7"], settings=SHORT),
     "bare": Scenario(["crash 1", "shim cabinet wipe leader", "restart all", "hang shim cabinet", "shim all rollback",
                       "blackout wipe"], settings=SHORT | {"ordered": "false", "settle": "false"}),
     "total": Scenario(["crash 2 wipe", "shim all wipe leader", "freeze 1", "restart cabinet", "blackout rollback",
