@@ -45,7 +45,7 @@ and is no error. The default row is peak.
 	flags.Uint64Var(&f.Seed, "seed", 0, "repeat the traffic and latencies of an earlier run (default: a fresh seed a row)")
 	flags.IntVar(&f.Orders, "orders", 14_000_000, "how many orders the row stored preloads")
 	flags.Float64Var(&f.PreloadRate, "preload-rate", 15_000, "how fast it does so, in orders a second")
-	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total, or the rivals serial or round-robin")
+	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
 	flags.IntVar(&f.Connections, "connections", 4, "connections to each replica")
 	flags.StringVar(&f.Binary, "binary", "", "run the replicas, shims and init from the build at `PATH`")
 	flags.StringVar(&f.ProfileDir, "profile", "", "write a CPU profile of each node's whole life into `DIR`")

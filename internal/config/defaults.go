@@ -6,9 +6,6 @@ import "time"
 const (
 	OrderingLanes = "lanes"
 	OrderingTotal = "total"
-	// These two are rivals to measure against. See journal/ordering.md.
-	OrderingSerial     = "serial"
-	OrderingRoundRobin = "round-robin"
 )
 
 // SystemNames returns the outside systems that every deployment has, in the

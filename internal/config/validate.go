@@ -30,8 +30,8 @@ const (
 func (d *Deployment) Validate() error {
 	v := validator{owners: map[string]string{}}
 	v.name("id", d.ID)
-	v.require(d.Ordering == OrderingLanes || d.Ordering == OrderingTotal || d.Ordering == OrderingSerial || d.Ordering == OrderingRoundRobin,
-		"ordering: %q is not %q, %q, %q or %q", d.Ordering, OrderingLanes, OrderingTotal, OrderingSerial, OrderingRoundRobin)
+	v.require(d.Ordering == OrderingLanes || d.Ordering == OrderingTotal,
+		"ordering: %q is neither %q nor %q", d.Ordering, OrderingLanes, OrderingTotal)
 	v.require(minKeepLogBytes <= d.KeepLogBytes && d.KeepLogBytes <= maxKeepLogBytes,
 		"keep_log_bytes: %d is not between %d and %d", d.KeepLogBytes, minKeepLogBytes, maxKeepLogBytes)
 	v.orders(d.Orders)

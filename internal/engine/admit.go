@@ -146,9 +146,6 @@ func (e *Engine) enter(saved *wire.Task, program Program, plan Plan) {
 	e.tasks.Load(task.Position, task)
 	e.byName[taskName{task.Group, task.Id}] = task
 	e.share.Take(task.Group)
-	if task.Turn != 0 {
-		e.ring.Set(task.Turn, task)
-	}
 
 	if task.HoldsSubject {
 		e.join(subjectLane(task.Group, plan.Subject), &task.subject, task, nil)

@@ -36,8 +36,6 @@ type Engine struct {
 	lanes  map[laneName]*lane
 	share  fair.Share
 	woken  btree.Map[uint64, *Task]
-	// ring has the tasks that wait for a turn, by Turn.
-	ring btree.Map[uint64, *Task]
 	// oldest is the next record to expire, once it has been read.
 	oldest struct {
 		record  *wire.Task
@@ -106,7 +104,7 @@ func (e *Engine) Err() error { return e.table.err }
 // so it changes only while there are no tasks.
 func (e *Engine) configure(settings *wire.Settings) {
 	if e.tasks.Len() > 0 {
-		settings.Total, settings.Schedule = e.state.Settings.Total, e.state.Settings.Schedule
+		settings.Total = e.state.Settings.Total
 	}
 	e.state.Settings = settings
 	// Limits may have risen.

@@ -36,21 +36,17 @@ func FuzzCommand(f *testing.F) {
 // takes them through states that no scenario thought of.
 func FuzzRestoringMidFlightChangesNothing(f *testing.F) {
 	for seed := range uint64(20) {
-		for schedule := range uint8(len(wire.Settings_Schedule_name)) {
-			f.Add(seed, schedule)
-		}
+		f.Add(seed)
 	}
 	replies := map[string][]string{
 		"formulary": {et.Free, et.Controlled, et.Clashing, et.Unlisted},
 		"cabinet":   {et.Released, et.Released, et.Empty},
 		"billing":   {et.Done}, "register": {et.Done},
 	}
-	f.Fuzz(func(t *testing.T, seed uint64, schedule uint8) {
+	f.Fuzz(func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
-		c := et.New(t, func(s *wire.Settings) {
-			s.Total, s.MaxInFlight, s.Schedule = seed%4 == 0, 24, wire.Settings_Schedule(schedule)
-		})
+		c := et.New(t, func(s *wire.Settings) { s.Total, s.MaxInFlight = seed%4 == 0, 24 })
 		type call struct {
 			system string
 			*wire.Vote

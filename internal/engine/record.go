@@ -26,7 +26,6 @@ func (e *Engine) end(task *Task) {
 	e.tasks.Delete(task.Position)
 	delete(e.byName, taskName{task.Group, task.Id})
 	e.share.Release(task.Group)
-	task.passTurn()
 	e.ended = append(e.ended, Ended{task.Position, record})
 }
 

@@ -131,15 +131,10 @@ func (t *Task) run() {
 		return
 	}
 	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
-	if !t.takeTurn() {
-		return
-	}
 	if outcome := t.program.Run(t); outcome != Waiting {
 		t.decide(outcome)
 	} else if t.hopeless != nil && t.canFail() {
 		t.decide(t.hopeless.unavailable())
-	} else {
-		t.yield()
 	}
 }
 
@@ -148,7 +143,6 @@ func (t *Task) decide(outcome Outcome) {
 	e := t.engine
 	t.Result, t.Reason = outcome.Result, outcome.Reason
 	t.LeaveSubject()
-	t.leaveRing()
 	for i := range t.calls {
 		call := &t.calls[i]
 		call.system.waiters.Delete(t.Position)

@@ -54,11 +54,6 @@ type Node struct {
 	logged replica.Status
 }
 
-var schedules = map[string]wire.Settings_Schedule{
-	config.OrderingSerial:     wire.Settings_SERIAL,
-	config.OrderingRoundRobin: wire.Settings_ROUND_ROBIN,
-}
-
 var errStopped = errors.New("the replica was stopped")
 
 // StoreOptions says where the named replica's disk is.
@@ -122,7 +117,6 @@ func (n *Node) openCore() error {
 		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Placement: founding, Life: rand.Uint64(),
 		Settings: &wire.Settings{
 			Total:    d.Ordering == config.OrderingTotal,
-			Schedule: schedules[d.Ordering],
 			WindowMs: d.Orders.Window.Milliseconds(), AheadMs: d.Orders.Ahead.Milliseconds(),
 			DeadlineMs: d.Orders.Deadline.Milliseconds(), RetentionMs: d.Orders.Retention.Milliseconds(),
 			MaxInFlight: uint32(d.Orders.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,

@@ -23,56 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Schedule says when a task that its lanes don't hold up may run.
-type Settings_Schedule int32
-
-const (
-	Settings_AT_ONCE     Settings_Schedule = 0
-	Settings_SERIAL      Settings_Schedule = 1
-	Settings_ROUND_ROBIN Settings_Schedule = 2
-)
-
-// Enum value maps for Settings_Schedule.
-var (
-	Settings_Schedule_name = map[int32]string{
-		0: "AT_ONCE",
-		1: "SERIAL",
-		2: "ROUND_ROBIN",
-	}
-	Settings_Schedule_value = map[string]int32{
-		"AT_ONCE":     0,
-		"SERIAL":      1,
-		"ROUND_ROBIN": 2,
-	}
-)
-
-func (x Settings_Schedule) Enum() *Settings_Schedule {
-	p := new(Settings_Schedule)
-	*p = x
-	return p
-}
-
-func (x Settings_Schedule) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Settings_Schedule) Descriptor() protoreflect.EnumDescriptor {
-	return file_log_proto_enumTypes[0].Descriptor()
-}
-
-func (Settings_Schedule) Type() protoreflect.EnumType {
-	return &file_log_proto_enumTypes[0]
-}
-
-func (x Settings_Schedule) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Settings_Schedule.Descriptor instead.
-func (Settings_Schedule) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1, 0}
-}
-
 // Entry is the payload of one Raft entry. Its fields apply in this order.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -163,7 +113,6 @@ type Settings struct {
 	RetentionMs   int64                  `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	MaxInFlight   uint32                 `protobuf:"varint,6,opt,name=max_in_flight,json=maxInFlight,proto3" json:"max_in_flight,omitempty"`
 	CallTicks     uint32                 `protobuf:"varint,7,opt,name=call_ticks,json=callTicks,proto3" json:"call_ticks,omitempty"`
-	Schedule      Settings_Schedule      `protobuf:"varint,15,opt,name=schedule,proto3,enum=unidose.Settings_Schedule" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,13 +194,6 @@ func (x *Settings) GetCallTicks() uint32 {
 		return x.CallTicks
 	}
 	return 0
-}
-
-func (x *Settings) GetSchedule() Settings_Schedule {
-	if x != nil {
-		return x.Schedule
-	}
-	return Settings_AT_ONCE
 }
 
 // Proposal is one replica's batch of commands. It takes effect only if its seq
@@ -913,7 +855,7 @@ const file_log_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12/\n" +
-	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\"\xcd\x02\n" +
+	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\"\xdf\x01\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\bR\x05total\x12\x1b\n" +
 	"\twindow_ms\x18\x02 \x01(\x03R\bwindowMs\x12\x19\n" +
@@ -923,13 +865,7 @@ const file_log_proto_rawDesc = "" +
 	"\fretention_ms\x18\x05 \x01(\x03R\vretentionMs\x12\"\n" +
 	"\rmax_in_flight\x18\x06 \x01(\rR\vmaxInFlight\x12\x1d\n" +
 	"\n" +
-	"call_ticks\x18\a \x01(\rR\tcallTicks\x126\n" +
-	"\bschedule\x18\x0f \x01(\x0e2\x1a.unidose.Settings.ScheduleR\bschedule\"4\n" +
-	"\bSchedule\x12\v\n" +
-	"\aAT_ONCE\x10\x00\x12\n" +
-	"\n" +
-	"\x06SERIAL\x10\x01\x12\x0f\n" +
-	"\vROUND_ROBIN\x10\x02\"x\n" +
+	"call_ticks\x18\a \x01(\rR\tcallTicks\"x\n" +
 	"\bProposal\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x10\n" +
@@ -992,42 +928,39 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_log_proto_goTypes = []any{
-	(Settings_Schedule)(0), // 0: unidose.Settings.Schedule
-	(*Entry)(nil),          // 1: unidose.Entry
-	(*Settings)(nil),       // 2: unidose.Settings
-	(*Proposal)(nil),       // 3: unidose.Proposal
-	(*Command)(nil),        // 4: unidose.Command
-	(*Admit)(nil),          // 5: unidose.Admit
-	(*Reply)(nil),          // 6: unidose.Reply
-	(*OpenEpoch)(nil),      // 7: unidose.OpenEpoch
-	(*CloseEpoch)(nil),     // 8: unidose.CloseEpoch
-	(*Forwarded)(nil),      // 9: unidose.Forwarded
-	(*Resolve)(nil),        // 10: unidose.Resolve
-	(*Placement)(nil),      // 11: unidose.Placement
-	(*MoveStep)(nil),       // 12: unidose.MoveStep
+	(*Entry)(nil),      // 0: unidose.Entry
+	(*Settings)(nil),   // 1: unidose.Settings
+	(*Proposal)(nil),   // 2: unidose.Proposal
+	(*Command)(nil),    // 3: unidose.Command
+	(*Admit)(nil),      // 4: unidose.Admit
+	(*Reply)(nil),      // 5: unidose.Reply
+	(*OpenEpoch)(nil),  // 6: unidose.OpenEpoch
+	(*CloseEpoch)(nil), // 7: unidose.CloseEpoch
+	(*Forwarded)(nil),  // 8: unidose.Forwarded
+	(*Resolve)(nil),    // 9: unidose.Resolve
+	(*Placement)(nil),  // 10: unidose.Placement
+	(*MoveStep)(nil),   // 11: unidose.MoveStep
 }
 var file_log_proto_depIdxs = []int32{
-	2,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	11, // 1: unidose.Entry.placement:type_name -> unidose.Placement
-	3,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
-	0,  // 3: unidose.Settings.schedule:type_name -> unidose.Settings.Schedule
-	4,  // 4: unidose.Proposal.commands:type_name -> unidose.Command
-	5,  // 5: unidose.Command.admit:type_name -> unidose.Admit
-	6,  // 6: unidose.Command.reply:type_name -> unidose.Reply
-	7,  // 7: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	8,  // 8: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	9,  // 9: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	10, // 10: unidose.Command.resolve:type_name -> unidose.Resolve
-	12, // 11: unidose.Command.move:type_name -> unidose.MoveStep
-	6,  // 12: unidose.Resolve.reply:type_name -> unidose.Reply
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
+	10, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	2,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
+	3,  // 3: unidose.Proposal.commands:type_name -> unidose.Command
+	4,  // 4: unidose.Command.admit:type_name -> unidose.Admit
+	5,  // 5: unidose.Command.reply:type_name -> unidose.Reply
+	6,  // 6: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	7,  // 7: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	8,  // 8: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	9,  // 9: unidose.Command.resolve:type_name -> unidose.Resolve
+	11, // 10: unidose.Command.move:type_name -> unidose.MoveStep
+	5,  // 11: unidose.Resolve.reply:type_name -> unidose.Reply
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1051,14 +984,13 @@ func file_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      0,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_log_proto_goTypes,
 		DependencyIndexes: file_log_proto_depIdxs,
-		EnumInfos:         file_log_proto_enumTypes,
 		MessageInfos:      file_log_proto_msgTypes,
 	}.Build()
 	File_log_proto = out.File

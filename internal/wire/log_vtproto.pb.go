@@ -93,9 +93,6 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if this.CallTicks != that.CallTicks {
 		return false
 	}
-	if this.Schedule != that.Schedule {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -621,11 +618,6 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Schedule != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Schedule))
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.CallTicks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallTicks))
@@ -1359,9 +1351,6 @@ func (m *Settings) SizeVT() (n int) {
 	if m.CallTicks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallTicks))
 	}
-	if m.Schedule != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Schedule))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2000,25 +1989,6 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CallTicks |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Schedule", wireType)
-			}
-			m.Schedule = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Schedule |= Settings_Schedule(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3774,25 +3744,6 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CallTicks |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Schedule", wireType)
-			}
-			m.Schedule = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Schedule |= Settings_Schedule(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

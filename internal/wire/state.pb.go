@@ -469,9 +469,7 @@ type Task struct {
 	Superseded bool `protobuf:"varint,21,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The version of its group's home when it was admitted. A group's tasks are in
 	// serial order by this, and then by position.
-	Moves uint64 `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
-	// Unless zero, its place in the round under round-robin.
-	Turn          uint64 `protobuf:"varint,30,opt,name=turn,proto3" json:"turn,omitempty"`
+	Moves         uint64 `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,13 +619,6 @@ func (x *Task) GetSuperseded() bool {
 func (x *Task) GetMoves() uint64 {
 	if x != nil {
 		return x.Moves
-	}
-	return 0
-}
-
-func (x *Task) GetTurn() uint64 {
-	if x != nil {
-		return x.Turn
 	}
 	return 0
 }
@@ -1005,7 +996,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xf1\x03\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xdd\x03\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -1027,8 +1018,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x15 \x01(\bR\n" +
 	"superseded\x12\x14\n" +
-	"\x05moves\x18\x16 \x01(\x04R\x05moves\x12\x12\n" +
-	"\x04turn\x18\x1e \x01(\x04R\x04turn\"\xc1\x02\n" +
+	"\x05moves\x18\x16 \x01(\x04R\x05moves\"\xc1\x02\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +

@@ -310,9 +310,6 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.Moves != that.Moves {
 		return false
 	}
-	if this.Turn != that.Turn {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -825,13 +822,6 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Turn != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turn))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.Moves != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Moves))
@@ -1451,9 +1441,6 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.Moves != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Moves))
-	}
-	if m.Turn != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Turn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2907,25 +2894,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Moves |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
-			}
-			m.Turn = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Turn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4997,25 +4965,6 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Moves |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
-			}
-			m.Turn = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Turn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
