@@ -10,19 +10,8 @@ import (
 // Restore returns the engine that Save described, over the disk that holds all
 // the writes up to that Save. With nothing saved it returns a new cell's.
 func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
-	return restore(cell, rules, &table{disk: disk}, saved)
-}
-
-// Rewind returns the engine as it was at its last Save or Restore, which saved
-// must be from. This one may not be used again.
-func (e *Engine) Rewind(saved []byte) (*Engine, error) {
-	e.table.layers = e.table.layers[:len(e.table.layers)-1]
-	return restore(e.cell, e.rules, e.table, saved)
-}
-
-func restore(cell string, rules Rules, table *table, saved []byte) (*Engine, error) {
 	e := &Engine{
-		cell: cell, rules: rules, table: table, state: &wire.EngineState{},
+		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{},
 		byName: map[taskName]*Task{}, bound: boundCalls{byID: map[string]*call{}}, lanes: map[laneName]*lane{},
 	}
 	e.table.openLayer(0)

@@ -17,14 +17,10 @@ const (
 	maxUnwritten = 8
 )
 
-// applier feeds entries to the engine. Unless it speculates they are committed, so
-// no call and no answer can come from state that is later undone.
+// applier feeds committed entries to the engine, and never any other. That is
+// why no call and no answer can come from state that is later undone.
 type applier struct {
 	index uint64
-	// guesses has the last entries up to index, and newest is the checkpoint before.
-	guesses []guess
-	newest  *wire.Checkpoint
-	rewinds int
 	// seqs has the last proposal to take effect from each replica.
 	seqs [Size + 1]uint64
 	// freshUntil passes when no tick has been applied for too long.
@@ -39,34 +35,27 @@ type applier struct {
 }
 
 func (r *Replica) apply() {
-	r.reviewGuesses()
-	a, from, limit := &r.applier, r.applier.index, r.applyLimit()
-	for bytes := 0; a.index < limit && len(a.unwritten) < maxUnwritten && r.effects.Stop == nil; {
+	a, from := &r.applier, r.applier.index
+	for bytes := 0; a.index < r.status.GetCommit() && len(a.unwritten) < maxUnwritten && r.effects.Stop == nil; {
 		if bytes > maxApplyBytes {
 			r.effects.More = true
 			break
 		}
 		entry := r.log.slice(a.index+1, a.index+1)[0]
-		if !r.applyEntry(entry) {
-			break
-		}
+		r.applyEntry(entry)
 		bytes += len(entry.Data) + entryOverheadBytes
 	}
-	r.retryOvertaken()
 	if a.index > from {
+		r.retryOvertaken()
 		r.retryReads()
 	}
 }
 
-func (r *Replica) applyEntry(logged *raftpb.Entry) (applied bool) {
-	entry, id := &wire.Entry{}, entryID{logged.GetTerm(), logged.GetIndex()}
-	if err := entry.UnmarshalVT(logged.Data); err != nil {
-		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrDamaged, id.index, err)
-		return false
-	}
-	committed := id.index <= r.status.GetCommit()
-	if !committed && !r.beginGuess(id, entry) {
-		return false
+func (r *Replica) applyEntry(committed *raftpb.Entry) {
+	entry := &wire.Entry{}
+	if err := entry.UnmarshalVT(committed.Data); err != nil {
+		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrDamaged, committed.GetIndex(), err)
+		return
 	}
 	r.engine.Begin(entry)
 	for _, proposal := range entry.Proposals {
@@ -76,17 +65,14 @@ func (r *Replica) applyEntry(logged *raftpb.Entry) (applied bool) {
 		r.answerWatchers(ended)
 	}
 
-	r.applier.index = id.index
-	if entry.TickMs != 0 && committed {
-		r.refresh()
+	r.applier.index = committed.GetIndex()
+	if entry.TickMs != 0 {
+		r.applier.freshUntil = r.now + stallElections*r.Election
 		if r.engine.Ticks()%checkpointTicks == 0 {
-			r.checkpoint(id)
+			r.checkpoint(entryID{committed.GetTerm(), committed.GetIndex()})
 		}
 	}
-	return true
 }
-
-func (r *Replica) refresh() { r.applier.freshUntil = r.now + stallElections*r.Election }
 
 func (r *Replica) applyProposal(proposal *wire.Proposal) {
 	ours := proposal.Replica == r.ID && proposal.Life == r.Life
@@ -120,13 +106,7 @@ func (r *Replica) applyItem(item item, commands []*wire.Command) {
 	r.retire(item)
 	if item.request != nil {
 		r.proceed(item.request, receipt)
-	} else if g := r.applier.lastGuess(); g != nil {
-		g.reports = append(g.reports, item)
 	} else {
-		r.acknowledge(item)
+		item.shim.committed = append(item.shim.committed, item.report.Id)
 	}
-}
-
-func (r *Replica) acknowledge(item item) {
-	item.shim.committed = append(item.shim.committed, item.report.Id)
 }

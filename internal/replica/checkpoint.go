@@ -29,8 +29,10 @@ func (r *Replica) checkpoint(id entryID) {
 	a.digests = append(a.digests, &wire.Digest{Index: id.index, Value: digest})
 	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
 	a.unwritten = append(a.unwritten, id)
-	a.newest = &wire.Checkpoint{Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved}
-	r.effects.Checkpoints = append(r.effects.Checkpoints, CheckpointWrite{Checkpoint: a.newest, Writes: writes})
+	r.effects.Checkpoints = append(r.effects.Checkpoints, CheckpointWrite{
+		Checkpoint: &wire.Checkpoint{Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved},
+		Writes:     writes,
+	})
 }
 
 // chain makes a difference at any time show in every later digest.
@@ -65,19 +67,12 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	r.resume(restored, checkpoint)
+	r.engine = restored
 	a := &r.applier
-	a.unwritten = nil
+	a.index, a.unwritten = checkpoint.GetIndex(), nil
 	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest()}}
-	return nil
-}
-
-// resume goes on from an engine that is at the checkpoint.
-func (r *Replica) resume(at *engine.Engine, checkpoint *wire.Checkpoint) {
-	a := &r.applier
-	r.engine, a.index, a.newest, a.guesses = at, checkpoint.GetIndex(), checkpoint, nil
-	clear(a.seqs[:])
 	copy(a.seqs[:], checkpoint.GetSeqs())
+	return nil
 }
 
 // compareDigests stops this replica if three peers agree against it.

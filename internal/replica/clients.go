@@ -149,10 +149,6 @@ func (r *Replica) answer(answer Answer) {
 		r.clients.waiting.Release(request.Group)
 	}
 	request.answered, answer.Created = true, request.created
-	if g := r.applier.lastGuess(); g != nil && !answer.Unavailable {
-		g.answers = append(g.answers, answer)
-		return
-	}
 	r.effects.Answers = append(r.effects.Answers, answer)
 }
 
@@ -240,5 +236,4 @@ func (r *Replica) cancelAll() {
 	for _, request := range waiting {
 		r.Cancel(request)
 	}
-	r.withdrawAnswers()
 }

@@ -35,9 +35,6 @@ func (r *Replica) notice(status raft.BasicStatus) {
 		return
 	}
 	r.leader = leader{}
-	if newTerm && r.Speculate {
-		r.voteAfresh()
-	}
 	if status.Lead != raft.None {
 		r.election.leaderless, r.election.leaderHeardAt = 0, r.now
 		r.proposer.resendAt = r.now

@@ -34,10 +34,6 @@ type log struct {
 	bytes      int
 	// saved is the newest checkpoint on the disk.
 	saved entryID
-	// synced is the last entry under a marker of this life, and syncedTerm the term
-	// on the disk.
-	synced     entryID
-	syncedTerm uint64
 
 	// dirty says that there is something to sync, from entry dirtyFrom on.
 	dirty     bool
@@ -51,10 +47,7 @@ type log struct {
 type write struct {
 	since     time.Duration
 	lastIndex uint64
-	term      uint64
-	// marked is the last entry, if the write leaves a marker.
-	marked entryID
-	held   []*raftpb.Message
+	held      []*raftpb.Message
 }
 
 type entryID struct{ term, index uint64 }
@@ -66,7 +59,7 @@ func (a entryID) before(b entryID) bool {
 func openLog(saved Saved) (*log, error) {
 	head := saved.Head
 	l := &log{
-		MemoryStorage: raft.NewMemoryStorage(), term: head.GetTerm(), syncedTerm: head.GetTerm(), vote: head.GetVote(),
+		MemoryStorage: raft.NewMemoryStorage(), term: head.GetTerm(), vote: head.GetVote(),
 		saved: entryID{saved.Checkpoint.GetTerm(), saved.Checkpoint.GetIndex()}, dirtyFrom: math.MaxUint64,
 	}
 	base := entryID{head.GetBaseTerm(), head.GetBaseIndex()}
@@ -122,11 +115,6 @@ func (l *log) id(index uint64) entryID {
 	term, err := l.Term(index)
 	must(err)
 	return entryID{term, index}
-}
-
-func (l *log) has(id entryID) bool {
-	term, err := l.Term(id.index)
-	return err == nil && term == id.term
 }
 
 // slice returns the entries from first to last, both included.
@@ -197,17 +185,16 @@ func (r *Replica) writeLog() {
 		},
 		Entries: l.slice(max(l.dirtyFrom, base.index+1), last.index),
 	}
-	l.writing = &write{since: r.now, lastIndex: last.index, term: l.term, held: l.held}
 	if r.trust.trusted {
-		r.effects.Log.Marker, l.writing.marked = marker, last
+		r.effects.Log.Marker = marker
 	}
+	l.writing = &write{since: r.now, lastIndex: last.index, held: l.held}
 	l.dirty, l.dirtyFrom, l.held = false, math.MaxUint64, nil
 }
 
 // LogWritten says that the LogWrite is synced and its marker is in place.
 func (r *Replica) LogWritten() {
 	held := r.log.writing.held
-	r.log.synced, r.log.syncedTerm = r.log.writing.marked, r.log.writing.term
 	r.log.writing = nil
 	r.release(held)
 }

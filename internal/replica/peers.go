@@ -75,9 +75,8 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 			r.enqueue(proposal)
 		}
 	}
-	if pulse := message.Pulse; pulse != nil && plausible(max(pulse.Term, pulse.LastTerm, pulse.LastIndex, pulse.Ticks, pulse.Fence)) {
+	if pulse := message.Pulse; pulse != nil && plausible(max(pulse.Term, pulse.LastTerm, pulse.LastIndex, pulse.Ticks)) {
 		peer.pulse, peer.pulseAt = pulse, r.now
-		r.reachTerm(id, pulse.Fence)
 		if forThisLife {
 			r.takeProbeAnswer(id, pulse)
 		}
@@ -130,7 +129,7 @@ func (r *Replica) pulse() {
 		peer.outgoing().Pulse = &wire.Pulse{
 			ClockMs: r.clockUS / 1000, Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
-			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(), Fence: r.trust.fence, SyncedTerm: r.log.syncedTerm,
+			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(),
 			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
 		}
 	}

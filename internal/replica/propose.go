@@ -108,7 +108,7 @@ func (r *Replica) takeApplied(seq uint64) []item {
 func (r *Replica) retryOvertaken() {
 	p := &r.proposer
 	var overtaken []item
-	for len(p.sent) > 0 && p.sent[0].Seq <= r.applier.committedSeq(r.ID) {
+	for len(p.sent) > 0 && p.sent[0].Seq <= r.applier.seqs[r.ID] {
 		overtaken, p.sent = append(overtaken, p.sent[0].items...), p.sent[1:]
 	}
 	if overtaken != nil {

@@ -48,9 +48,6 @@ type Config struct {
 	// KeepLogBytes is how much log to keep for peers that fall behind.
 	KeepLogBytes int
 	Logger       raft.Logger
-	// Speculate runs the engine ahead of the commit index. All five replicas must
-	// agree on it, since a suspect must know whether its last life did.
-	Speculate bool
 }
 
 // Saved is what a replica finds when it starts. A blank disk has only Disk.
@@ -160,7 +157,7 @@ func (r *Replica) Flush() Effects {
 // announce reports whether this Flush is given over to the peers and the disk, so
 // that they work while the next one applies entries, and not after it.
 func (r *Replica) announce() bool {
-	if r.announced || r.applier.index >= r.applyLimit() {
+	if r.announced || r.applier.index == r.status.GetCommit() {
 		r.announced = false
 		return false
 	}
@@ -212,7 +209,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	status := Status{
 		Role: Follower, Serving: r.serving(), Trusted: r.trust.trusted,
-		Term: r.status.GetTerm(), Applied: r.applier.committedIndex(), Leader: r.status.Lead,
+		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead,
 	}
 	if !r.trust.trusted || r.behind() {
 		status.Role = Recovering
@@ -223,5 +220,5 @@ func (r *Replica) Status() Status {
 }
 
 // Engine returns the state as far as this replica has applied it, which may be
-// stale, or speculated. For an answer that respects real time, use a Request.
+// stale. For an answer that respects real time, use a Request.
 func (r *Replica) Engine() *engine.Engine { return r.engine }

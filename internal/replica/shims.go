@@ -85,34 +85,24 @@ func (r *Replica) vote(pulse bool) {
 		return
 	}
 	for _, link := range r.shims {
-		epoch := r.epochAt(link.system, 0)
-		votes, speculated := r.newVotes(link, epoch)
-		news := shimNews{r.leading(), epoch.open, epoch.number}
+		epoch := r.engine.Epoch(link.system)
+		var votes []*wire.Vote
+		if epoch.Open && epoch.Owner == link.owner {
+			link.voted = max(link.voted, epoch.Forwarded)
+			votes = epoch.Stream[min(link.voted-epoch.Forwarded, uint64(len(epoch.Stream))):]
+		}
+		news := shimNews{r.leading(), epoch.Open, epoch.Number}
 		if !pulse && len(votes) == 0 && news == link.told {
 			continue
 		}
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
-			Epoch: epoch.number, Owner: epoch.owner, Shim: epoch.shim, Open: epoch.open,
-			First: link.voted + 1, Votes: votes, Speculated: speculated, Committed: link.committed,
+			Epoch: epoch.Number, Owner: epoch.Owner, Shim: epoch.Shim, Open: epoch.Open,
+			First: link.voted + 1, Votes: votes, Committed: link.committed,
 		}})
 		link.voted += uint64(len(votes))
 		link.committed, link.told = nil, news
 	}
-}
-
-// newVotes returns those that follow link.voted, and how many of them are speculated.
-func (r *Replica) newVotes(link *shimLink, committed epochMark) (votes []*wire.Vote, speculated uint64) {
-	epoch := r.engine.Epoch(link.system)
-	if !epoch.Open || epoch.Owner != link.owner || epoch.Number != committed.number {
-		return nil, 0
-	}
-	link.voted = max(link.voted, epoch.Forwarded)
-	last := r.epochAt(link.system, r.acknowledged()).last
-	if last <= link.voted {
-		return nil, 0
-	}
-	return epoch.Stream[link.voted-epoch.Forwarded : last-epoch.Forwarded], last - max(link.voted, committed.last)
 }
 
 // silentOwners lists the open epochs whose shims this replica does not hear.

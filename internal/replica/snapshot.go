@@ -48,9 +48,6 @@ func (r *Replica) SnapshotReceived(from uint64, offer *wire.SnapshotOffer, check
 	r.election.leaderHeardAt = r.now
 	// What we waited for may have happened in the entries that we now skip.
 	r.cancelAll()
-	if r.Speculate {
-		r.voteAfresh()
-	}
 	if r.effects.Stop = install(); r.effects.Stop == nil {
 		r.effects.Stop = r.restore(checkpoint)
 	}

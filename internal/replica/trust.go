@@ -28,8 +28,6 @@ type trust struct {
 	round            uint64
 	answered         [Size + 1]bool
 	current, earlier floor
-	// fence is zero, or the term that a peer must have synced for its answer to count.
-	fence uint64
 	// floor is nil until the suspect may count.
 	floor *floor
 }
@@ -86,14 +84,9 @@ func (r *Replica) askToRejoin() {
 // forgotten. The leader loses its disk, and only then do we ask it. No answer
 // has e. But whatever a lost leader committed, it did so before it answered the
 // first round, so the second finds it.
-//
-// Under speculation a shim commits too, and is never asked. It may hold our vote
-// for e and the lost leader's, and get the third when a late append reaches A after
-// both rounds. So a third round follows, which each peer answers only once it has
-// left every term in which we can have voted.
 func (r *Replica) takeProbeAnswer(id uint64, pulse *wire.Pulse) {
 	t := &r.trust
-	if t.trusted || pulse.AnswersProbe != t.round || pulse.SyncedTerm < t.fence && t.floor == nil {
+	if t.trusted || pulse.AnswersProbe != t.round {
 		return
 	}
 	t.answered[id] = true
@@ -114,25 +107,16 @@ func (r *Replica) takeProbeAnswer(id uint64, pulse *wire.Pulse) {
 		// rounds give a safe floor, so keep the newest or nobody could be elected.
 		t.floor.log = found.log
 	} else if t.round >= 2 && trustedPeers < quorum {
-		if r.Speculate && t.fence == 0 {
-			t.fence, r.pulseAt = found.term+1, r.now
-		} else {
-			t.floor = &found
-			r.reachTerm(id, found.term)
+		t.floor = &found
+		// Any message of that term makes Raft adopt it, and so ignore older leaders.
+		if found.term > r.node.BasicStatus().GetTerm() {
+			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.ID, Term: new(found.term)})
 		}
 	}
 	t.round++
 	t.answered, t.earlier, t.current = [Size + 1]bool{}, t.current, floor{}
 	if t.round == 2 {
 		r.pulseAt = r.now
-	}
-}
-
-// reachTerm makes Raft adopt a later term, and so ignore older leaders. Any message
-// of that term does it.
-func (r *Replica) reachTerm(from, term uint64) {
-	if term > r.node.BasicStatus().GetTerm() {
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &r.ID, Term: &term})
 	}
 }
 

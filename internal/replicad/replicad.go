@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -122,7 +121,7 @@ func (n *Node) openCore() error {
 			MaxInFlight: uint32(d.Orders.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
 		},
 		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
-		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(), Speculate: os.Getenv("UNIDOSE_SPECULATE") == "1",
+		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
 	}, saved)
 	if err != nil {
 		return errors.Join(err, n.store.Condemn(err), n.store.Close())

@@ -42,7 +42,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	}
 	c.outbox.forget(message.Committed, s.now)
 	if c.epoch != nil && message.Open && message.Owner == c.epoch.owner {
-		c.count(id, message)
+		c.count(id, message.First, message.Votes)
 	}
 }
 

@@ -29,25 +29,13 @@ type epoch struct {
 	reported uint64
 	// voted has the highest number that each replica says it has voted for.
 	voted     [cellSize + 1]uint64
-	forwarded [remembered]struct{ fingerprint, term uint64 }
+	forwarded [remembered]uint64
 	// dissented keeps one wrong replica from flooding the log with reports.
 	dissented [cellSize + 1]bool
 }
 
 // A ballot has each replica's vote for one number.
-type ballot [cellSize + 1]cast
-
-// A cast is a vote, with the term in which it was speculated or else committed.
-type cast struct {
-	*wire.Vote
-	term uint64
-}
-
-const committed = 0
-
-// comparableIn reports whether the vote is from the log of that term's leader, so
-// that it counts with the others that are, and must not differ from them.
-func (c cast) comparableIn(term uint64) bool { return c.term == committed || c.term == term }
+type ballot [cellSize + 1]*wire.Vote
 
 func same(a, b *wire.Vote) bool {
 	return a != nil && b != nil && a.Call == b.Call && bytes.Equal(a.Request, b.Request)
@@ -57,14 +45,12 @@ func fingerprint(vote *wire.Vote) uint64 {
 	return xxhash.Sum64String(vote.Call) ^ xxhash.Sum64(vote.Request)
 }
 
-// winner returns the vote that three replicas have cast, if their terms prove that
-// its entry is committed. Three copies from different terms don't: a leader that
-// lacks the entry can still be elected.
-func (b *ballot) winner() cast {
+// winner returns the vote that three replicas have cast, or nil.
+func (b *ballot) winner() *wire.Vote {
 	for _, vote := range b {
 		matching := 0
 		for _, other := range b {
-			if same(vote.Vote, other.Vote) && other.comparableIn(vote.term) {
+			if same(vote, other) {
 				matching++
 			}
 		}
@@ -72,23 +58,19 @@ func (b *ballot) winner() cast {
 			return vote
 		}
 	}
-	return cast{}
+	return nil
 }
 
-func (c *cell) count(id uint64, message *wire.ToShim) {
-	e, first, votes := c.epoch, message.First, message.Votes
-	if first == 0 || message.Speculated > 0 && message.Term == committed {
+func (c *cell) count(id, first uint64, votes []*wire.Vote) {
+	e := c.epoch
+	if first == 0 {
 		return
 	}
 	e.voted[id] = first - 1 + uint64(len(votes))
-	for i := range votes {
-		number, vote := first+uint64(i), cast{votes[i], committed}
-		if uint64(len(votes)-i) <= message.Speculated {
-			vote.term = message.Term
-		}
+	for i, vote := range votes {
+		number := first + uint64(i)
 		if number < e.next {
-			won := e.forwarded[number%remembered]
-			if number > 0 && e.next-number <= remembered && vote.comparableIn(won.term) && won.fingerprint != fingerprint(vote.Vote) {
+			if number > 0 && e.next-number <= remembered && e.forwarded[number%remembered] != fingerprint(vote) {
 				c.dissent(id, number)
 			}
 			continue
@@ -110,7 +92,7 @@ func (c *cell) forward() {
 	for turn := 0; e != nil && len(e.ballots) > 0; turn++ {
 		ballot := &e.ballots[0]
 		winner := ballot.winner()
-		if winner.Vote == nil {
+		if winner == nil {
 			return
 		}
 		if turn == maxTurn && len(c.shim.cells) > 1 {
@@ -118,14 +100,13 @@ func (c *cell) forward() {
 			return
 		}
 		for id, vote := range ballot {
-			if vote.Vote != nil && vote.comparableIn(winner.term) && !same(vote.Vote, winner.Vote) {
+			if vote != nil && !same(vote, winner) {
 				c.dissent(uint64(id), e.next)
 			}
 		}
-		won := &e.forwarded[e.next%remembered]
-		won.fingerprint, won.term = fingerprint(winner.Vote), winner.term
+		e.forwarded[e.next%remembered] = fingerprint(winner)
 		e.next, e.ballots = e.next+1, e.ballots[1:]
-		c.shim.send(c, winner.Vote)
+		c.shim.send(c, winner)
 	}
 }
 
@@ -137,10 +118,9 @@ func (c *cell) dissent(id, number uint64) {
 }
 
 // lostVote returns the number that is holding things up, if the replica has voted
-// for it and the vote never came, or is speculated and may be out of date.
-// Otherwise it returns zero.
+// for it and the vote never came. Otherwise it returns zero.
 func (e *epoch) lostVote(id uint64) uint64 {
-	if e.voted[id] >= e.next && (len(e.ballots) == 0 || e.ballots[0][id].Vote == nil || e.ballots[0][id].term != committed) {
+	if e.voted[id] >= e.next && (len(e.ballots) == 0 || e.ballots[0][id] == nil) {
 		return e.next
 	}
 	return 0

@@ -36,13 +36,7 @@ var plantedBugs = []plantedBug{
 	{"a closing shim forgets its last forward", "shim/cell.go",
 		"new(c.epoch.next - 1)", "new(max(c.epoch.next, 2) - 2)"},
 	{"a call is issued from an uncommitted entry", "replica/apply.go",
-		"committed := id.index <= r.status.GetCommit()", "committed := true"},
-	{"a speculated vote is cast before its sync", "replica/speculate.go",
-		"synced := r.log.synced;", "synced := r.log.last();"},
-	{"a speculated answer leaves before its commit", "replica/clients.go",
-		"g != nil && !answer.Unavailable {", "g != nil && false {"},
-	{"a wrong guess is not rewound", "replica/speculate.go",
-		"		r.rewind()\n", "		a.guesses = nil\n"},
+		"a.index < r.status.GetCommit() &&", "a.index < r.log.last().index &&"},
 	{"a reply is used before it is committed", "replica/shims.go",
 		"p.reports[report.Id] = true", `p.reports[report.Id] = true
 			if report.Commands[0].GetReply() != nil {

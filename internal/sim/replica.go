@@ -55,7 +55,6 @@ func (r *replicaNode) boot() {
 	core, err := replica.New(replica.Config{
 		ID: r.id, Cell: r.cell.name, Rules: pharmacy.Rules{}, Settings: w.setup.settings(), Placement: w.placement(), Life: w.random.Uint64(),
 		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
-		Speculate: w.setup.speculate,
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker,
 	})
@@ -82,12 +81,7 @@ func (r *replicaNode) status() replica.Status {
 func (r *replicaNode) advance() { r.core.Advance(r.w.now-r.startedAt, r.w.clock().Add(r.clockError)) }
 
 func (r *replicaNode) flush() {
-	rewinds := r.core.Rewinds()
 	effects := r.core.Flush()
-	if r.core.Rewinds() > rewinds {
-		r.w.logf("%s rewinds", r)
-		r.w.reached["wrong guess rewound"]++
-	}
 	if effects.Stop != nil {
 		r.stop(effects.Stop)
 		return
@@ -99,9 +93,6 @@ func (r *replicaNode) flush() {
 	}
 	for _, out := range effects.Shims {
 		shim := r.w.shim(out.To)
-		if out.Message.Speculated > 0 {
-			r.w.reached["speculated vote"]++
-		}
 		if r.lying && len(out.Message.Votes) > 0 {
 			out.Message.Votes, r.wrongVoteStands = falsify(out.Message.Votes), true
 		}

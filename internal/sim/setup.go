@@ -11,10 +11,9 @@ import (
 
 // A setup is all that is fixed before a run starts.
 type setup struct {
-	cells     int
-	systems   []systemSetup
-	stock     int
-	speculate bool
+	cells   int
+	systems []systemSetup
+	stock   int
 
 	total                              bool
 	window, ahead, deadline, retention time.Duration
@@ -76,8 +75,6 @@ func drawSetup(seed uint64) setup {
 		s.cells++
 	}
 	s.drawMoves(seed)
-	// A stream of its own leaves the rest of each seed as it was.
-	s.speculate = rand.New(rand.NewPCG(seed, 7)).IntN(2) == 0
 	s.stock = oneOf(random, 5, 30, 1000)
 	s.keepLogBytes = oneOf(random, 1, 2<<10, 16<<10, 1<<20)
 	s.hop, s.sync, s.busy = oneOf(random, 200*us, 2*ms, 10*ms), oneOf(random, 200*us, 2*ms, 20*ms), oneOf(random, 0, 200*us, 3*ms)

@@ -128,10 +128,7 @@ type Pulse struct {
 	// The shims that the sender hears and is heard by.
 	Shims uint32 `protobuf:"varint,14,opt,name=shims,proto3" json:"shims,omitempty"`
 	// How well the sender is placed to lead.
-	Reach uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
-	// The term that a suspect needs every peer to reach, and the sender's on its disk.
-	Fence         uint64 `protobuf:"varint,30,opt,name=fence,proto3" json:"fence,omitempty"`
-	SyncedTerm    uint64 `protobuf:"varint,31,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
+	Reach         uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,20 +268,6 @@ func (x *Pulse) GetReach() uint32 {
 	return 0
 }
 
-func (x *Pulse) GetFence() uint64 {
-	if x != nil {
-		return x.Fence
-	}
-	return 0
-}
-
-func (x *Pulse) GetSyncedTerm() uint64 {
-	if x != nil {
-		return x.SyncedTerm
-	}
-	return 0
-}
-
 type Digest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -396,10 +379,7 @@ type ToShim struct {
 	First uint64  `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	Votes []*Vote `protobuf:"bytes,8,rep,name=votes,proto3" json:"votes,omitempty"`
 	// Reports that are now committed.
-	Committed []uint64 `protobuf:"fixed64,9,rep,packed,name=committed,proto3" json:"committed,omitempty"`
-	// This many of the votes, the last ones, come from entries that the sender has
-	// synced in this term and does not know to be committed.
-	Speculated    uint64 `protobuf:"varint,15,opt,name=speculated,proto3" json:"speculated,omitempty"`
+	Committed     []uint64 `protobuf:"fixed64,9,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,13 +475,6 @@ func (x *ToShim) GetCommitted() []uint64 {
 		return x.Committed
 	}
 	return nil
-}
-
-func (x *ToShim) GetSpeculated() uint64 {
-	if x != nil {
-		return x.Speculated
-	}
-	return 0
 }
 
 // FromShim goes from a shim to a replica, with reports or just as a pulse.
@@ -752,7 +725,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bfor_life\x18\x02 \x01(\x06R\aforLife\x12\x12\n" +
 	"\x04raft\x18\x03 \x03(\fR\x04raft\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12$\n" +
-	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\"\xe1\x03\n" +
+	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\"\xaa\x03\n" +
 	"\x05Pulse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
@@ -770,15 +743,12 @@ const file_messages_proto_rawDesc = "" +
 	"\x05ticks\x18\f \x01(\x04R\x05ticks\x12\x1b\n" +
 	"\thears_you\x18\r \x01(\bR\bhearsYou\x12\x14\n" +
 	"\x05shims\x18\x0e \x01(\rR\x05shims\x12\x14\n" +
-	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x14\n" +
-	"\x05fence\x18\x1e \x01(\x04R\x05fence\x12\x1f\n" +
-	"\vsynced_term\x18\x1f \x01(\x04R\n" +
-	"syncedTerm\"4\n" +
+	"\x05reach\x18\x0f \x01(\rR\x05reach\"4\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\x83\x02\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xe3\x01\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -788,10 +758,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04open\x18\x06 \x01(\bR\x04open\x12\x14\n" +
 	"\x05first\x18\a \x01(\x04R\x05first\x12#\n" +
 	"\x05votes\x18\b \x03(\v2\r.unidose.VoteR\x05votes\x12\x1c\n" +
-	"\tcommitted\x18\t \x03(\x06R\tcommitted\x12\x1e\n" +
-	"\n" +
-	"speculated\x18\x0f \x01(\x04R\n" +
-	"speculated\"\x89\x01\n" +
+	"\tcommitted\x18\t \x03(\x06R\tcommitted\"\x89\x01\n" +
 	"\bFromShim\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x1f\n" +
 	"\vrevote_from\x18\x02 \x01(\x04R\n" +

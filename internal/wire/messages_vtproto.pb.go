@@ -143,12 +143,6 @@ func (this *Pulse) EqualVT(that *Pulse) bool {
 	if this.Reach != that.Reach {
 		return false
 	}
-	if this.Fence != that.Fence {
-		return false
-	}
-	if this.SyncedTerm != that.SyncedTerm {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -252,9 +246,6 @@ func (this *ToShim) EqualVT(that *ToShim) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.Speculated != that.Speculated {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -525,20 +516,6 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SyncedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncedTerm))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
-	if m.Fence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.Reach != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reach))
 		i--
@@ -759,11 +736,6 @@ func (m *ToShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Speculated != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Speculated))
-		i--
-		dAtA[i] = 0x78
 	}
 	if len(m.Committed) > 0 {
 		for iNdEx := len(m.Committed) - 1; iNdEx >= 0; iNdEx-- {
@@ -1149,12 +1121,6 @@ func (m *Pulse) SizeVT() (n int) {
 	if m.Reach != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reach))
 	}
-	if m.Fence != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fence))
-	}
-	if m.SyncedTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncedTerm))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1224,9 +1190,6 @@ func (m *ToShim) SizeVT() (n int) {
 	}
 	if len(m.Committed) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Committed)*8)) + len(m.Committed)*8
-	}
-	if m.Speculated != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Speculated))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1858,44 +1821,6 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
-			}
-			m.Fence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Fence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncedTerm", wireType)
-			}
-			m.SyncedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2321,25 +2246,6 @@ func (m *ToShim) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
-			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Speculated", wireType)
-			}
-			m.Speculated = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Speculated |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3383,44 +3289,6 @@ func (m *Pulse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
-			}
-			m.Fence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Fence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncedTerm", wireType)
-			}
-			m.SyncedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3850,25 +3718,6 @@ func (m *ToShim) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
-			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Speculated", wireType)
-			}
-			m.Speculated = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Speculated |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex
