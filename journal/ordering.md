@@ -12,7 +12,7 @@ of one serial order. We built four schedules on the same engine and measured the
 - **total** has one lane a system, and acknowledges in position order.
 - **lanes** makes an order wait only for earlier ones of its patient or its bin.
 
-The first two are in commit `HASH`.
+The first two are in commit `d8cd47f`.
 
 ## Numbers
 

@@ -7,8 +7,13 @@ package pace
 
 import "time"
 
-// maxLatency keeps an outage from slowing what follows it.
-const maxLatency = 16 * time.Millisecond
+const (
+	// While commits are quicker than easyLatency, messages are no burden to anyone,
+	// and a gap would only add to the wait.
+	easyLatency = 2 * time.Millisecond
+	// maxLatency keeps an outage from slowing what follows it.
+	maxLatency = 16 * time.Millisecond
+)
 
 // Pacer needs no timer. It only holds back a sender that is owed an answer, and
 // the answer wakes it. The zero value holds nothing back.
@@ -21,7 +26,7 @@ func (p *Pacer) Committed(latency time.Duration) {
 
 // Holds reports whether to wait, for about inFlight messages to be under way.
 func (p *Pacer) Holds(now time.Duration, inFlight int) bool {
-	return now < p.sentAt+p.latency/time.Duration(inFlight)
+	return now < p.sentAt+(p.latency-easyLatency)/time.Duration(inFlight)
 }
 
 // Sent notes a message.

@@ -14,7 +14,7 @@ const (
 	maxReportBytes = 256 << 10
 	maxSentBytes   = 4 << 20
 	// reportsInFlight trades the wait for the next report against the leader's cost.
-	reportsInFlight = 5
+	reportsInFlight = 6
 	// overduePulses is more than one because a replica with no votes to send says
 	// what is committed only with its pulse.
 	overduePulses = 2
