@@ -71,7 +71,7 @@ func reaches(t *testing.T, from, to string) bool {
 
 func TestImportsPointDown(t *testing.T) {
 	const (
-		provingGround = " audit bench chaos cluster demo direct load sim standin waits engine/enginetest wire/wiretest"
+		provingGround = " proving/audit proving/bench proving/chaos proving/cluster proving/demo proving/direct proving/load proving/sim proving/standin proving/waits engine/enginetest wire/wiretest"
 		frontDoors    = " api console desk fhir hl7 server"
 	)
 	for importers, forbidden := range map[string]string{
@@ -79,7 +79,7 @@ func TestImportsPointDown(t *testing.T) {
 		"replicad shimd":                 frontDoors,
 		"store transport connector wire": frontDoors + " replicad shimd",
 		// A mistake in the rules must not be repeated in what checks them.
-		"audit standin": "engine pharmacy",
+		"proving/audit proving/standin": "engine pharmacy",
 	} {
 		for from := range strings.FieldsSeq(importers) {
 			for to := range strings.FieldsSeq(forbidden) {

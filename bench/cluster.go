@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"unidose/internal/bench"
-	"unidose/internal/cluster"
 	"unidose/internal/config"
-	"unidose/internal/usage"
+	"unidose/internal/proving/bench"
+	"unidose/internal/proving/cluster"
+	"unidose/internal/proving/usage"
 )
 
 const (

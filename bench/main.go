@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"unidose/internal/bench"
+	"unidose/internal/proving/bench"
 )
 
 func main() {

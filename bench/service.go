@@ -11,7 +11,7 @@ import (
 
 	"unidose/client"
 	"unidose/internal/config"
-	"unidose/internal/direct"
+	"unidose/internal/proving/direct"
 )
 
 // serviceCommand, with a deployment's folder and an address, runs the handlers.

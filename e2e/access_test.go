@@ -19,7 +19,7 @@ import (
 	"unidose/client"
 	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 // A scope says which hospitals a token needs for a route.

@@ -11,8 +11,8 @@ import (
 
 	"unidose/client"
 	"unidose/internal/access"
-	"unidose/internal/history"
 	"unidose/internal/keys"
+	"unidose/internal/proving/history"
 )
 
 const (

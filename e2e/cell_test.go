@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/audit"
-	"unidose/internal/cluster"
 	"unidose/internal/config"
-	"unidose/internal/history"
 	"unidose/internal/layout"
-	"unidose/internal/load"
+	"unidose/internal/proving/audit"
+	"unidose/internal/proving/cluster"
+	"unidose/internal/proving/history"
+	"unidose/internal/proving/load"
 )
 
 var replicas = []string{"a1", "a2", "a3", "a4", "a5"}

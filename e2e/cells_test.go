@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"unidose/internal/cluster"
 	"unidose/internal/config"
 	"unidose/internal/layout"
+	"unidose/internal/proving/cluster"
 )
 
 // grow adds cell b, and returns its processes.

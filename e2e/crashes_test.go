@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 func TestKillingTheLeaderUnderLoadFailsNoOrder(t *testing.T) {

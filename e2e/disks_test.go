@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 // shortLog makes a replica that is a moment behind need a snapshot.

@@ -12,7 +12,7 @@ import (
 
 	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 const fhirBase = "/fhir/h900/"

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"unidose/internal/load"
+	"unidose/internal/proving/load"
 )
 
 // rate is what 13 processes under the race detector can take on two cores.

@@ -16,7 +16,7 @@ import (
 
 	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 // A description holds a cell's answers against the /openapi.yaml that it serves.

@@ -9,9 +9,9 @@ import (
 
 	"unidose/client"
 	"unidose/internal/config"
-	"unidose/internal/history"
 	"unidose/internal/keys"
 	"unidose/internal/mllp"
+	"unidose/internal/proving/history"
 )
 
 func TestNoPatientDataReachesLogsMetricsOrTraces(t *testing.T) {

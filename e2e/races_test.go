@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"unidose/client"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 // race sends the orders all at once, each to the next replica.

@@ -12,7 +12,7 @@ import (
 	"unidose/client"
 	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 type object = map[string]any

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 func TestHAPIAcceptsEveryKindOfFHIRResourceThatWeEmit(t *testing.T) {

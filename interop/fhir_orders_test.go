@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 // slackTiming lets a test hold a stand-in still, or start many programs on a small

@@ -14,13 +14,13 @@ import (
 
 	"unidose/client"
 	"unidose/internal/access"
-	"unidose/internal/audit"
-	"unidose/internal/cluster"
 	"unidose/internal/config"
-	"unidose/internal/history"
 	"unidose/internal/keys"
 	"unidose/internal/layout"
-	"unidose/internal/load"
+	"unidose/internal/proving/audit"
+	"unidose/internal/proving/cluster"
+	"unidose/internal/proving/history"
+	"unidose/internal/proving/load"
 )
 
 // patience bounds every wait.

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/history"
 	"unidose/internal/keys"
 	"unidose/internal/mllp"
+	"unidose/internal/proving/history"
 )
 
 // An hl7Sender keeps a connection, as an interface engine does and mllp_send

@@ -21,8 +21,8 @@ import (
 	"unidose/client"
 	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/history"
 	"unidose/internal/keys"
+	"unidose/internal/proving/history"
 )
 
 // An hl7Message is one RDE, and every sending of it.

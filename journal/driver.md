@@ -24,6 +24,6 @@ connection. It counts silence in ticks, which a pause of our own drops. With two
 had been moved elsewhere 309 ms later. At 60,000/s the driver is still a large part of the wait; `load` prints how late
 it sent orders so that this shows.
 
-**Stand-ins.** Replies and sends are timed by `timerfd` (`internal/alarm`), as an idle Go program sleeps in whole
+**Stand-ins.** Replies and sends are timed by `timerfd` (`internal/proving/alarm`), as an idle Go program sleeps in whole
 milliseconds. The action log is synced in groups every 5 ms, well before a reply is due. Without `ordered`, a call is
 therefore never performed in the last half of the least latency (10 ms) before its reply.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/audit"
-	"unidose/internal/load"
+	"unidose/internal/proving/audit"
+	"unidose/internal/proving/load"
 )
 
 func newAuditCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/bench"
 	"unidose/internal/config"
+	"unidose/internal/proving/bench"
 )
 
 type benchFlags struct {

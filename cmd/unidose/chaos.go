@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/chaos"
 	"unidose/internal/config"
+	"unidose/internal/proving/chaos"
 )
 
 type chaosFlags struct {

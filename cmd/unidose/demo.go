@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/demo"
+	"unidose/internal/proving/demo"
 )
 
 func newDemoCommand() *cobra.Command {

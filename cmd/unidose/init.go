@@ -8,7 +8,7 @@ import (
 
 	"unidose/internal/config"
 	"unidose/internal/layout"
-	"unidose/internal/load"
+	"unidose/internal/proving/load"
 )
 
 func newInitCommand() *cobra.Command {

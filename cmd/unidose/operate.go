@@ -11,7 +11,7 @@ import (
 	"unidose/client"
 	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/load"
+	"unidose/internal/proving/load"
 )
 
 // An operation is a command's work on the deployment named by its first argument.

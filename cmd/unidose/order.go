@@ -12,7 +12,7 @@ import (
 
 	"unidose/client"
 	"unidose/internal/config"
-	"unidose/internal/load"
+	"unidose/internal/proving/load"
 )
 
 func newOrderCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/sim"
+	"unidose/internal/proving/sim"
 )
 
 func newSimCommand() *cobra.Command {

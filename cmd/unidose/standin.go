@@ -9,7 +9,7 @@ import (
 
 	"unidose/internal/config"
 	"unidose/internal/keys"
-	"unidose/internal/standin"
+	"unidose/internal/proving/standin"
 )
 
 func newStandinCommand() *cobra.Command {

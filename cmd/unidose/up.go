@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/cluster"
 	"unidose/internal/config"
+	"unidose/internal/proving/cluster"
 )
 
 func newUpCommand() *cobra.Command {

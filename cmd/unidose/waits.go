@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"unidose/internal/config"
-	"unidose/internal/load"
-	"unidose/internal/waits"
+	"unidose/internal/proving/load"
+	"unidose/internal/proving/waits"
 )
 
 func newWaitsCommand() *cobra.Command {

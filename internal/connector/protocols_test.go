@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"unidose/internal/config"
-	"unidose/internal/history"
 	"unidose/internal/keys"
 	"unidose/internal/layout"
-	"unidose/internal/standin"
+	"unidose/internal/proving/history"
+	"unidose/internal/proving/standin"
 	"unidose/internal/wire"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"unidose/internal/config"
 	"unidose/internal/engine"
-	"unidose/internal/history"
+	"unidose/internal/proving/history"
 )
 
 const maxLineBytes = 1 << 20

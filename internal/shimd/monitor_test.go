@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/cluster"
 	"unidose/internal/config"
 	"unidose/internal/keys"
 	"unidose/internal/layout"
+	"unidose/internal/proving/cluster"
 	"unidose/internal/transport"
 	"unidose/internal/wire"
 )

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build each planted bug, and see the simulator catch it")
+
+const (
+	moduleRoot = "../../.."
+	// plantedSeeds is how many seeds the simulator gets to catch a bug.
+	plantedSeeds = 10_000
+)
+
+// A plantedBug is a mistake that someone could make in a core, as an edit to its
+// source. The product has no switch for it.
+type plantedBug struct{ name, file, old, new string }
+
+var plantedBugs = []plantedBug{
+	{"a shim's quorum is two", "shim/tally.go",
+		"if matching >= quorum {", "if matching >= 2 {"},
+	{"a call is resent after its shim crashes", "engine/epoch.go",
+		"call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })", "call.void()"},
+	{"a call is resent when its time is up", "engine/tick.go",
+		"call.change(func() { b.InDoubt, b.DoubtTick = true, e.state.Ticks })", "call.void()"},
+	{"a closing shim forgets its last forward", "shim/cell.go",
+		"new(c.epoch.next - 1)", "new(max(c.epoch.next, 2) - 2)"},
+	{"a call is issued from an uncommitted entry", "replica/apply.go",
+		"a.index < r.status.GetCommit() &&", "a.index < r.log.last().index &&"},
+	{"a reply is used before it is committed", "replica/shims.go",
+		"p.reports[report.Id] = true", `p.reports[report.Id] = true
+			if report.Commands[0].GetReply() != nil {
+				r.engine.Apply(report.Commands[0])
+			}`},
+	{"an entry is acknowledged before its sync", "replica/raft.go",
+		"l.held = append(l.held, response)", `if response.GetTo() != r.ID {
+				r.sendRaft(response)
+				continue
+			}
+			l.held = append(l.held, response)`},
+	{"an old disk votes", "replica/raft.go",
+		"if !r.trust.mayVoteFor(m) {", "if false {"},
+	{"a suspect's acknowledgments count", "replica/trust.go",
+		"m.Index = new(min(m.GetIndex(), status.GetCommit()))", ""},
+	{"a floor does not bind the log", "replica/trust.go",
+		"t.floor != nil && !last.before(t.floor.log)", "t.floor != nil"},
+	{"any marker proves a disk current", "replica/trust.go",
+		" && onDisk.Syncs >= marker.Syncs", ""},
+	{"an inherited disk is relied on before a new marker", "replica/replica.go",
+		"r.log.dirty = r.log.dirty || r.trust.trusted", ""},
+	{"a badly placed leader holds on", "replica/peers.go",
+		"r.giveWay()", ""},
+	{"the leader's clock alone tells the time", "replica/lead.go",
+		"return clocks[(len(clocks)-1)/2]", "return r.clockUS / 1000"},
+	{"a patient's lane is left early", "engine/task.go",
+		"if slices.Contains(tags, c.task.tag) {", "if slices.Contains(tags, c.task.tag) && c.task.canFail() {"},
+	{"an order ignores earlier ones that it interacts with", "pharmacy/rules.go",
+		" || task.Behind(drug.interacts...)", ""},
+	{"a bin's lane is left early at an unordered system", "engine/task.go",
+		"call.system.Ordered && ahead.call.Stage", "ahead.call.Stage"},
+	{"a lane is settled oldest first", "engine/doubt.go",
+		"if !call.Overtaken && call.canBeOvertaken() {", "if false {"},
+	{"a lane is pipelined across epochs", "engine/task.go",
+		"lane != nil && lane.unsure > 0 {", "lane != nil && false {"},
+	{"a cabinet call in doubt fails its order", "engine/task.go",
+		"call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED", "call.Stage == wire.Call_BOUND && !call.inDoubt() || call.Stage == wire.Call_ANSWERED"},
+	{"a forgotten order is admitted again", "engine/admit.go",
+		"return TooOld", "return Accepted"},
+	{"a hospital is handed over before it has drained", "engine/move.go",
+		" && e.share.Held(group) == 0", ""},
+	{"a frozen hospital still admits orders", "engine/admit.go",
+		"if e.stage(admit.Group) == wire.Move_FROZEN {", "if false {"},
+	{"a moved hospital's doses are left behind", "engine/copy.go",
+		"program.Adopt(record, e.state.LastPosition, e.Store(record.Group))", ""},
+	{"a record that comes back is copied again", "engine/copy.go",
+		"if held.EndedMs >= record.EndedMs {", "if held.EndedMs > record.EndedMs {"},
+	{"a cell answers reads for a hospital that has left", "replica/clients.go",
+		"if request.OwnedOnly {", "if false {"},
+	{"a late offer restarts a move that was undone", "engine/move.go",
+		" || move.GetVersion() != group.Home.Version+1", ""},
+	{"a doses read does not wait", "pharmacy/chart.go",
+		"if e.Held(hospital, patient, position) {", "if false {"},
+}
+
+func (b plantedBug) path() string { return filepath.Join(moduleRoot, "internal", b.file) }
+
+func (b plantedBug) edit(t *testing.T) []byte {
+	t.Helper()
+	source, err := os.ReadFile(b.path())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), b.old); count != 1 {
+		t.Fatalf("the edit no longer applies: %s has %q %d times", b.file, b.old, count)
+	}
+	return []byte(strings.Replace(string(source), b.old, b.new, 1))
+}
+
+// build returns the path of a unidose that has the bug.
+func (b plantedBug) build(t *testing.T) string {
+	t.Helper()
+	dir := t.TempDir()
+	edited, overlay, binary := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "unidose")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{b.path(): edited}})
+	if err := errors.Join(err, os.WriteFile(edited, b.edit(t), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "unidose/cmd/unidose").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return binary
+}
+
+func TestEachPlantedBugStillApplies(t *testing.T) {
+	for _, bug := range plantedBugs {
+		bug.edit(t)
+	}
+}
+
+// firstFailure takes in the lines of an audit, which end where the counts begin.
+var firstFailure = regexp.MustCompile(`(?m)^seed (\d+) failed .*(\n(\d|kept|broken|    [a-z]).*)*`)
+
+func TestEachPlantedBugIsCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("it builds the product once for each bug: ask for it with -plant")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			output, _ := exec.Command(bug.build(t), "sim", "--seed=1", fmt.Sprint("--seeds=", plantedSeeds), "--max-failures=1").CombinedOutput()
+			failure := firstFailure.FindSubmatch(output)
+			if failure == nil {
+				t.Fatalf("it was not caught:\n%s", output)
+			}
+			// Unless the true cores pass that seed, its failure says nothing of the bug.
+			seed, _ := strconv.ParseUint(string(failure[1]), 10, 64)
+			if err := Run(seed, nil).Err; err != nil {
+				t.Fatalf("seed %d fails without the bug too: %v", seed, err)
+			}
+			t.Logf("%s", failure[0])
+		})
+	}
+}
