@@ -14,6 +14,11 @@ doubt lasts unless its reply turns up, and looks every 50 ms.
 **Slow calls.** An order is excused only if it came to a slow order's bin while that order was there. Those delayed at
 one remove count against us.
 
+**The longest wait.** With no fault at all, an order behind another in a lane waits up to about 350 ms for that order's
+calls, so the max over all orders could not show what a fault costs. The verdict is still on that max. Beside it is the
+max over the orders that were behind no unacknowledged order in a lane, and the share that this leaves out. A stall
+makes more orders overlap, so the second figure is a lower bound on the worst that a fault did.
+
 **A call in doubt for the soak.** The cabinet starts out losing every reply and unable to settle, takes one order, and
 is restarted mended.
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -35,7 +36,8 @@ type row struct {
 var rows = []row{
 	{
 		name: "peak", about: "3,000 orders/s",
-		script: (*run).steady, judge: judgePeak,
+		script: (*run).steady,
+		judge:  func(r *run, result *Result) error { return errors.Join(judgePeak(r, result), judgeAlone(r, result)) },
 	}, {
 		name: "light", about: "1,000 orders/s", rate: 1000,
 		script: (*run).steady,
@@ -105,9 +107,9 @@ func judgePeak(_ *run, result *Result) error {
 
 // judgeFault needs no figure for failed orders: their added wait is infinite.
 func judgeFault(limitMS float64) func(*run, *Result) error {
-	return func(_ *run, result *Result) error {
+	return func(r *run, result *Result) error {
 		result.add(atMost("added max ms", result.Waits.Added.Max, limitMS))
-		return nil
+		return judgeAlone(r, result)
 	}
 }
 
