@@ -1,24 +1,21 @@
-// Package api is the HTTP front door: section 2 of the contract.
+// Package api is the JSON front door, as openapi.yaml describes it.
 package api
 
 import (
 	"net/http"
-	"path"
-	"strings"
 
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 	"unidose/internal/replica"
 )
 
 // Node is the replica that serves the API.
 type Node interface {
-	desk.Replica
+	httpdoor.Node
 	Status() (status replica.Status, inFlight, inDoubt int)
 	Vouch()
-	// Deployment is the configuration as it is now, with any cells added since the start.
-	Deployment() *config.Deployment
 }
 
 type api struct {
@@ -28,9 +25,6 @@ type api struct {
 	desk   desk.Desk
 	keeper *access.Keeper
 }
-
-// A handler is given a caller who has shown a token. It writes only a success.
-type handler func(w http.ResponseWriter, r *http.Request, grant access.Grant) error
 
 // New returns the API of one replica of the named cell.
 func New(cell string, member config.Replica, node Node, keeper *access.Keeper) http.Handler {
@@ -53,26 +47,17 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 	} {
 		mux.Handle(pattern, a.route(methods))
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// The mux would redirect these, to what might be another order.
-		if escaped := r.URL.EscapedPath(); path.Clean(escaped) != escaped {
-			writeError(w, errUncleanPath)
-			return
-		}
-		mux.ServeHTTP(w, r)
-	})
+	return httpdoor.CleanPaths(mux, func(w http.ResponseWriter, _ *http.Request) { writeError(w, errUncleanPath) })
 }
 
-type methods map[string]handler
+type methods map[string]httpdoor.Handler
 
 func (a *api) route(methods methods) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		grant, known := a.keeper.Check(token)
+		grant, known := httpdoor.Authenticate(w, r, a.keeper)
 		var err error
 		switch handle := methods[r.Method]; {
-		case !known || !strings.EqualFold(scheme, "Bearer"):
-			w.Header().Set("WWW-Authenticate", "Bearer")
+		case !known:
 			err = errUnauthorized
 		case methods == nil:
 			err = errNoRoute

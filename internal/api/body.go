@@ -1,15 +1,13 @@
 package api
 
 import (
-	"errors"
-	"io"
 	"mime"
 	"net/http"
 
+	"unidose/internal/httpdoor"
+
 	"github.com/segmentio/encoding/json"
 )
-
-const maxBodyBytes = 64 << 10
 
 func readJSON(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if contentType := r.Header.Get("Content-Type"); contentType != "" && contentType != "application/json" {
@@ -17,14 +15,7 @@ func readJSON(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 			return nil, errNotJSON
 		}
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return nil, errTooLarge
-	}
-	if err != nil {
-		return nil, errCutShort
-	}
-	return body, nil
+	return httpdoor.ReadBody(w, r)
 }
 
 func writeJSON(w http.ResponseWriter, status int, value any) error {
@@ -36,9 +27,6 @@ func write(w http.ResponseWriter, status int, contentType string, value any) err
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Cache-Control", "no-store")
-	w.WriteHeader(status)
-	_, _ = w.Write(append(body, '\n')) // A client that has gone will ask again.
+	httpdoor.Write(w, status, contentType, body)
 	return nil
 }

@@ -2,11 +2,11 @@ package api
 
 import (
 	"errors"
-	"math/rand/v2"
 	"net/http"
 
 	"unidose/internal/access"
 	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 )
 
 // redirect turns another cell's hospital into a 307 to any replica of that cell. A
@@ -14,24 +14,16 @@ import (
 // fro, but that too says where else to ask.
 func (a *api) redirect(w http.ResponseWriter, r *http.Request, err error) error {
 	if arriving, ok := errors.AsType[*desk.ArrivingError](err); ok {
-		a.pointTo(w, r, arriving.From)
+		httpdoor.PointTo(w, r, a.node, arriving.From)
 	}
 	elsewhere, ok := errors.AsType[*desk.ElsewhereError](err)
 	if !ok {
 		return err
 	}
-	if !a.pointTo(w, r, elsewhere.Cell) {
+	if !httpdoor.PointTo(w, r, a.node, elsewhere.Cell) {
 		return &problem{Status: http.StatusServiceUnavailable, Detail: elsewhere.Error() + ", which this replica's configuration lacks"}
 	}
 	return &problem{Status: http.StatusTemporaryRedirect, Detail: elsewhere.Error()}
-}
-
-func (a *api) pointTo(w http.ResponseWriter, r *http.Request, name string) (known bool) {
-	cell, err := a.node.Deployment().Cell(name)
-	if err == nil {
-		w.Header().Set("Location", cell.Replicas[rand.IntN(len(cell.Replicas))].URL()+r.URL.RequestURI())
-	}
-	return err == nil
 }
 
 func (a *api) getPlacement(w http.ResponseWriter, r *http.Request, grant access.Grant) error {

@@ -4,13 +4,13 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/segmentio/encoding/json"
 
 	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/engine"
+	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
 )
 
@@ -27,7 +27,7 @@ func (a *api) placeOrder(w http.ResponseWriter, r *http.Request, grant access.Gr
 	if err != nil {
 		return err
 	}
-	record, err := a.desk.Place(r.Context(), grant, order, preferredWait(r))
+	record, err := a.desk.Place(r.Context(), grant, order, httpdoor.PreferredWait(r))
 	if err != nil {
 		return err
 	}
@@ -97,10 +97,6 @@ func setField(order *pharmacy.Order, name string, t *json.Tokenizer) (problem st
 	return ""
 }
 
-func preferredWait(r *http.Request) time.Duration {
-	return desk.PreferredWait(r.Header.Values("Prefer"))
-}
-
 func (a *api) getOrder(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	record, err := a.desk.Get(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"))
 	if err != nil {
@@ -110,7 +106,7 @@ func (a *api) getOrder(w http.ResponseWriter, r *http.Request, grant access.Gran
 }
 
 func (a *api) getDoses(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	doses, err := a.desk.Doses(r.Context(), grant, r.PathValue("hospital"), r.PathValue("patient"), preferredWait(r))
+	doses, err := a.desk.Doses(r.Context(), grant, r.PathValue("hospital"), r.PathValue("patient"), httpdoor.PreferredWait(r))
 	if err != nil {
 		return err
 	}

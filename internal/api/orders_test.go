@@ -3,12 +3,8 @@ package api
 import (
 	"bytes"
 	"encoding/json"
-	"net/http"
-	"strconv"
 	"testing"
-	"time"
 
-	"unidose/internal/desk"
 	"unidose/internal/pharmacy"
 )
 
@@ -60,31 +56,6 @@ func FuzzDecodeOrder(f *testing.F) {
 		admitted, wanted := err == nil && admissible(got), ok && admissible(want)
 		if admitted != wanted || admitted && got != want {
 			t.Fatalf("%q is read as %+v (%v), and by encoding/json as %+v (%v)", body, got, err, want, ok)
-		}
-	})
-}
-
-func preferring(header string) time.Duration {
-	return preferredWait(&http.Request{Header: http.Header{"Prefer": {header}}})
-}
-
-func TestPreferSetsTheWaitAndWhatCannotBeReadIsIgnored(t *testing.T) {
-	for header, want := range map[string]time.Duration{
-		"wait=0": 0, `respond-async, WAIT = "3"; x=y`: 3 * time.Second, "wait=1e99": desk.MaxWait,
-		"": desk.DefaultWait, "wait=-1": desk.DefaultWait, "wait=NaN": desk.DefaultWait, "await=1": desk.DefaultWait,
-	} {
-		if got := preferring(header); got != want {
-			t.Errorf("Prefer: %s gives %v, want %v", strconv.Quote(header), got, want)
-		}
-	}
-}
-
-func FuzzPrefer(f *testing.F) {
-	f.Add(`handling=lenient, wait="1.5"; x`)
-	f.Add("wait=Inf")
-	f.Fuzz(func(t *testing.T, header string) {
-		if wait := preferring(header); wait < 0 || wait > desk.MaxWait {
-			t.Fatalf("Prefer: %q gives %v", header, wait)
 		}
 	})
 }

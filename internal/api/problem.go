@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
 )
 
@@ -24,24 +25,24 @@ func (p *problem) Error() string { return p.Detail }
 var (
 	errUncleanPath  = &problem{Status: http.StatusBadRequest, Detail: "hospital, order_id and patient must not be empty or dots alone"}
 	errNotObject    = &problem{Status: http.StatusBadRequest, Detail: "the body must be one JSON object"}
-	errCutShort     = &problem{Status: http.StatusBadRequest, Detail: "the body was cut short"}
 	errUnauthorized = &problem{Status: http.StatusUnauthorized, Detail: "Authorization must be Bearer and a valid token"}
 	errNoRoute      = &problem{Status: http.StatusNotFound, Detail: "there is no such route"}
 	errMethod       = &problem{Status: http.StatusMethodNotAllowed, Detail: "this route does not take that method"}
-	errTooLarge     = &problem{Status: http.StatusRequestEntityTooLarge, Detail: "the body is over 64 KiB"}
 	errNotJSON      = &problem{Status: http.StatusUnsupportedMediaType, Detail: "Content-Type must be application/json"}
 )
 
 var statuses = map[error]int{
-	desk.ErrForbidden:   http.StatusForbidden,
-	desk.ErrNotFound:    http.StatusNotFound,
-	desk.ErrNotInDoubt:  http.StatusConflict,
-	desk.ErrOutOfStep:   http.StatusConflict,
-	desk.ErrTaken:       http.StatusUnprocessableEntity,
-	desk.ErrTooOld:      http.StatusUnprocessableEntity,
-	desk.ErrTooNew:      http.StatusUnprocessableEntity,
-	desk.ErrOverloaded:  http.StatusTooManyRequests,
-	desk.ErrUnavailable: http.StatusServiceUnavailable,
+	httpdoor.ErrCutShort: http.StatusBadRequest,
+	httpdoor.ErrTooLarge: http.StatusRequestEntityTooLarge,
+	desk.ErrForbidden:    http.StatusForbidden,
+	desk.ErrNotFound:     http.StatusNotFound,
+	desk.ErrNotInDoubt:   http.StatusConflict,
+	desk.ErrOutOfStep:    http.StatusConflict,
+	desk.ErrTaken:        http.StatusUnprocessableEntity,
+	desk.ErrTooOld:       http.StatusUnprocessableEntity,
+	desk.ErrTooNew:       http.StatusUnprocessableEntity,
+	desk.ErrOverloaded:   http.StatusTooManyRequests,
+	desk.ErrUnavailable:  http.StatusServiceUnavailable,
 }
 
 func explain(err error) problem {
@@ -63,8 +64,5 @@ func explain(err error) problem {
 func writeError(w http.ResponseWriter, err error) {
 	p := explain(err)
 	p.Type, p.Title = "about:blank", http.StatusText(p.Status)
-	if p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
-	}
 	_ = write(w, p.Status, "application/problem+json", p) // Its record has been decoded, so it encodes.
 }

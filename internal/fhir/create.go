@@ -1,8 +1,6 @@
 package fhir
 
 import (
-	"errors"
-	"io"
 	"mime"
 	"net/http"
 	"net/url"
@@ -14,10 +12,9 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/engine"
+	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
 )
-
-const maxBodyBytes = 64 << 10
 
 // create is conditional whether or not it is asked to be. It answers 200 or 201
 // only for a dispensed order, since many clients look no further than that.
@@ -33,7 +30,7 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if order.OrderedAt == "" {
 		place, order.OrderedAt = d.desk.PlaceUndated, time.Now().UTC().Format(time.RFC3339)
 	}
-	record, err := place(r.Context(), grant, order, desk.PreferredWait(r.Header.Values("Prefer")))
+	record, err := place(r.Context(), grant, order, httpdoor.PreferredWait(r))
 	if err != nil {
 		return err
 	}
@@ -83,14 +80,7 @@ func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != mediaType && given != "application/json" {
 		return nil, errNotJSON
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return nil, errTooLarge
-	}
-	if err != nil {
-		return nil, errCutShort
-	}
-	return body, nil
+	return httpdoor.ReadBody(w, r)
 }
 
 // names reports whether a condition is a search for just this identifier. That is

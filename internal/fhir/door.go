@@ -6,9 +6,7 @@ package fhir
 import (
 	"encoding/json"
 	"errors"
-	"math/rand/v2"
 	"net/http"
-	"path"
 	"strings"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
@@ -16,6 +14,7 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 )
 
 // Path is the root of this door. A hospital's FHIR base is Path and its id.
@@ -23,25 +22,15 @@ const Path = "/fhir/"
 
 const mediaType = "application/fhir+json"
 
-// Node is the replica that serves the door.
-type Node interface {
-	desk.Replica
-	// Deployment is the configuration as it is now, with any cells added since the start.
-	Deployment() *config.Deployment
-}
-
 type door struct {
-	node     Node
+	node     httpdoor.Node
 	desk     desk.Desk
 	keeper   *access.Keeper
 	settings config.FHIR
 }
 
-// A handler is given a caller who has shown a token. It writes only a success.
-type handler func(w http.ResponseWriter, r *http.Request, grant access.Grant) error
-
 // New returns the handler of every path under Path.
-func New(node Node, keeper *access.Keeper) http.Handler {
+func New(node httpdoor.Node, keeper *access.Keeper) http.Handler {
 	d := &door{node: node, desk: desk.Desk{Replica: node}, keeper: keeper, settings: node.Deployment().FHIR}
 	mux := http.NewServeMux()
 	// Clients read these to learn how to log in, so they need no token.
@@ -54,24 +43,15 @@ func New(node Node, keeper *access.Keeper) http.Handler {
 	mux.Handle("GET /fhir/{hospital}/MedicationDispense/{id}", d.guard(d.read(dispenses)))
 	unsupported := d.guard(func(http.ResponseWriter, *http.Request, access.Grant) error { return errNoRoute })
 	mux.Handle("/", unsupported)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// The mux would redirect these, to what might be another hospital.
-		if escaped := r.URL.EscapedPath(); path.Clean(escaped) != escaped {
-			unsupported.ServeHTTP(w, r)
-			return
-		}
-		mux.ServeHTTP(w, r)
-	})
+	return httpdoor.CleanPaths(mux, unsupported)
 }
 
-func (d *door) guard(handle handler) http.HandlerFunc {
+func (d *door) guard(handle httpdoor.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		grant, known := d.keeper.Check(token)
+		grant, known := httpdoor.Authenticate(w, r, d.keeper)
 		var err error
 		switch {
-		case !known || !strings.EqualFold(scheme, "Bearer"):
-			w.Header().Set("WWW-Authenticate", "Bearer")
+		case !known:
 			err = errUnauthorized
 		case !takesJSON(r):
 			err = errNotAcceptable
@@ -91,11 +71,9 @@ func (d *door) redirect(w http.ResponseWriter, r *http.Request, err error) error
 	if !ok {
 		return err
 	}
-	cell, unknown := d.node.Deployment().Cell(elsewhere.Cell)
-	if unknown != nil {
+	if !httpdoor.PointTo(w, r, d.node, elsewhere.Cell) {
 		return refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, elsewhere.Error()+", which this replica's configuration lacks")
 	}
-	w.Header().Set("Location", cell.Replicas[rand.IntN(len(cell.Replicas))].URL()+r.URL.RequestURI())
 	return refuse(http.StatusTemporaryRedirect, r4.IssueTypeTransient, elsewhere.Error())
 }
 
@@ -115,9 +93,6 @@ func write(w http.ResponseWriter, status int, resource any) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Type", mediaType+"; charset=utf-8")
-	w.Header().Set("Cache-Control", "no-store")
-	w.WriteHeader(status)
-	_, _ = w.Write(append(body, '\n')) // A client that has gone will ask again.
+	httpdoor.Write(w, status, mediaType+"; charset=utf-8", body)
 	return nil
 }

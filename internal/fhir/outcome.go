@@ -8,6 +8,7 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
 )
 
@@ -46,24 +47,24 @@ func (o *outcome) err() error {
 
 var (
 	errNotObject     = refuse(http.StatusBadRequest, r4.IssueTypeStructure, "the body must be one JSON object, in UTF-8")
-	errCutShort      = refuse(http.StatusBadRequest, r4.IssueTypeStructure, "the body was cut short")
 	errCondition     = refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "If-None-Exist must be identifier=[SYSTEM|]VALUE, naming this resource's own identifier")
 	errUnauthorized  = refuse(http.StatusUnauthorized, r4.IssueTypeLogin, "Authorization must be Bearer and a valid token")
 	errNoRoute       = refuse(http.StatusNotFound, r4.IssueTypeNotSupported, "there is no such interaction: the base is /fhir/HOSPITAL, and /fhir/metadata lists what it can do")
 	errNotAcceptable = refuse(http.StatusNotAcceptable, r4.IssueTypeNotSupported, "the only format is "+mediaType)
-	errTooLarge      = refuse(http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong, "the body is over 64 KiB")
 	errNotJSON       = refuse(http.StatusUnsupportedMediaType, r4.IssueTypeNotSupported, "Content-Type must be "+mediaType)
 	errUnavailable   = refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, desk.ErrUnavailable.Error())
 )
 
-var deskOutcomes = map[error]*outcome{
-	desk.ErrForbidden:   refuse(http.StatusForbidden, r4.IssueTypeForbidden, desk.ErrForbidden.Error()),
-	desk.ErrNotFound:    refuse(http.StatusNotFound, r4.IssueTypeNotFound, desk.ErrNotFound.Error()),
-	desk.ErrTaken:       unprocessable(r4.IssueTypeDuplicate, identifierPath, "is taken by a different order"),
-	desk.ErrTooOld:      unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order"),
-	desk.ErrTooNew:      unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
-	desk.ErrOverloaded:  refuse(http.StatusTooManyRequests, r4.IssueTypeThrottled, desk.ErrOverloaded.Error()),
-	desk.ErrUnavailable: errUnavailable,
+var outcomes = map[error]*outcome{
+	httpdoor.ErrCutShort: refuse(http.StatusBadRequest, r4.IssueTypeStructure, httpdoor.ErrCutShort.Error()),
+	httpdoor.ErrTooLarge: refuse(http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong, httpdoor.ErrTooLarge.Error()),
+	desk.ErrForbidden:    refuse(http.StatusForbidden, r4.IssueTypeForbidden, desk.ErrForbidden.Error()),
+	desk.ErrNotFound:     refuse(http.StatusNotFound, r4.IssueTypeNotFound, desk.ErrNotFound.Error()),
+	desk.ErrTaken:        unprocessable(r4.IssueTypeDuplicate, identifierPath, "is taken by a different order"),
+	desk.ErrTooOld:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order"),
+	desk.ErrTooNew:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
+	desk.ErrOverloaded:   refuse(http.StatusTooManyRequests, r4.IssueTypeThrottled, desk.ErrOverloaded.Error()),
+	desk.ErrUnavailable:  errUnavailable,
 }
 
 func unprocessable(code r4.IssueType, path, problem string) *outcome {
@@ -76,7 +77,7 @@ func explain(err error) *outcome {
 	if o, ok := errors.AsType[*outcome](err); ok {
 		return o
 	}
-	for known, o := range deskOutcomes {
+	for known, o := range outcomes {
 		if errors.Is(err, known) {
 			return o
 		}
@@ -90,8 +91,5 @@ func explain(err error) *outcome {
 
 func writeError(w http.ResponseWriter, err error) {
 	o := explain(err)
-	if o.status == http.StatusTooManyRequests || o.status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
-	}
 	_ = write(w, o.status, r4.OperationOutcome{Issue: o.issues}) // It holds only text, so it encodes.
 }

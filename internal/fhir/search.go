@@ -13,6 +13,7 @@ import (
 
 	"unidose/internal/access"
 	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
 )
 
@@ -46,7 +47,7 @@ var (
 	bySubject = parameter{name: "subject", kind: byPatient.kind, doc: byPatient.doc, id: byPatient.id, ofPatient: true}
 )
 
-func (d *door) read(v view) handler {
+func (d *door) read(v view) httpdoor.Handler {
 	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 		record, err := d.desk.Get(r.Context(), grant, r.PathValue("hospital"), orderID(r.PathValue("id")))
 		if err != nil {
@@ -56,7 +57,7 @@ func (d *door) read(v view) handler {
 	}
 }
 
-func (d *door) search(v view) handler {
+func (d *door) search(v view) httpdoor.Handler {
 	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 		hospital := r.PathValue("hospital")
 		if err := desk.Allow(grant, access.Reading, hospital); err != nil {

@@ -1,0 +1,90 @@
+// Package httpdoor is the HTTP that the JSON and FHIR doors have in common: tokens,
+// paths, bodies, waits and redirects. Each door words its errors in its own format.
+package httpdoor
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path"
+	"strings"
+
+	"unidose/internal/access"
+	"unidose/internal/config"
+	"unidose/internal/desk"
+)
+
+const maxBodyBytes = 64 << 10
+
+// These are ReadBody's errors.
+var (
+	ErrTooLarge = errors.New("the body is over 64 KiB")
+	ErrCutShort = errors.New("the body was cut short")
+)
+
+// Node is the replica behind a door.
+type Node interface {
+	desk.Replica
+	// Deployment is the configuration as it is now, with any cells added since the start.
+	Deployment() *config.Deployment
+}
+
+// A Handler is given a caller who has shown a token. It writes only a success.
+type Handler func(w http.ResponseWriter, r *http.Request, grant access.Grant) error
+
+// Authenticate returns the grant of the request's bearer token. If there is none,
+// it sets the challenge, and the caller must answer 401.
+func Authenticate(w http.ResponseWriter, r *http.Request, keeper *access.Keeper) (grant access.Grant, known bool) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if grant, known := keeper.Check(token); known && strings.EqualFold(scheme, "Bearer") {
+		return grant, true
+	}
+	w.Header().Set("WWW-Authenticate", "Bearer")
+	return access.Grant{}, false
+}
+
+// CleanPaths gives to unclean the requests that mux would redirect, since the
+// redirect might be to another hospital or order.
+func CleanPaths(mux *http.ServeMux, unclean http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if escaped := r.URL.EscapedPath(); path.Clean(escaped) != escaped {
+			unclean(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// ReadBody returns the whole body, or ErrTooLarge or ErrCutShort.
+func ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, ErrTooLarge
+	}
+	if err != nil {
+		return nil, ErrCutShort
+	}
+	return body, nil
+}
+
+// PointTo sets Location to the same request at any replica of the named cell. It
+// reports false if the node's configuration lacks that cell.
+func PointTo(w http.ResponseWriter, r *http.Request, node Node, cellName string) (known bool) {
+	cell, err := node.Deployment().Cell(cellName)
+	if err == nil {
+		w.Header().Set("Location", cell.Replicas[rand.IntN(len(cell.Replicas))].URL()+r.URL.RequestURI())
+	}
+	return err == nil
+}
+
+// Write sends an answer that no cache may keep. It appends a newline to body.
+func Write(w http.ResponseWriter, status int, contentType string, body []byte) {
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_, _ = w.Write(append(body, '\n')) // A client that has gone will ask again.
+}
