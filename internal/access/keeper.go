@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"unidose/internal/config"
+	"unidose/internal/sleep"
 )
 
 // watchInterval is how soon a change to a file takes effect.
@@ -93,10 +94,7 @@ func poll(ctx context.Context, what string, read func() error) {
 			logged = err.Error()
 			slog.Error("cannot read "+what+", so nothing has changed", "error", err)
 		}
-		select {
-		case <-time.After(watchInterval):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, watchInterval)
 	}
 }
 

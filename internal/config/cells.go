@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"unidose/internal/sleep"
 )
 
 // watchInterval is how soon a running node learns of a new cell.
@@ -41,12 +43,7 @@ func (c Cell) URLs() (urls []string) {
 // or another deployment's.
 func (d *Deployment) Watch(ctx context.Context, changed func(*Deployment)) {
 	var seen os.FileInfo
-	for {
-		select {
-		case <-time.After(watchInterval):
-		case <-ctx.Done():
-			return
-		}
+	for sleep.For(ctx, watchInterval) {
 		info, err := os.Stat(File(d.Dir))
 		if err != nil || seen != nil && info.ModTime().Equal(seen.ModTime()) && info.Size() == seen.Size() {
 			continue

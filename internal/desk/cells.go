@@ -8,6 +8,7 @@ import (
 	"unidose/internal/engine"
 	"unidose/internal/placement"
 	"unidose/internal/replica"
+	"unidose/internal/sleep"
 )
 
 const (
@@ -39,9 +40,7 @@ func hold(ctx context.Context, wait time.Duration, ask func(wait time.Duration) 
 		if answer.Refusal != engine.Moving || time.Since(began) >= min(wait, maxHold) {
 			return answer
 		}
-		select {
-		case <-time.After(holdStep):
-		case <-ctx.Done():
+		if !sleep.For(ctx, holdStep) {
 			return answer
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"unidose/client"
 	"unidose/internal/config"
+	"unidose/internal/sleep"
 	"unidose/internal/wire"
 )
 
@@ -55,10 +56,7 @@ func (r Remote) Step(ctx context.Context, cell, hospital string, step *wire.Move
 
 // Pause implements Cells.
 func (Remote) Pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
+	sleep.For(ctx, d)
 	return ctx.Err()
 }
 

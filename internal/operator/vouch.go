@@ -12,6 +12,7 @@ import (
 	"unidose/client"
 	"unidose/internal/config"
 	"unidose/internal/replicad"
+	"unidose/internal/sleep"
 	"unidose/internal/store"
 )
 
@@ -37,9 +38,7 @@ func Vouch(ctx context.Context, deployment *config.Deployment, replicas *client.
 				return false, err
 			}
 		}
-		select {
-		case <-time.After(vouchRetryGap):
-		case <-ctx.Done():
+		if !sleep.For(ctx, vouchRetryGap) {
 			return false, fmt.Errorf("%w (last attempt: %v)", ctx.Err(), err)
 		}
 	}

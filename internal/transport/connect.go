@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"unidose/internal/keys"
+	"unidose/internal/sleep"
 	"unidose/internal/wire"
 )
 
@@ -62,10 +63,7 @@ func Keep(ctx context.Context, identity *keys.Identity, name, address string, ha
 		} else if gap < maxRedialGap && 2*gap >= maxRedialGap {
 			slog.Warn("cannot connect, and will keep trying", "to", name, "error", err)
 		}
-		select {
-		case <-time.After(gap):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, gap)
 	}
 }
 

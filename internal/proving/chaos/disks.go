@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"unidose/internal/sleep"
 )
 
 func (s *strike) disk(name string) string {
@@ -65,7 +67,7 @@ func corrupt(s *strike) error {
 	s.corrupted.Store(name, true)
 	defer s.corrupted.Delete(name)
 	err := s.whileDown(name, func() error { return errors.Join(os.RemoveAll(setAside), s.damageFile(s.disk(name))) })
-	for until := time.Now().Add(s.lasts + corruptionTrial); err == nil && time.Now().Before(until) && sleep(s.raging, pollGap); {
+	for until := time.Now().Add(s.lasts + corruptionTrial); err == nil && time.Now().Before(until) && sleep.For(s.raging, pollGap); {
 		if _, err := os.Stat(filepath.Join(setAside, "DAMAGED")); err == nil {
 			s.logf("%s has set its disk aside", name)
 			return nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
+	"unidose/internal/sleep"
 )
 
 // A kind is a fault that can be drawn.
@@ -90,7 +91,7 @@ func (s *strike) String() string {
 
 func (s *strike) exclusive() bool { return !s.kind.network || s.Minority }
 
-func (s *strike) hold() { sleep(s.raging, s.lasts) }
+func (s *strike) hold() { sleep.For(s.raging, s.lasts) }
 
 // each acts on every target, by name.
 func (s *strike) each(act func(name string) error) error {

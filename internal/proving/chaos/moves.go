@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"unidose/internal/mover"
+	"unidose/internal/sleep"
 )
 
 // movedHospitals are the busiest, and few enough that they move back and forth.
@@ -36,7 +37,7 @@ func move(s *strike) error {
 	if err := command.Start(); err != nil && running.Err() == nil {
 		return err
 	}
-	sleep(s.raging, time.Duration(s.random.IntN(1000))*time.Millisecond)
+	sleep.For(s.raging, time.Duration(s.random.IntN(1000))*time.Millisecond)
 	if s.random.IntN(2) == 0 {
 		killMover()
 	}
@@ -81,7 +82,7 @@ func (s *strike) resumeMove(hospital, to string) error {
 		if undo(s.raging) == nil {
 			return nil
 		}
-		sleep(s.raging, pollGap)
+		sleep.For(s.raging, pollGap)
 	}
 	if err := eventually(s.ctx, recoveryLimit, undo); err != nil {
 		return fmt.Errorf("the move of %s to cell %s could not be ended %w", hospital, to, err)

@@ -16,6 +16,7 @@ import (
 	"unidose/internal/proving/cluster"
 	"unidose/internal/proving/load"
 	"unidose/internal/replica"
+	"unidose/internal/sleep"
 )
 
 const pollGap = 50 * time.Millisecond
@@ -149,15 +150,6 @@ func (r *rig) close() error {
 	return r.cluster.Close()
 }
 
-// sleep reports whether ctx lasted.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // eventually tries until there is no error, or the limit has passed.
 func eventually(ctx context.Context, limit time.Duration, try func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
@@ -167,7 +159,7 @@ func eventually(ctx context.Context, limit time.Duration, try func(context.Conte
 		if err == nil {
 			return nil
 		}
-		if !sleep(ctx, pollGap) {
+		if !sleep.For(ctx, pollGap) {
 			return fmt.Errorf("after %v: %w", limit, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
+	"unidose/internal/sleep"
 )
 
 // maxImpaired is how many of a cell's disks may be lost at a time, or in a
@@ -57,7 +58,7 @@ func (s *storm) close() {
 }
 
 func (s *storm) watch(ctx context.Context, n *node) {
-	for sleep(ctx, pollGap) {
+	for sleep.For(ctx, pollGap) {
 		var status struct {
 			Role             string
 			Trusted, Serving bool
@@ -95,7 +96,7 @@ func (s *storm) rage(ctx context.Context, faults int) error {
 			}
 			s.release(strike)
 		})
-		if !sleep(ctx, gap) {
+		if !sleep.For(ctx, gap) {
 			break
 		}
 	}

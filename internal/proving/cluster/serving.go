@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
+	"unidose/internal/sleep"
 	"unidose/internal/survey"
 )
 
@@ -63,10 +64,7 @@ func (c *Cluster) waitUntil(ctx context.Context, nodes []config.Node, check func
 		if missing == nil || ctx.Err() == nil {
 			missing = problem
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, pollInterval)
 	}
 	return errors.Join(ctx.Err(), missing)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"unidose/client"
+	"unidose/internal/sleep"
 )
 
 // rivalPause is the time between attempts at a rival.
@@ -24,9 +25,7 @@ func (p *play) placeAtRival(ctx context.Context, e Event) {
 			return
 		}
 		p.record(e, client.Attempt{Start: start, End: time.Now(), Body: []byte(err.Error())})
-		select {
-		case <-time.After(rivalPause):
-		case <-ctx.Done():
+		if !sleep.For(ctx, rivalPause) {
 			p.tally.abandoned.Add(1)
 			return
 		}
