@@ -10,29 +10,37 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
-// Read loads a history or an action log. A last line without its newline is
-// left out: its writer was cut off, and so never acted on it.
+// Read loads a history or an action log, as Each reads it.
 func Read[Line Attempt | Action](path string) ([]Line, error) {
-	file, err := os.Open(path)
-	if err != nil {
+	var lines []Line
+	if err := Each(path, func(line *Line) { lines = append(lines, *line) }); err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	return lines, nil
+}
 
-	var lines []Line
+// Each streams a file of JSON lines, for evidence that does not fit in memory. A
+// last line without its newline is left out: its writer was cut off, and so never
+// acted on it.
+func Each[Line any](path string, visit func(*Line)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	reader := bufio.NewReaderSize(file, 1<<20)
-	for {
+	for number := 1; ; number++ {
 		text, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
-			return lines, nil
-		}
-		if err != nil {
-			return nil, err
+			return nil
 		}
 		var line Line
-		if err := json.Unmarshal(text, &line); err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", path, len(lines)+1, err)
+		if err == nil {
+			err = json.Unmarshal(text, &line)
 		}
-		lines = append(lines, line)
+		if err != nil {
+			return fmt.Errorf("%s, line %d: %w", path, number, err)
+		}
+		visit(&line)
 	}
 }

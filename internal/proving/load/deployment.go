@@ -25,11 +25,7 @@ func ConnectAs(deployment *config.Deployment, token string, connections int) (*c
 	}
 	options := client.Options{Token: token, TLS: trust, Connections: connections}
 	for _, cell := range deployment.Cells {
-		var urls []string
-		for _, replica := range cell.Replicas {
-			urls = append(urls, replica.URL())
-		}
-		options.Cells = append(options.Cells, urls)
+		options.Cells = append(options.Cells, cell.URLs())
 	}
 	return client.New(options)
 }

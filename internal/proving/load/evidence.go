@@ -18,7 +18,7 @@ func ReadEvidence(deployment *config.Deployment, histories []string, logs map[st
 		Actions:   map[string][]history.Action{},
 		Window:    deployment.Orders.Window.Duration,
 		Retention: deployment.Orders.Retention.Duration,
-		Total:     deployment.Ordering == "total",
+		Total:     deployment.Ordering == config.OrderingTotal,
 	}
 	for name := range logs {
 		if _, err := deployment.SystemOf(name, ""); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
+	"unidose/internal/durable"
 	"unidose/internal/proving/history"
 )
 
@@ -30,20 +31,11 @@ func openFileLog(path string) (*fileLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syncFolder(filepath.Dir(path)); err != nil {
+	if err := durable.SyncFolder(filepath.Dir(path)); err != nil {
 		file.Close()
 		return nil, err
 	}
 	return &fileLog{file: file}, nil
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	return folder.Sync()
 }
 
 // replay passes every whole line to restore and cuts off a torn last one, for

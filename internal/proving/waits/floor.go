@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 
+	"unidose/internal/proving/history"
+
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 )
@@ -46,7 +48,7 @@ func (l *latencies) read(logs map[string][]string) error {
 		readers.Go(func() error {
 			timings := map[uint64]timing{}
 			for _, path := range logs[system] {
-				err := eachLine(path, func(a *action) { timings[a.Reply.hash()] = timing{a.AtUS, a.LatencyMS} })
+				err := history.Each(path, func(a *action) { timings[a.Reply.hash()] = timing{a.AtUS, a.LatencyMS} })
 				if errors.Is(err, fs.ErrNotExist) {
 					continue // Its calls, if these orders made any, count as unlogged.
 				} else if err != nil {

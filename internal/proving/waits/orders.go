@@ -61,7 +61,7 @@ func readOrders(paths []string, keep func(history.Request) bool) ([]*order, erro
 		o.add(a)
 	}
 	for _, path := range paths {
-		if err := eachLine(path, visit); err != nil {
+		if err := history.Each(path, visit); err != nil {
 			return nil, err
 		}
 	}
