@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -11,9 +10,9 @@ import (
 	"time"
 
 	"unidose/internal/config"
-	"unidose/internal/layout"
 	"unidose/internal/proving/audit"
 	"unidose/internal/proving/cluster"
+	"unidose/internal/proving/cluster/clustertest"
 	"unidose/internal/proving/history"
 	"unidose/internal/proving/load"
 )
@@ -38,25 +37,18 @@ type cell struct {
 func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
 	binary := takeTurn(t)
-	basePort, release, err := cluster.ReservePorts(1)
-	must(t, err)
-	t.Cleanup(release)
-	d, err := layout.Init(t.TempDir(), layout.Options{BasePort: basePort})
-	must(t, err)
-	d.MarkerDir = filepath.Join(d.Dir, "markers")
-	d.Orders.Deadline.Duration = patience
-	d.Timing.Election.Duration, d.Timing.Silence.Duration, d.Timing.Call.Duration = time.Second, 5*time.Second, 20*time.Second
-	for _, edit := range edits {
-		edit(d)
-	}
-	must(t, d.Save())
-
+	d := clustertest.Deploy(t, append([]func(*config.Deployment){slackTiming}, edits...)...)
 	c := &cell{Cluster: cluster.New(d, cluster.Options{Binary: binary}), t: t, deployment: d}
 	c.caller = c.newCaller(http2)
 	t.Cleanup(c.shutDown)
 	must(t, c.StartAll())
 	c.awaitServing()
 	return c
+}
+
+func slackTiming(d *config.Deployment) {
+	d.Orders.Deadline.Duration = patience
+	d.Timing.Election.Duration, d.Timing.Silence.Duration, d.Timing.Call.Duration = time.Second, 5*time.Second, 20*time.Second
 }
 
 // shutDown fails the test if any process, at any time, panicked or raced.

@@ -18,25 +18,25 @@ import (
 func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
 	var cabinet *config.System
 	var token string
-	s := startSite(t, func(d *config.Deployment) {
+	s := startCell(t, func(d *config.Deployment) {
 		var err error
 		cabinet, err = d.System("cabinet")
-		succeed(t, err)
+		must(t, err)
 		cabinet.Settle, cabinet.Standin.LostReplyShare = false, 1
 		d.Orders.Deadline.Duration = 2 * patience
 		token, err = access.Issue(d.Dir, "asha", []string{"h017"}, []access.Role{access.Pharmacist, access.Reading})
-		succeed(t, err)
+		must(t, err)
 	})
 
 	// The cabinet releases one dose and loses the reply. It then freezes with
 	// another call unread, and is restarted in good health.
 	s.placeUntil(t, "o-released", "p-ada", "c-ward7", client.InDoubt)
-	succeed(t, s.Pause(cabinet.Standin.Name))
+	must(t, s.Pause(cabinet.Standin.Name))
 	s.placeUntil(t, "o-unheard", "p-ben", "c-ward9", client.InDoubt)
-	succeed(t, s.Kill(cabinet.Standin.Name))
+	must(t, s.Kill(cabinet.Standin.Name))
 	cabinet.Standin.LostReplyShare = 0
-	succeed(t, s.deployment.Save())
-	succeed(t, s.Start(cabinet.Standin.Name))
+	must(t, s.deployment.Save())
+	must(t, s.Start(cabinet.Standin.Name))
 	s.placeUntil(t, "o-behind", "p-cy", "c-ward7", client.Pending)
 
 	s.browse(t, "resolve", token)
@@ -48,31 +48,31 @@ func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
 	s.awaitState(t, "o-unheard", client.Dispensed)
 	s.awaitState(t, "o-behind", client.Dispensed)
 	releases, err := history.Read[history.Action](cabinet.ActionLog())
-	succeed(t, err)
+	must(t, err)
 	if len(releases) != 3 {
 		t.Errorf("the cabinet acted %d times for 3 orders: %+v", len(releases), releases)
 	}
 }
 
 func TestTheConsoleSaysWhenItsReplicaIsCutOff(t *testing.T) {
-	s := startSite(t)
+	s := startCell(t)
 	for _, member := range s.replicas()[2:] {
-		succeed(t, s.Kill(member.Name))
+		must(t, s.Kill(member.Name))
 	}
 	s.browse(t, "cutOff", s.token)
 }
 
 // browse plays a scene of testdata/console.cjs at the first replica's console.
-func (s *site) browse(t *testing.T, scene, token string) {
+func (s *cell) browse(t *testing.T, scene, token string) {
 	t.Helper()
 	chromium, err := exec.LookPath("chromium")
-	succeed(t, err)
+	must(t, err)
 	t.Setenv("NODE_PATH", filepath.Join(tools, "node_modules"))
 	run(t, "node", "testdata/console.cjs", scene, chromium, s.replicas()[0].URL(), token)
 }
 
 // placeUntil orders a controlled drug, and returns once the order is in that state.
-func (s *site) placeUntil(t *testing.T, id, patient, cabinet string, state client.State) {
+func (s *cell) placeUntil(t *testing.T, id, patient, cabinet string, state client.State) {
 	t.Helper()
 	go s.client.Place(t.Context(), client.Order{
 		Hospital: "h017", OrderID: id, Patient: patient, Cabinet: cabinet, Drug: "d0003", Quantity: 2, OrderedAt: time.Now(),
@@ -80,7 +80,7 @@ func (s *site) placeUntil(t *testing.T, id, patient, cabinet string, state clien
 	s.awaitState(t, id, state)
 }
 
-func (s *site) awaitState(t *testing.T, id string, state client.State) client.Record {
+func (s *cell) awaitState(t *testing.T, id string, state client.State) client.Record {
 	t.Helper()
 	for ctx := patient(t); ; time.Sleep(50 * time.Millisecond) {
 		record, err := s.client.Get(ctx, "h017", id)

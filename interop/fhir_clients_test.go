@@ -43,7 +43,7 @@ func (a httpAnswer) resource() (r resource) {
 }
 
 // curl sends a body, unless it is nil. It may be called from any goroutine.
-func (s *site) curl(method, url string, body any, headers ...string) httpAnswer {
+func (s *cell) curl(method, url string, body any, headers ...string) httpAnswer {
 	command := exec.Command("curl", "--silent", "--max-time", "60", "--cacert", s.caFile, "--write-out", "%{http_code}",
 		"--oauth2-bearer", s.token, "--request", method, url)
 	if body != nil {
@@ -63,7 +63,7 @@ func (s *site) curl(method, url string, body any, headers ...string) httpAnswer 
 }
 
 // fhirKit calls a method of fhir-kit-client. It may be called from any goroutine.
-func (s *site) fhirKit(t *testing.T, at config.Replica, method string, argument object) (answer httpAnswer) {
+func (s *cell) fhirKit(t *testing.T, at config.Replica, method string, argument object) (answer httpAnswer) {
 	text, _ := json.Marshal(argument)
 	command := exec.CommandContext(patient(t), "node", "testdata/fhir-client.mjs", tools, fhirBase(at), s.token, method, string(text))
 	command.Env = append(command.Environ(), "NODE_EXTRA_CA_CERTS="+s.caFile)
@@ -132,7 +132,7 @@ func insist(send func() httpAnswer) httpAnswer {
 // auditDispensed demands that every order was dispensed and audits the attempts.
 // The audit reads records, so a FHIR acknowledgment is replaced by the order's
 // final record, once the two are seen to agree. It keeps its times.
-func (s *site) auditDispensed(t *testing.T, attempts []history.Attempt) {
+func (s *cell) auditDispensed(t *testing.T, attempts []history.Attempt) {
 	t.Helper()
 	leader, records := s.leader(t), map[string]httpAnswer{}
 	for i := range attempts {

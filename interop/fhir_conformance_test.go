@@ -19,7 +19,7 @@ import (
 )
 
 func TestHAPIAcceptsEveryKindOfFHIRResourceThatWeEmit(t *testing.T) {
-	s := startSite(t, slackTiming, func(d *config.Deployment) {
+	s := startCell(t, slackTiming, func(d *config.Deployment) {
 		d.Orders.Deadline.Duration, d.Timing.Call.Duration = 8*time.Second, 4*time.Second
 	})
 	at, emitted := s.leader(t), map[string][]byte{}
@@ -63,14 +63,14 @@ func TestHAPIAcceptsEveryKindOfFHIRResourceThatWeEmit(t *testing.T) {
 	keep("rejection", 422, "not_on_formulary", "POST", create, medicationRequest(unlisted))
 	show("rejected", "stopped", "declined")
 
-	succeed(t, s.Pause("standin-cabinet"))
+	must(t, s.Pause("standin-cabinet"))
 	held := fhirOrder("held")
 	keep("accepted", 202, "active", "POST", create, medicationRequest(held), "Prefer: wait=0")
 	keep("pending", 200, "in-progress", "GET", "/MedicationDispense/held", nil)
 	show("held", "in_doubt", "on-hold")
 	keep("failure", 424, "failed", "POST", create, medicationRequest(fhirOrder("failed")))
 	show("failed", "stopped", "cancelled")
-	succeed(t, s.Resume("standin-cabinet"))
+	must(t, s.Resume("standin-cabinet"))
 
 	// A validator that found nothing wrong with this would prove nothing.
 	const planted = "planted"
@@ -87,7 +87,7 @@ func TestHAPIAcceptsEveryKindOfFHIRResourceThatWeEmit(t *testing.T) {
 func validateWithHAPI(t *testing.T, resources map[string][]byte) (findings map[string]string) {
 	dir, args := t.TempDir(), []string{"--class-path", tools + "/jars/*", "testdata/Validate.java"}
 	for name, text := range resources {
-		succeed(t, os.WriteFile(filepath.Join(dir, name), text, 0o600))
+		must(t, os.WriteFile(filepath.Join(dir, name), text, 0o600))
 		args = append(args, filepath.Join(dir, name))
 	}
 	findings = map[string]string{}
@@ -103,14 +103,14 @@ func TestEachFHIRExampleGetsAnOrderOrAPreciseOutcome(t *testing.T) {
 	if len(files) != 40 {
 		t.Fatalf("found %d examples, want 40", len(files))
 	}
-	s := startSite(t, slackTiming)
+	s := startCell(t, slackTiming)
 	url := fhirBase(s.leader(t)) + "/MedicationRequest"
 	fitted := map[string]int{}
 	for _, file := range files {
 		var example object
 		text, err := os.ReadFile(file)
-		succeed(t, err)
-		succeed(t, json.Unmarshal(text, &example))
+		must(t, err)
+		must(t, json.Unmarshal(text, &example))
 
 		// As published, none gives a time of day, and few say who is to dispense.
 		got := insist(func() httpAnswer { return s.curl("POST", url, example) })

@@ -22,7 +22,7 @@ func slackTiming(d *config.Deployment) {
 }
 
 func TestCurlAndFHIRKitClientResendAcrossALeaderKill(t *testing.T) {
-	s := startSite(t, slackTiming)
+	s := startCell(t, slackTiming)
 	type sender func(config.Replica, history.Request) httpAnswer
 	withKit := func(at config.Replica, order history.Request) httpAnswer {
 		return s.fhirKit(t, at, "create", object{"resourceType": "MedicationRequest", "body": medicationRequest(order)})
@@ -39,7 +39,7 @@ func TestCurlAndFHIRKitClientResendAcrossALeaderKill(t *testing.T) {
 	}
 
 	// With the cabinet held still, every order is in flight when the leader dies.
-	succeed(t, s.Pause("standin-cabinet"))
+	must(t, s.Pause("standin-cabinet"))
 	leader := s.leader(t)
 	others := slices.DeleteFunc(slices.Clone(s.replicas()), func(r config.Replica) bool { return r.Name == leader.Name })
 	var (
@@ -77,11 +77,11 @@ func TestCurlAndFHIRKitClientResendAcrossALeaderKill(t *testing.T) {
 	}
 	for _, order := range orders {
 		for ctx := patient(t); s.curl("GET", orderURL(leader, order), nil).Status != http.StatusOK; {
-			succeed(t, ctx.Err())
+			must(t, ctx.Err())
 		}
 	}
-	succeed(t, s.Kill(leader.Name))
-	succeed(t, s.Resume("standin-cabinet"))
+	must(t, s.Kill(leader.Name))
+	must(t, s.Resume("standin-cabinet"))
 	clients.Wait()
 	s.auditDispensed(t, attempts)
 
@@ -102,7 +102,7 @@ func TestCurlAndFHIRKitClientResendAcrossALeaderKill(t *testing.T) {
 func TestFiftyConcurrentConditionalFHIRCreatesDispenseOnce(t *testing.T) {
 	for _, id := range []string{"dated", "undated"} {
 		t.Run(id, func(t *testing.T) {
-			s, order := startSite(t, slackTiming), fhirOrder(id)
+			s, order := startCell(t, slackTiming), fhirOrder(id)
 			if id == "undated" {
 				order.OrderedAt = ""
 			}
@@ -138,8 +138,8 @@ func TestFiftyConcurrentConditionalFHIRCreatesDispenseOnce(t *testing.T) {
 	}
 }
 
-func (s *site) cabinetLog(t *testing.T) string {
+func (s *cell) cabinetLog(t *testing.T) string {
 	cabinet, err := s.deployment.System("cabinet")
-	succeed(t, err)
+	must(t, err)
 	return cabinet.ActionLog()
 }

@@ -16,9 +16,9 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/keys"
-	"unidose/internal/layout"
 	"unidose/internal/proving/audit"
 	"unidose/internal/proving/cluster"
+	"unidose/internal/proving/cluster/clustertest"
 	"unidose/internal/proving/history"
 	"unidose/internal/proving/load"
 )
@@ -45,8 +45,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// A site is a running deployment of one cell, each node its own process.
-type site struct {
+// A cell is a running deployment of one cell, each node its own process.
+type cell struct {
 	*cluster.Cluster
 	deployment *config.Deployment
 	client     *client.Client
@@ -54,51 +54,42 @@ type site struct {
 	token, caFile string
 }
 
-// startSite returns a site that serves until the test ends. Each change is made
+// startCell returns a cell that serves until the test ends. Each edit is made
 // to the configuration before any node starts.
-func startSite(t *testing.T, changes ...func(*config.Deployment)) *site {
+func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
-	basePort, release, err := cluster.ReservePorts(1)
-	succeed(t, err)
-	t.Cleanup(release)
-	d, err := layout.Init(t.TempDir(), layout.Options{BasePort: basePort})
-	succeed(t, err)
-	d.MarkerDir = filepath.Join(d.Dir, "markers")
-	for _, change := range changes {
-		change(d)
-	}
-	succeed(t, d.Save())
-
-	s := &site{Cluster: cluster.New(d, cluster.Options{Binary: binary}), deployment: d, caFile: keys.CAFile(d.Dir)}
-	t.Cleanup(func() { succeed(t, s.Close()) })
+	d := clustertest.Deploy(t, edits...)
+	s := &cell{Cluster: cluster.New(d, cluster.Options{Binary: binary}), deployment: d, caFile: keys.CAFile(d.Dir)}
+	t.Cleanup(func() { must(t, s.Close()) })
+	var err error
 	s.token, err = access.Token(d.Dir)
-	succeed(t, err)
-	succeed(t, s.StartAll())
-	succeed(t, s.WaitServing(patient(t)))
+	must(t, err)
+	must(t, s.StartAll())
+	must(t, s.WaitServing(patient(t)))
 	s.client, err = load.Connect(d, 1)
-	succeed(t, err)
+	must(t, err)
 	t.Cleanup(s.client.Close)
 	return s
 }
 
-func (s *site) replicas() []config.Replica { return s.deployment.Cells[0].Replicas }
+func (s *cell) replicas() []config.Replica { return s.deployment.Cells[0].Replicas }
 
 // leader waits for the cell to have one.
-func (s *site) leader(t *testing.T) config.Replica {
+func (s *cell) leader(t *testing.T) config.Replica {
 	t.Helper()
 	name, err := s.Leader(patient(t), s.deployment.Cells[0].Name)
-	succeed(t, err)
-	cell, id, err := s.deployment.Replica(name)
-	succeed(t, err)
-	return cell.Replicas[id-1]
+	must(t, err)
+	configured, id, err := s.deployment.Replica(name)
+	must(t, err)
+	return configured.Replicas[id-1]
 }
 
 // audit fails the test unless the attempts, which must name every order that was
 // placed, and the stand-ins' logs keep every promise.
-func (s *site) audit(t *testing.T, attempts []history.Attempt) {
+func (s *cell) audit(t *testing.T, attempts []history.Attempt) {
 	t.Helper()
 	evidence, err := load.ReadEvidence(s.deployment, nil, nil)
-	succeed(t, err)
+	must(t, err)
 	evidence.Attempts = attempts
 	if report := audit.Check(evidence); !report.OK() {
 		t.Errorf("the audit did not pass:\n%v", report)
@@ -125,7 +116,7 @@ func patient(t *testing.T) context.Context {
 	return ctx
 }
 
-func succeed(t *testing.T, err error) {
+func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -19,7 +19,7 @@ import (
 // An hl7Sender keeps a connection, as an interface engine does and mllp_send
 // does not, and moves to the next replica when it gets no final code.
 type hl7Sender struct {
-	site    *site
+	cell    *cell
 	trust   *tls.Config
 	replica int
 	socket  net.Conn
@@ -29,7 +29,7 @@ type hl7Sender struct {
 func (s *hl7Sender) deliver(ctx context.Context, m *hl7Message) {
 	for ctx.Err() == nil {
 		sending := hl7Sending{start: time.Now()}
-		ack := s.exchange(m.text(s.site.token))
+		ack := s.exchange(m.text(s.cell.token))
 		if found := msaCode.FindSubmatch(ack); found != nil {
 			sending.code = string(found[1])
 		}
@@ -45,7 +45,7 @@ func (s *hl7Sender) deliver(ctx context.Context, m *hl7Message) {
 
 func (s *hl7Sender) exchange(text string) (ack []byte) {
 	if s.socket == nil {
-		replicas := s.site.replicas()
+		replicas := s.cell.replicas()
 		socket, err := tls.Dial("tcp", replicas[s.replica%len(replicas)].MLLP, s.trust)
 		if err != nil {
 			return nil
@@ -69,9 +69,9 @@ func (s *hl7Sender) hangUp() {
 // Two senders race with each message, at different replicas, while two leaders die.
 func TestHL7UnderLoadAcrossLeaderKills(t *testing.T) {
 	const pairs, messagesEach = 200, 15
-	s := startSite(t)
+	s := startCell(t)
 	trust, err := keys.Trusting(s.deployment.Dir)
-	succeed(t, err)
+	must(t, err)
 
 	messages, ctx := make([]*hl7Message, pairs*messagesEach), patient(t)
 	var sending sync.WaitGroup
@@ -79,7 +79,7 @@ func TestHL7UnderLoadAcrossLeaderKills(t *testing.T) {
 	began := time.Now()
 	for pair := range pairs {
 		sending.Go(func() {
-			first, second := &hl7Sender{site: s, trust: trust, replica: pair}, &hl7Sender{site: s, trust: trust, replica: pair + 1}
+			first, second := &hl7Sender{cell: s, trust: trust, replica: pair}, &hl7Sender{cell: s, trust: trust, replica: pair + 1}
 			defer first.hangUp()
 			defer second.hangUp()
 			for n := pair; n < len(messages); n += pairs {
@@ -98,10 +98,10 @@ func TestHL7UnderLoadAcrossLeaderKills(t *testing.T) {
 		for delivered.Load() < int64(after) {
 			time.Sleep(10 * time.Millisecond)
 		}
-		succeed(t, s.Kill(s.leader(t).Name))
+		must(t, s.Kill(s.leader(t).Name))
 	}
 	sending.Wait()
-	succeed(t, ctx.Err())
+	must(t, ctx.Err())
 
 	took, codes := time.Since(began), map[string]int{}
 	var attempts []history.Attempt

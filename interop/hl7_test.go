@@ -86,11 +86,11 @@ func (m *hl7Message) send(t *testing.T, port, token string) (code string) {
 
 // tunnel returns a port that leads over TLS to address, since mllp_send has no
 // TLS. It calls passed each time that it has passed bytes on from a sender.
-func (s *site) tunnel(t *testing.T, address string, passed func()) (port string) {
+func (s *cell) tunnel(t *testing.T, address string, passed func()) (port string) {
 	trust, err := keys.Trusting(s.deployment.Dir)
-	succeed(t, err)
+	must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	succeed(t, err)
+	must(t, err)
 	t.Cleanup(func() { listener.Close() })
 	join := func(near net.Conn) {
 		defer near.Close()
@@ -120,10 +120,10 @@ func (n notifier) Write(p []byte) (int, error) { n(); return len(p), nil }
 func TestMLLPSendResendsAcrossALeaderKill(t *testing.T) {
 	const senders, messagesEach = 10, 6
 	var token string
-	s := startSite(t, func(d *config.Deployment) {
+	s := startCell(t, func(d *config.Deployment) {
 		var err error
 		token, err = access.Issue(d.Dir, "cpoe", []string{"h1"}, []access.Role{access.Ordering})
-		succeed(t, err)
+		must(t, err)
 	})
 
 	// Every message goes to the leader first, which dies just after taking the 20th.
@@ -163,8 +163,8 @@ func TestMLLPSendResendsAcrossALeaderKill(t *testing.T) {
 	time.Sleep(20 * time.Millisecond) // about time for it to be admitted, and too little to finish
 	killed, err := time.Now(), s.Kill(leader.Name)
 	sending.Wait()
-	succeed(t, err)
-	succeed(t, ctx.Err())
+	must(t, err)
+	must(t, ctx.Err())
 
 	var attempts []history.Attempt
 	cutOff := 0
@@ -184,20 +184,20 @@ func TestMLLPSendResendsAcrossALeaderKill(t *testing.T) {
 
 // checkHL7 compares a message's ACKs with its orders' records. It returns each
 // sending as the attempts it stands for, a final code being an acknowledgment.
-func (s *site) checkHL7(t *testing.T, m *hl7Message) (attempts []history.Attempt) {
+func (s *cell) checkHL7(t *testing.T, m *hl7Message) (attempts []history.Attempt) {
 	wantCode := map[bool]string{false: "AA", true: "AE"}[len(m.orders) == 3]
 	for _, order := range m.orders {
 		var body json.RawMessage
 		ctx := client.WithObserver(patient(t), func(a client.Attempt) { body = append(body[:0], a.Body...) })
 		record, err := s.client.Get(ctx, order.Hospital, order.OrderID)
-		succeed(t, err)
+		must(t, err)
 		unlisted := order.Drug == "d0099"
 		if (record.State == client.Dispensed) == unlisted {
 			t.Errorf("%s is %s", order.OrderID, record.State)
 		}
 		if m.undated {
 			var stored history.Request
-			succeed(t, json.Unmarshal(body, &stored))
+			must(t, json.Unmarshal(body, &stored))
 			order.OrderedAt = stored.OrderedAt
 		}
 		for _, sent := range m.sendings {
@@ -215,7 +215,7 @@ func (s *site) checkHL7(t *testing.T, m *hl7Message) (attempts []history.Attempt
 }
 
 func TestMLLPSendCannotReuseAnOrderID(t *testing.T) {
-	s := startSite(t)
+	s := startCell(t)
 	port := s.tunnel(t, s.replicas()[0].MLLP, func() {})
 	for n := range 2 { // undated, and dated
 		m := newHL7Message(n)
@@ -229,7 +229,7 @@ func TestMLLPSendCannotReuseAnOrderID(t *testing.T) {
 
 // Our reader of HL7 is our own, so another's reads what we write.
 func TestPythonHL7ReadsOurACK(t *testing.T) {
-	s := startSite(t)
+	s := startCell(t)
 	m := newHL7Message(1)
 	m.orders[0].OrderID = `a\F\b\T\c`
 	m.send(t, s.tunnel(t, s.replicas()[0].MLLP, func() {}), s.token)

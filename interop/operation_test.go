@@ -16,17 +16,17 @@ import (
 )
 
 func TestPromtoolAcceptsTheMetrics(t *testing.T) {
-	s := startSite(t)
+	s := startCell(t)
 	s.placeUntil(t, "o-1", "p1", "c1", client.Dispensed)
 	trust, err := keys.Trusting(s.deployment.Dir)
-	succeed(t, err)
+	must(t, err)
 	scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}
 
 	for _, node := range []string{s.replicas()[0].URL(), "http://" + s.deployment.Systems[0].Shims[0].Monitor} {
 		response, err := scraper.Get(node + "/metrics")
-		succeed(t, err)
+		must(t, err)
 		text, err := io.ReadAll(response.Body)
-		succeed(t, err)
+		must(t, err)
 		response.Body.Close()
 		promtool := exec.Command("promtool", "check", "metrics")
 		promtool.Stdin = strings.NewReader(string(text))
@@ -45,10 +45,10 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for _, role := range []string{"replica", "shim"} {
 		text, err := os.ReadFile("../deploy/systemd/unidose-" + role + "@.service")
-		succeed(t, err)
+		must(t, err)
 		// The check wants the executable to exist.
 		unit := filepath.Join(t.TempDir(), "unidose-"+role+"@a1.service")
-		succeed(t, os.WriteFile(unit, []byte(strings.ReplaceAll(string(text), "/usr/local/bin/unidose", binary)), 0o644))
+		must(t, os.WriteFile(unit, []byte(strings.ReplaceAll(string(text), "/usr/local/bin/unidose", binary)), 0o644))
 		// It exits with 0 on a setting that it doesn't know, and only mentions it.
 		if output, err := exec.Command("systemd-analyze", "verify", unit).CombinedOutput(); err != nil || strings.Contains(string(output), "unidose") {
 			t.Errorf("%s: %v\n%s", role, err, output)

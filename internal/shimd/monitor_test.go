@@ -11,22 +11,13 @@ import (
 
 	"unidose/internal/config"
 	"unidose/internal/keys"
-	"unidose/internal/layout"
-	"unidose/internal/proving/cluster"
+	"unidose/internal/proving/cluster/clustertest"
 	"unidose/internal/transport"
 	"unidose/internal/wire"
 )
 
 func TestAnOutvotedReplicaShowsInTheMetrics(t *testing.T) {
-	basePort, release, err := cluster.ReservePorts(1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer release()
-	d, err := layout.Init(t.TempDir(), layout.Options{BasePort: basePort})
-	if err != nil {
-		t.Fatal(err)
-	}
+	d := clustertest.Deploy(t)
 	system, member, _ := d.Shim("shim-cabinet")
 	listenAt(t, system.Address) // It takes calls, and answers none.
 	for _, replica := range d.Cells[0].Replicas {

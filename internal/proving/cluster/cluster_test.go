@@ -17,6 +17,7 @@ import (
 	"unidose/internal/config"
 	"unidose/internal/layout"
 	"unidose/internal/proving/cluster"
+	"unidose/internal/proving/cluster/clustertest"
 )
 
 // patience bounds waits that should succeed, so that a bug fails and not hangs.
@@ -33,11 +34,7 @@ type fixture struct {
 // newFixture makes a cluster of fake nodes in which a1 claims to lead.
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	basePort, release, err := cluster.ReservePorts(1)
-	succeed(t, err)
-	t.Cleanup(release)
-	d, err := layout.Init(t.TempDir(), layout.Options{BasePort: basePort})
-	succeed(t, err)
+	d := clustertest.Deploy(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, deployment: d, exits: make(chan string, len(d.Nodes("")))}
