@@ -1,5 +1,5 @@
-// Package pharmacy says what an order means: section 1 of the contract. The
-// rules themselves are Run, below.
+// Package pharmacy says what an order means. The rules themselves
+// are Run, below.
 package pharmacy
 
 import (

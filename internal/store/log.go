@@ -11,8 +11,7 @@ import (
 	"unidose/internal/wire"
 )
 
-// The head sorts after every entry, so that files of old entries never overlap
-// it and can be dropped without being rewritten.
+// The head is written in the same batch as the entries, so the two always agree.
 var headKey = []byte("h")
 
 // An entry is stored under its index, as its term followed by its data.

@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// Promise is one of the brief's five, numbered as there.
+// Promise is one of the README's five, numbered as there.
 type Promise int
 
 // The promises.

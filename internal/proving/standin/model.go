@@ -1,4 +1,4 @@
-// Package standin simulates the outside systems of the contract's section 3.
+// Package standin simulates the four outside systems.
 //
 // Model is the system itself, with no I/O, clock or goroutine. Server puts one
 // on a TCP port, with its action log in a file. Neither ever drops a duplicate:

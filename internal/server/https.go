@@ -1,0 +1,58 @@
+package server
+
+import (
+	"crypto/tls"
+	"io"
+	"log"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"unidose/internal/access"
+	"unidose/internal/api"
+	"unidose/internal/config"
+	"unidose/internal/console"
+	"unidose/internal/desk"
+	"unidose/internal/fhir"
+	"unidose/internal/metrics"
+	"unidose/internal/vitals"
+)
+
+const (
+	// An HTTP/1.1 client needs a connection for each order that it waits on.
+	maxConnections = 16384
+	maxStreams     = 8192
+)
+
+// routes puts every door that speaks HTTP on one port. It is no ServeMux, because
+// that would redirect paths that the doors must refuse.
+func routes(deployment *config.Deployment, cell *config.Cell, member config.Replica, node observedNode, keeper *access.Keeper) http.Handler {
+	jsonDoor := node.tracer.Continuing(api.New(cell.Name, member, node, keeper))
+	fhirDoor := node.tracer.Continuing(fhir.New(node, keeper))
+	watch := vitals.WatchReplica(node, cell, deployment.Systems)
+	monitor, monitored := metrics.ForReplica(cell.Name, member.Name, member.Zone, watch, node.answers), metrics.Paths()
+	page := console.New(desk.Desk{Replica: node}, watch, keeper)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch path := r.URL.Path; {
+		case strings.HasPrefix(path, console.Path) || path == strings.TrimSuffix(console.Path, "/"):
+			page.ServeHTTP(w, r)
+		case slices.Contains(monitored, path):
+			monitor.ServeHTTP(w, r)
+		case strings.HasPrefix(path, fhir.Path):
+			fhirDoor.ServeHTTP(w, r)
+		default:
+			jsonDoor.ServeHTTP(w, r)
+		}
+	})
+}
+
+func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
+	return &http.Server{
+		Handler: handler, TLSConfig: tlsConfig,
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 32 << 10,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second},
+		// Anyone who can reach the port could otherwise fill the log with bad handshakes.
+		ErrorLog: log.New(io.Discard, "", 0),
+	}
+}
