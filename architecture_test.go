@@ -5,7 +5,9 @@ import (
 	"go/ast"
 	"go/types"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -72,7 +74,7 @@ func reaches(t *testing.T, from, to string) bool {
 func TestImportsPointDown(t *testing.T) {
 	const (
 		provingGround = " proving/audit proving/bench proving/chaos proving/cluster proving/demo proving/direct proving/load proving/sim proving/standin proving/waits engine/enginetest wire/wiretest"
-		frontDoors    = " api console desk fhir hl7 server"
+		frontDoors    = " api console desk fhir hl7 httpdoor server"
 	)
 	for importers, forbidden := range map[string]string{
 		"server shimd":                   provingGround,
@@ -87,6 +89,54 @@ func TestImportsPointDown(t *testing.T) {
 					t.Errorf("%s is built on %s", from, to)
 				}
 			}
+		}
+	}
+}
+
+// layers reads the table of packages in docs/architecture.md. The top row is 0.
+func layers(t *testing.T) map[string]int {
+	t.Helper()
+	page, err := os.ReadFile("docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(page), "| Layer | Packages |\n")
+	table, _, _ = strings.Cut(table, "\n\n")
+	layers := map[string]int{}
+	for layer, row := range strings.Split(table, "\n")[1:] {
+		for _, name := range regexp.MustCompile("`(.+?)`").FindAllStringSubmatch(row, -1) {
+			layers[load(t, internal+name[1]).PkgPath] = layer
+		}
+	}
+	return layers
+}
+
+func TestEachPackageKeepsToItsLayer(t *testing.T) {
+	layers := layers(t)
+	all, _ := loadAll() // layers has reported any error.
+	for _, p := range all {
+		// A package of test fixtures is in the top layer, so no product code may import it.
+		if _, listed := layers[p.PkgPath]; !listed && strings.HasPrefix(p.PkgPath, internal) && !strings.HasSuffix(p.Name, "test") {
+			t.Errorf("%s is not in docs/architecture.md", p.PkgPath)
+		}
+		for path := range p.Imports {
+			readsActionLogs := p.PkgPath == internal+"operator" && path == internal+"proving/history"
+			if strings.HasPrefix(path, internal) && layers[path] < layers[p.PkgPath] && !readsActionLogs {
+				t.Errorf("%s imports %s, which is in a layer above it", p.PkgPath, path)
+			}
+		}
+	}
+}
+
+func TestTheFilesOnAnOrdersPathExist(t *testing.T) {
+	page, err := os.ReadFile("docs/architecture.md")
+	files := regexp.MustCompile("`(\\w+/\\w+\\.go)`").FindAllSubmatch(page, -1)
+	if len(files) == 0 {
+		t.Fatalf("docs/architecture.md names no file (%v)", err)
+	}
+	for _, file := range files {
+		if _, err := os.Stat(filepath.Join("internal", string(file[1]))); err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -1,5 +1,4 @@
-// Package pharmacy says what an order means. The rules themselves
-// are Run, below.
+// Package pharmacy says what an order means. The rules themselves are Run, below.
 package pharmacy
 
 import (
