@@ -158,10 +158,18 @@ func (c *Cluster) Close() error {
 	c.closed = true
 	c.mu.Unlock()
 
+	// A shim leaves once the replicas have its last replies. Without them it would
+	// wait out its limit, and leave calls in doubt.
+	shims := c.stopEach(func(node config.Node) bool { return node.Role == config.RoleShim })
+	return errors.Join(shims, c.stopEach(func(node config.Node) bool { return node.Role != config.RoleShim }))
+}
+
+// stopEach stops the chosen nodes side by side.
+func (c *Cluster) stopEach(chosen func(config.Node) bool) error {
 	errs := make([]error, len(c.nodes))
 	var stopping sync.WaitGroup
 	for i, node := range c.nodes {
-		if p := c.running(node.Name); p != nil {
+		if p := c.running(node.Name); p != nil && chosen(node) {
 			stopping.Go(func() { errs[i] = p.stop() })
 		}
 	}
