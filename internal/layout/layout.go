@@ -114,6 +114,10 @@ func plan(dir string, o Options) (*config.Deployment, error) {
 	d.Dir = dir
 	d.ID = strings.ToLower(rand.Text())
 	d.Ordering = cmp.Or(o.Ordering, d.Ordering)
+	// The folder is private to whoever makes it, so users of one machine can't share it.
+	if uid := os.Getuid(); uid > 0 {
+		d.MarkerDir += "-" + strconv.Itoa(uid)
+	}
 	for i := range cells {
 		d.Cells = append(d.Cells, planCell(dir, cellName(o.firstCell+i), basePort+i*PortsPerCell))
 	}
