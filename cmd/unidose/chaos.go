@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 type chaosFlags struct {
 	chaos.Options
 	faults, abilities string
+	json              bool
 }
 
 func newChaosCommand() *cobra.Command {
@@ -52,6 +54,7 @@ order may fail. A run that fails keeps its folder.`,
 	flags.IntVar(&f.Cells, "cells", 1, "how many cells; with several, hospitals are moved too")
 	flags.BoolVar(&f.Standby, "standby", false, "give every system a second shim")
 	flags.StringVar(&f.Dir, "dir", "", "run in this new folder, and keep it (default: a temporary one)")
+	flags.BoolVar(&f.json, "json", false, "print the report as JSON")
 	return cmd
 }
 
@@ -82,7 +85,11 @@ func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 	fmt.Fprintf(f.Log, "--seed %d, in %s\n", f.Seed, f.Dir)
 
 	report, err := chaos.Run(cmd.Context(), f.Options)
-	fmt.Fprint(cmd.OutOrStdout(), report)
+	if f.json {
+		err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(report))
+	} else {
+		fmt.Fprint(cmd.OutOrStdout(), report)
+	}
 	if err != nil {
 		return fmt.Errorf("%w\nThat was --seed %d, and the evidence is in %s", err, f.Seed, f.Dir)
 	}

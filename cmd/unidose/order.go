@@ -72,6 +72,9 @@ func placeOrder(ctx context.Context, dir string, order client.Order) (client.Rec
 	}
 	defer replicas.Close()
 	record, err := replicas.Place(ctx, order)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("no final answer within --patience; see `unidose status` and `unidose doubts`: %w", err)
+	}
 	if _, refused := errors.AsType[*client.Problem](err); err != nil && !refused {
 		err = fmt.Errorf("%w\nThe order may have been admitted. To find out safely, repeat it with --order-id %s --ordered-at %s",
 			err, order.OrderID, order.OrderedAt.Format(time.RFC3339Nano))

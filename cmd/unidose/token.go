@@ -45,9 +45,11 @@ func newTokenIssueCommand() *cobra.Command {
 				roles = append(roles, access.Role(name))
 			}
 			token, err := access.Issue(args[0], args[1], hospitals, roles)
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), token)
+			if err != nil {
+				return err
 			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), token)
+			time.Sleep(access.TakesEffect) // so that a script's next line can use it
 			return err
 		},
 	}

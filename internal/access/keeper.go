@@ -17,8 +17,10 @@ import (
 	"unidose/internal/sleep"
 )
 
-// watchInterval is how soon a change to a file takes effect.
-const watchInterval = 500 * time.Millisecond
+// TakesEffect is how long a running replica may take to follow a change to a file.
+const TakesEffect = time.Second
+
+const watchInterval = TakesEffect / 2
 
 type digest = [sha256.Size]byte
 

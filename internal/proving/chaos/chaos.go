@@ -46,18 +46,19 @@ type Options struct {
 // Report is what a run did and found.
 type Report struct {
 	// Faults counts those inflicted, by kind.
-	Faults map[string]int
+	Faults map[string]int `json:"faults"`
 	// Moves counts the moves of hospitals, by how they ended.
-	Moves map[string]int
+	Moves map[string]int `json:"moves"`
 	// MostAtOnce is the most faults that overlapped.
-	MostAtOnce int
+	MostAtOnce int `json:"most_at_once"`
 	// DoubtsLasted has, with settle, how long doubts outlived each healing.
-	DoubtsLasted []time.Duration
+	DoubtsLasted []time.Duration `json:"doubts_lasted_ns"`
 	// Performed and Void count the calls that the operator reconciled.
-	Performed, Void int
-	ReadBack        int
+	Performed int `json:"performed"`
+	Void      int `json:"void"`
+	ReadBack  int `json:"read_back"`
 	// Audit is nil if the run did not get that far.
-	Audit *audit.Report
+	Audit *audit.Report `json:"audit"`
 }
 
 // Run returns an error unless every check passed. It leaves the evidence in Dir.
