@@ -26,7 +26,8 @@ func (p *Pacer) Committed(latency time.Duration) {
 
 // Holds reports whether to wait, for about inFlight messages to be under way.
 func (p *Pacer) Holds(now time.Duration, inFlight int) bool {
-	return now < p.sentAt+(p.latency-easyLatency)/time.Duration(inFlight)
+	// Pacing sets in gradually, and is complete at twice easyLatency.
+	return now < p.sentAt+min(p.latency, 2*(p.latency-easyLatency))/time.Duration(inFlight)
 }
 
 // Sent notes a message.
