@@ -23,6 +23,6 @@ Added p50 / p99 in ms, alternating runs of one build, all audited:
   round of polling, which no model covers.
 - The simulator caught three planted bugs (a vote before its sync, an answer before its commit, no rewind). But
   counting votes of different terms together survived 10,000 seeds, and only a hand-written scenario caught it.
-- The brief says that speculation must never release a call. Without it, that needs no proof.
+- Speculation must never release a call. Without it, that needs no proof.
 
 If a few milliseconds ever matter more than they do to a nurse, start from that commit, and model the third round.
