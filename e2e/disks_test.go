@@ -9,9 +9,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"unidose/internal/config"
+	"unidose/internal/keys"
 	"unidose/internal/proving/history"
+	"unidose/internal/transport"
+	"unidose/internal/wire"
 )
 
 // shortLog makes a replica that is a moment behind need a snapshot.
@@ -191,4 +195,39 @@ func TestADiskOfAnotherFormatIsRefused(t *testing.T) {
 	c.restart("a1")
 	traffic.finish()
 	c.proveWhole("a1")
+}
+
+func TestASnapshotThatHasStalledHoldsUpNoOther(t *testing.T) {
+	c := startCell(t, shortLog)
+	traffic := c.play()
+	traffic.awaitAcknowledged()
+	ranked := c.byRank()
+	victim, stalled, others := ranked[1], ranked[2], without(replicas, ranked[1])
+	c.kill(victim)
+	must(t, os.RemoveAll(c.member(victim).Data))
+	for _, name := range others {
+		must(t, c.Pause(name))
+	}
+	c.restart(victim)
+
+	identity, err := keys.Load(c.deployment.Dir, stalled)
+	must(t, err)
+	var conn *transport.Conn
+	eventually(t, func() error {
+		conn, err = transport.Dial(t.Context(), identity, victim, c.member(victim).Peer, transport.Snapshot)
+		return err
+	})
+	defer conn.Close()
+	conn.Send(&wire.SnapshotOffer{})
+	go func() { // A byte a second outlasts any timeout.
+		for err := error(nil); err == nil; time.Sleep(time.Second) {
+			_, err = conn.Write([]byte{0})
+		}
+	}()
+	for _, name := range others {
+		must(t, c.Resume(name))
+	}
+	c.awaitServing()
+	traffic.finish()
+	c.proveWhole(victim)
 }

@@ -1,6 +1,48 @@
 package replicad
 
-import "unidose/internal/replica"
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"unidose/internal/replica"
+	"unidose/internal/store"
+)
+
+const (
+	// lockPatience outlasts a `vouch` that has found this replica not yet listening,
+	// and so has opened its disk.
+	lockPatience = 10 * time.Second
+	lockRetryGap = 20 * time.Millisecond
+)
+
+// openStore returns even if the disk fails meanwhile, though store.Open may not.
+func (n *Node) openStore() (replica.Saved, error) {
+	var saved replica.Saved
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		for began := time.Now(); ; time.Sleep(lockRetryGap) {
+			n.store, saved, err = store.Open(StoreOptions(n.deployment, n.member(n.id), n.stop))
+			if !errors.Is(err, syscall.EWOULDBLOCK) || time.Since(began) > lockPatience {
+				break
+			}
+		}
+		opened <- err
+	}()
+	for failed := n.ctx.Done(); ; failed = nil {
+		select {
+		case err := <-opened:
+			return saved, err
+		case <-failed:
+			// Open sets damage aside by itself, and must be let to finish that.
+			if why := context.Cause(n.ctx); !errors.Is(why, replica.ErrDamaged) {
+				return replica.Saved{}, why
+			}
+		}
+	}
+}
 
 type checkpointWrite struct {
 	generation uint64

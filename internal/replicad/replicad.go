@@ -41,7 +41,9 @@ type Node struct {
 
 	logWrites        chan *replica.LogWrite
 	checkpointWrites chan checkpointWrite
-	receiving        sync.Mutex
+	// receiving is held for a snapshot, and offered is the newest one's connection.
+	receiving sync.Mutex
+	offered   atomic.Pointer[transport.Conn]
 	// unseen counts the requests that wait for the loop.
 	unseen atomic.Int32
 
@@ -107,8 +109,8 @@ func (n *Node) openCore() error {
 	if err != nil {
 		return err
 	}
-	var saved replica.Saved
-	if n.store, saved, err = store.Open(StoreOptions(n.deployment, n.member(n.id), n.stop)); err != nil {
+	saved, err := n.openStore()
+	if err != nil {
 		return err
 	}
 	d := n.deployment

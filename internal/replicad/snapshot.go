@@ -60,9 +60,11 @@ func (w pacedWriter) Write(p []byte) (int, error) {
 }
 
 func (n *Node) receiveSnapshot(from uint64, conn *transport.Conn) {
-	if !n.receiving.TryLock() {
-		return
+	// The last sender may be a leader that froze half way, and has been replaced.
+	if last := n.offered.Swap(conn); last != nil {
+		last.Close()
 	}
+	n.receiving.Lock()
 	defer n.receiving.Unlock()
 	offer := &wire.SnapshotOffer{}
 	if conn.Receive(offer) != nil {

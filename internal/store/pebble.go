@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const cacheBytes = 128 << 20
@@ -14,6 +15,7 @@ func (s *Store) options() *pebble.Options {
 	return &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Cache:              s.cache,
+		FS:                 stoppingFS{vfs.Default, pebbleLogger{s.Fail}},
 		Logger:             pebbleLogger{s.Fail},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever on a full disk.
@@ -57,6 +59,35 @@ func (pebbleLogger) Errorf(format string, args ...any) {
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.fail(fmt.Errorf("the disk failed: "+format, args...))
 	select {}
+}
+
+// stoppingFS makes a folder's failed sync fatal like any other. Pebble would panic,
+// and a panic while opening a disk passes for damage.
+type stoppingFS struct {
+	vfs.FS
+	logger pebbleLogger
+}
+
+func (fs stoppingFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs stoppingFS) OpenDir(name string) (vfs.File, error) {
+	folder, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return stoppingFolder{folder, fs.logger}, nil
+}
+
+type stoppingFolder struct {
+	vfs.File
+	logger pebbleLogger
+}
+
+func (f stoppingFolder) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		f.logger.Fatalf("%w", err)
+	}
+	return nil
 }
 
 // get returns a copy of the value, or nil.
