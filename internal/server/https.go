@@ -50,7 +50,7 @@ func routes(deployment *config.Deployment, cell *config.Cell, member config.Repl
 func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 	return &http.Server{
 		Handler: handler, TLSConfig: tlsConfig,
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 32 << 10,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 32 << 10,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second},
 		// Anyone who can reach the port could otherwise fill the log with bad handshakes.
 		ErrorLog: log.New(io.Discard, "", 0),
