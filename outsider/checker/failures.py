@@ -40,8 +40,9 @@ def fair_failure(evidence):
 def _has_cause(evidence, order, ahead):
     reason, troubles = order.record.get("reason"), _troubles(evidence, order)
     listing = order.record.get("replies", {}).get("formulary", {})
-    needs = {"formulary": True, "cabinet": listing.get("listed"),
-             "billing": listing.get("price_cents"), "register": listing.get("controlled")}
+    listed = listing.get("listed")
+    needs = {"formulary": not listing, "cabinet": listed,
+             "billing": listed and listing.get("price_cents"), "register": listed and listing.get("controlled")}
     if any(reason == system + "_unavailable" and needs[system] for system in troubles & set(SYSTEMS)):
         return True
     if reason == "blocked":

@@ -39,6 +39,7 @@ func (h *hospital) arrangeByMoves() {
 			latest = o
 		}
 	}
+	h.checkOwnersOfReads()
 }
 
 func (h *hospital) checkSuccession(ahead, o, latest *order) {
@@ -47,5 +48,44 @@ func (h *hospital) checkSuccession(ahead, o, latest *order) {
 	}
 	if sentUS := min(latest.sentUS, latest.seenUS); o.endedUS < sentUS {
 		h.found.add(Serial, "real_time", fmt.Sprintf("an order ended at %d, before one ahead of it in the hospital's serial order was sent at %d", o.endedUS, sentUS), o, latest)
+	}
+}
+
+// A tenure is the word of an order or a doses read that, at some time between
+// startUS and endUS, a cell owned the hospital after that many moves.
+type tenure struct {
+	*record
+	startUS, endUS int64
+	// order is nil for a read.
+	order *order
+}
+
+// checkOwnersOfReads holds reads to the same succession of owners as orders. A
+// read by a cell that the hospital has left is wrong even if its doses are right.
+func (h *hospital) checkOwnersOfReads() {
+	var tenures []tenure
+	for _, o := range h.serial {
+		tenures = append(tenures, tenure{o.record, min(o.sentUS, o.seenUS), o.seenUS, o})
+	}
+	for _, read := range h.reads {
+		tenures = append(tenures, tenure{read.record, read.StartUS, read.EndUS, nil})
+	}
+	slices.SortStableFunc(tenures, func(a, b tenure) int { return cmp.Compare(a.Moves, b.Moves) })
+	// Of those so far, and of those with fewer moves, these were the last to start.
+	var latest, latestBefore tenure
+	for i, t := range tenures {
+		if i > 0 && tenures[i-1].Moves < t.Moves {
+			latestBefore = latest
+		} else if i > 0 && tenures[i-1].Cell != t.Cell && t.order == nil {
+			ahead := tenures[i-1]
+			h.found.add(Serial, "two_owners", fmt.Sprintf("cells %s and %s both answered for %s after %d moves", ahead.Cell, t.Cell, h.name, t.Moves), ahead.order)
+		}
+		if t.endUS < latestBefore.startUS {
+			h.found.add(Serial, "real_time", fmt.Sprintf("%s had made %d moves by %d, but only %d at %d",
+				h.name, t.Moves, t.endUS, latestBefore.Moves, latestBefore.startUS), t.order, latestBefore.order)
+		}
+		if t.startUS > latest.startUS {
+			latest = t
+		}
 	}
 }

@@ -45,3 +45,17 @@ func TestFalseCountsOfMovesAreCaught(t *testing.T) {
 		}},
 	})
 }
+
+// No dose gives these reads away: the patient has none.
+func TestReadsByACellThatIsNotTheOwnerAreCaught(t *testing.T) {
+	readIn := func(r *run, cell string, moves int) {
+		r.cell = cell
+		read := r.read("eve")
+		read.Body = with(read.Body, object{"moves": moves})
+	}
+	expectCaught(t, audit.Serial, []planted{
+		{"the old cell goes on", "real_time", "there", func(r *run) { r.placeIn("b", 1, "there"); readIn(r, "a", 0) }},
+		{"the new cell starts early", "real_time", "here", func(r *run) { readIn(r, "b", 1); r.placeIn("a", 0, "here") }},
+		{"two cells at once", "two_owners", "there", func(r *run) { r.placeIn("b", 1, "there"); readIn(r, "c", 1) }},
+	})
+}
