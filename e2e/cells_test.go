@@ -1,11 +1,19 @@
 package e2e
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"unidose/client"
 	"unidose/internal/config"
 	"unidose/internal/layout"
 	"unidose/internal/proving/cluster"
@@ -71,4 +79,51 @@ func TestAHospitalMovesUnderLoadToACellAddedMeanwhileAndBack(t *testing.T) {
 	if orders := c.audit().Orders; exported != orders {
 		t.Errorf("the cells export %d orders of %d", exported, orders)
 	}
+}
+
+func TestTheDoubtsOfTwoCellsAreListedAndReconciledTogether(t *testing.T) {
+	c := startCell(t, func(d *config.Deployment) {
+		cabinet, _ := d.System("cabinet") // Every deployment has one.
+		cabinet.Ordered, cabinet.Settle = false, false
+		d.Timing.Call.Duration = 3 * time.Second
+	})
+	b := c.grow()
+	eventually(t, func() error { _, err := c.command("move", "h001", "b"); return err })
+	traffic := c.play()
+
+	// The calls sit unread in a socket, and die with the cabinet.
+	must(t, c.Pause("standin-cabinet"))
+	var listed string
+	var doubts []client.Doubt
+	list := func() {
+		var err error
+		listed, err = c.command("doubts", "--system", "cabinet", "--json")
+		must(t, errors.Join(err, json.Unmarshal([]byte(listed), &doubts)))
+	}
+	eventually(t, func() error {
+		list()
+		for _, name := range []string{"a", "b"} {
+			if !slices.ContainsFunc(doubts, func(doubt client.Doubt) bool { return doubt.Cell == name }) {
+				return fmt.Errorf("cell %s has no call in doubt", name)
+			}
+		}
+		return nil
+	})
+	c.kill("standin-cabinet")
+	cabinet, err := c.deployment.System("cabinet")
+	must(t, err)
+	file, log := filepath.Join(t.TempDir(), "doubts.json"), filepath.Join(cabinet.Standin.Data, "cabinet.jsonl")
+	eventually(t, func() error {
+		if list(); len(doubts) == 0 {
+			return nil
+		}
+		must(t, os.WriteFile(file, []byte(listed), 0o600))
+		_, err := c.command("reconcile", "--system", "cabinet", "--log", log, "--void-absent", file)
+		must(t, err)
+		return fmt.Errorf("%d calls were in doubt", len(doubts))
+	})
+	c.restart("standin-cabinet")
+	traffic.finish()
+	c.auditAllAcknowledged()
+	must(t, b.Crashed())
 }

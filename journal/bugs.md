@@ -126,3 +126,30 @@ Found by `outsider/run`: 30 orders ended `deadline` up to 29 ms before it had pa
 dated by the cell's last tick, which may be 100 ms old and was made from pulses that were older still. The deadline in the
 log is now half a second longer than the configured one, where retention leaves room for that.
 `TestNoOrderFailsBeforeItsDeadline` holds it.
+
+## A frozen leader's snapshot kept out the next leader's
+
+Found by reading the shells, and shown by `TestASnapshotThatHasStalledHoldsUpNoOther`. A replica took one snapshot at a
+time and refused others, so a leader that was paused half way held it back for a minute, though it might be the third
+of the only three. A newer snapshot now ends the older one's connection.
+
+## A sync that failed at the start hung the replica
+
+Found by failing `fsync` with strace, from each of a thread's first twelve on. Pebble's fatal errors never return, and
+nobody was yet watching for them, so the process neither served nor ended. The same test then found that Pebble panics
+when a folder's sync fails. Both now end the process with the reason, and the disk is kept.
+
+## `vouch` could stop the replica that it vouched for
+
+Found by reading, and shown by a test that holds the lock. `vouch` opens the disk of a replica that is not yet
+listening, and a replica that started just then found it locked and exited. It now waits up to 10 s.
+
+## A body that never came kept its connection for good
+
+Found by reading. Only headers had a time limit, and the server reads a refused request's body before it answers, so
+anyone, with no token, could use up a replica's connections. A request now has 30 s to arrive.
+
+## The audit believed a read's count of moves
+
+Found in review. It held orders to one succession of owners, but a read by a cell that the hospital had left passed as
+long as its doses were right. Reads are now held to the same succession.

@@ -1,9 +1,12 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"unidose/internal/engine"
+	"unidose/internal/pharmacy"
 	"unidose/internal/replica"
 	"unidose/internal/wire"
 )
@@ -28,5 +31,35 @@ func TestAResolutionIsTakenWhileOrdersAreRefused(t *testing.T) {
 	}
 	if refused == 0 {
 		t.Error("no order was refused")
+	}
+}
+
+func TestAFullCellRefusesANewOrderAloneButTakesAResendAndAnotherHospitals(t *testing.T) {
+	c := newCell(t)
+	r, orderedAt := c.replicas[1], time.Unix(1_800_000_000, 0).Add(c.now/2).Format(time.RFC3339Nano)
+	place := func(hospital string, number int) *replica.Request {
+		id := fmt.Sprint("o", number)
+		admit, err := pharmacy.Order{Hospital: hospital, OrderID: id, Patient: id, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: orderedAt}.Admit()
+		if err != nil {
+			t.Fatal(err)
+		}
+		request := &replica.Request{Group: hospital, Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}
+		r.Submit(request)
+		return request
+	}
+	const share = 50 // There are no shims, so these stay in flight.
+	for number := range share {
+		place("h1", number)
+	}
+	c.run(100 * time.Millisecond)
+	if got := r.Engine().InFlight(); got != share {
+		t.Fatalf("%d orders are in flight", got)
+	}
+
+	place("h1", 0)
+	place("h2", 0)
+	excess := place("h1", share)
+	if answers := r.Flush().Answers; len(answers) != 1 || answers[0].Request != excess || answers[0].Refusal != engine.Overloaded {
+		t.Errorf("without asking its peers, it answered %+v", answers)
 	}
 }
