@@ -27,6 +27,6 @@ No seed is kept as a regression: any change to a core changes what it means. Bug
 scripted scenarios.
 
 **It does not reach** the shells, damaged or full disks, replies that can't be understood, a pharmacist's word,
-moves between cells, or the large fixed limits (2,048 requests, 16 connections, a full log). It does not measure
+moves between cells, or the large fixed limits (2,048 requests, 64 connections, a full log). It does not measure
 memory. It doesn't judge whether a failure was justified, except under minority faults. One known case: a leader
 that wakes from a pause of the whole cell can tick a stale time, so an order admitted then has less than its deadline.

@@ -12,8 +12,9 @@ const (
 	// busyCalls unanswered in a row are not bad luck: the system has gone silent.
 	busyCalls = 16
 	// A connection that went silent is kept, because a late reply is the only
-	// thing that can clear a doubt without anyone's help.
-	maxConnections = 16
+	// thing that can clear a doubt without anyone's help. A system that hangs costs
+	// one each time that a call's time is up, so these last it three minutes.
+	maxConnections = 64
 	// lateReplyTime is how long a reply is waited for.
 	lateReplyTime = 10 * time.Minute
 )
