@@ -163,3 +163,10 @@ over three minutes still leaves one doubt for each 3 s beyond that, which `recon
 The same run showed a weakness that remains. Each new connection is tried with one call. If no released order is
 waiting to make it, all the orders that were held back pass the cabinet together, and then wait for billing where they
 would have failed. No promise is broken, and a window bounds their number.
+
+## Three faults that a new user met
+
+Found by following the documents to the letter. The runbook's list of files for a new machine lacked `placement.json`,
+without which a replica won't start. Its `resolve` got 401, because the token issued on the line before was not yet in
+force: `token issue` now returns once it is. And stopping `up` or `demo` always took 5 s, because the shims were waiting
+to tell replicas that had already gone: they are now stopped first.
