@@ -18,6 +18,8 @@ const (
 	// overduePulses is more than one because a replica with no votes to send says
 	// what is committed only with its pulse.
 	overduePulses = 2
+	// resendPulses is how long reports may get nowhere before another replica is tried.
+	resendPulses = 5
 )
 
 // An outbox keeps what a cell must learn until the cell has committed it. It needs
@@ -101,7 +103,7 @@ func (c *cell) redirect() bool {
 			return true
 		}
 	}
-	if c.hears(o.to) && c.shim.now-o.waitingSince <= c.shim.Silence/4 {
+	if c.hears(o.to) && c.shim.now-o.waitingSince <= resendPulses*c.shim.pulseInterval() {
 		return false
 	}
 	for step := range uint64(cellSize) {
@@ -140,7 +142,7 @@ func (c *cell) seal(pulse bool) {
 // journal saves the reports that are overdue, in case this process dies before
 // the cell is back. While all is well it writes nothing.
 func (s *Shim) journal() {
-	overdue := func(sent sentReport) bool { return s.now-sent.madeAt >= overduePulses*s.Silence/pulsesPerSilence }
+	overdue := func(sent sentReport) bool { return s.now-sent.madeAt >= overduePulses*s.pulseInterval() }
 	anyOverdue, anyNew := false, false
 	for _, c := range s.cells {
 		for _, sent := range c.outbox.sent {

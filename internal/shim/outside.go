@@ -67,7 +67,7 @@ func (s *Shim) Connected(number uint64) {
 func (s *Shim) Disconnected(number uint64) {
 	o := &s.outside
 	if number == o.dialed {
-		o.dialing, o.dialAt = false, s.now+s.Silence/pulsesPerSilence
+		o.dialing, o.dialAt = false, s.now+s.pulseInterval()
 		s.abandonCurrent()
 	}
 	o.connections = slices.DeleteFunc(o.connections, func(conn *connection) bool { return conn.number == number })
@@ -77,7 +77,7 @@ func (s *Shim) Disconnected(number uint64) {
 // none in doubt: it is kept until those that it has are answered.
 func (s *Shim) Worn(number uint64) {
 	if o := &s.outside; o.current != nil && o.current.number == number {
-		o.current, o.dialAt = nil, s.now+s.Silence/pulsesPerSilence
+		o.current, o.dialAt = nil, s.now+s.pulseInterval()
 		for _, c := range s.cells {
 			c.closeEpoch(true)
 		}

@@ -23,6 +23,9 @@ const (
 	quorum   = 3
 	// pulsesPerSilence is how many pulses in a row must go missing to close an epoch.
 	pulsesPerSilence = 20
+	// maxPulseInterval keeps a long Silence from slowing the retries, which go by
+	// pulses, until orders reach their deadline.
+	maxPulseInterval = 250 * time.Millisecond
 )
 
 // Config is what a shim is told when it starts.
@@ -114,7 +117,7 @@ func (s *Shim) Advance(now time.Duration) { s.now = now }
 func (s *Shim) Flush() Effects {
 	pulse := s.now >= s.pulseAt
 	if pulse {
-		s.pulseAt = s.now + s.Silence/pulsesPerSilence
+		s.pulseAt = s.now + s.pulseInterval()
 		s.watchOutside()
 	}
 	s.dial()
@@ -129,6 +132,10 @@ func (s *Shim) Flush() Effects {
 	effects := s.effects
 	s.effects = Effects{}
 	return effects
+}
+
+func (s *Shim) pulseInterval() time.Duration {
+	return min(s.Silence/pulsesPerSilence, maxPulseInterval)
 }
 
 // Leave prepares for a planned stop: the shim closes its epochs, so that a
