@@ -170,3 +170,9 @@ Found by following the documents to the letter. The runbook's list of files for 
 without which a replica won't start. Its `resolve` got 401, because the token issued on the line before was not yet in
 force: `token issue` now returns once it is. And stopping `up` or `demo` always took 5 s, because the shims were waiting
 to tell replicas that had already gone: they are now stopped first.
+
+## A long `timing.silence` could fail a fresh cell's first order
+
+Found by `.ci/run`, where an interop test with a silence of 2 minutes lost its first order as `formulary_unavailable`. A
+shim's pulse, next dial and resend were all fractions of the silence, so such a cell took 6 to 18 s to open its epochs.
+The pulse is now at most 250 ms, and the others go by it. Nothing changes for a silence of up to 5 s.
