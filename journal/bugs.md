@@ -176,3 +176,9 @@ to tell replicas that had already gone: they are now stopped first.
 Found by `.ci/run`, where an interop test with a silence of 2 minutes lost its first order as `formulary_unavailable`. A
 shim's pulse, next dial and resend were all fractions of the silence, so such a cell took 6 to 18 s to open its epochs.
 The pulse is now at most 250 ms, and the others go by it. Nothing changes for a silence of up to 5 s.
+
+## A wrong vote could hide the loss of the right one
+
+Found by the simulator, in one seed of 102,000 (31204995207603). A replica voted wrongly, restarted and voted rightly,
+and that vote was lost. The shim asked again only for votes that it lacked, and it had one from that replica. With just
+three replicas left, the epoch stood still. It now also asks again wherever the votes that hold it up differ.

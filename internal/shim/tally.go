@@ -2,6 +2,7 @@ package shim
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -61,6 +62,11 @@ func (b *ballot) winner() *wire.Vote {
 	return nil
 }
 
+// disputes reports whether another replica's vote differs from this one's.
+func (b *ballot) disputes(id uint64) bool {
+	return slices.ContainsFunc(b[:], func(other *wire.Vote) bool { return other != nil && !same(other, b[id]) })
+}
+
 func (c *cell) count(id, first uint64, votes []*wire.Vote) {
 	e := c.epoch
 	if first == 0 {
@@ -118,9 +124,10 @@ func (c *cell) dissent(id, number uint64) {
 }
 
 // lostVote returns the number that is holding things up, if the replica has voted
-// for it and the vote never came. Otherwise it returns zero.
+// for it and the vote never came. Otherwise it returns zero. Where votes differ, a
+// wrong one may be standing in for the lost vote of that replica's next life.
 func (e *epoch) lostVote(id uint64) uint64 {
-	if e.voted[id] >= e.next && (len(e.ballots) == 0 || e.ballots[0][id] == nil) {
+	if e.voted[id] >= e.next && (len(e.ballots) == 0 || e.ballots[0][id] == nil || e.ballots[0].disputes(id)) {
 		return e.next
 	}
 	return 0

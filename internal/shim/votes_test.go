@@ -102,3 +102,20 @@ func FuzzFromReplica(f *testing.F) {
 		r.wantForwarded("honest")
 	})
 }
+
+func TestAWrongVoteDoesNotHideTheLossOfTheRightOne(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "right", 1, 2)
+	r.vote(1, "wrong", 3)
+
+	// Replica 3 restarts and votes rightly. That is lost, and its pulse says so.
+	afterVoting := r.news(3)
+	afterVoting.First, r.sent = 2, nil
+	r.Advance(r.now + pulse)
+	r.FromReplica(0, 3, afterVoting)
+	r.flush()
+
+	if !slices.ContainsFunc(r.sent, func(out shim.ToReplica) bool { return out.To == 3 && out.Message.RevoteFrom == 1 }) {
+		t.Error("replica 3 was not asked to vote again")
+	}
+}
