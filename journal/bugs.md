@@ -182,3 +182,9 @@ The pulse is now at most 250 ms, and the others go by it. Nothing changes for a 
 Found by the simulator, in one seed of 102,000 (31204995207603). A replica voted wrongly, restarted and voted rightly,
 and that vote was lost. The shim asked again only for votes that it lacked, and it had one from that replica. With just
 three replicas left, the epoch stood still. It now also asks again wherever the votes that hold it up differ.
+
+## A replica with 14 million orders took 1.5 GiB
+
+Found by `unidose bench stored`. Go's heap and Pebble's cache are limited to about 850 MiB together, but the cache is in
+C's heap, where glibc keeps an arena for each thread. A store driven alone from 40 threads grew steadily to 398 MiB in
+3 million orders, and with one arena it stayed near 240. The soak had not shown this, since its data hardly outgrows the cache.

@@ -1,0 +1,30 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, and the wrong guesses.
+[Bugs](bugs.md) has every bug that was found, and how.
+
+| The core | |
+| --- | --- |
+| [ordering](ordering.md) | Lanes against total ordering, round-robin and agree-then-execute |
+| [engine](engine.md) | Rules that read top to bottom and can still be saved |
+| [shim](shim.md) | Never twice, with no record of intent |
+| [trust](trust.md) | Replicas that come back with an old or empty disk |
+| [storage](storage.md) | What is written, and when |
+
+| Speed and scale | |
+| --- | --- |
+| [speed](speed.md) | The bottleneck as it moved, from `baseline` on |
+| [speculation](speculation.md) | Built, measured and removed |
+| [placement](placement.md), [moves](moves.md) | Who owns a hospital, and how that changes |
+| [scale](scale.md) | What gave first at 130,000 orders/s |
+
+| Front and back doors | |
+| --- | --- |
+| [hl7](hl7.md), [fhir](fhir.md) | From a message to an order |
+| [connectors](connectors.md) | HTTP and MLLP that never resend |
+| [access](access.md), [console](console.md) | Tokens, and watching a cell |
+
+| The proving ground | |
+| --- | --- |
+| [audit](audit.md), [simulator](simulator.md), [chaos](chaos.md) | How the promises are attacked and checked |
+| [driver](driver.md), [bench](bench.md) | How speed is measured |
