@@ -32,14 +32,18 @@ promises. Runs 3 and 4 were stopped before theirs.
 | 6 | `--seed 103 --rate 300 --count 25 --ordering total --cells 2` | f88d7dc | 90 | 25 | 7,829 | passed |
 | 7 | `--seed 104 --rate 300 --count 50 --faults replicas --abilities neither` | f88d7dc | 80 | 50 | 20,660 | passed; no order failed |
 | 8 | `--seed 105 --rate 3000 --count 30 --round 15 --ordering total` | 7130ae3 | 25 | 30 | 130,641 | passed; no order failed; doubts at most 0.24 s |
+| 9 | as run 2 | ff9751e | about 20 | 200 | 753,773 | passed; 8,400 orders failed |
+| 10 | as run 2 | e0a6056 | 20-40 | 200 | 751,878 | passed; 13,680 orders failed |
+| 11 | `--seed 2910862847 --rate 3000 --count 200` | e0a6056 | 30-40 | 200 | 742,592 | passed; 17,920 orders failed; doubts at most 2.4 s |
 
 What runs 1 to 3 led to is in `bugs.md`.
 
-## Open: a large backlog does not drain on a machine that is short of CPU
+## A large backlog did not drain on a machine that was short of CPU
 
 Run 5 recovered from its first four rounds, with up to 22,000 orders waiting. In the fifth the cell acknowledged
 almost nothing for over 20 s, and it never caught up. With 100,000 to 250,000 orders being resent, it answered 20,000 to
 40,000 attempts a second with 429 and acknowledged mostly under 3,000. Thousands more a second got no answer, probably
-because a client drops a connection that is silent for 350 ms and resends all that was on it. We have not separated the
-product's share of this from the machine's. Next: the same command on an idle machine, a profile of a replica while it
-refuses, and a `Retry-After` that grows with the overload.
+because a client drops a connection that is silent for 350 ms and resends all that was on it.
+
+The client now gives resends turns that follow what gets through (`client/queue.go`), and runs 9 and 10 passed. But they
+also had a quieter machine, so we have not shown that the change alone would have saved run 5.
