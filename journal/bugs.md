@@ -188,3 +188,9 @@ three replicas left, the epoch stood still. It now also asks again wherever the 
 Found by `unidose bench stored`. Go's heap and Pebble's cache are limited to about 850 MiB together, but the cache is in
 C's heap, where glibc keeps an arena for each thread. A store driven alone from 40 threads grew steadily to 398 MiB in
 3 million orders, and with one arena it stayed near 240. The soak had not shown this, since its data hardly outgrows the cache.
+
+## A late body got a good order refused
+
+Found by the last independent check, reading the fix that gave a body 30 s to arrive. A replica paused between a header
+and its body answered 400, which is final, even to the resend of a dispensed order. A client might then have ordered it
+again under a new id. It now answers 503.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path"
 	"strings"
 
@@ -56,11 +57,15 @@ func CleanPaths(mux *http.ServeMux, unclean http.HandlerFunc) http.Handler {
 	})
 }
 
-// ReadBody returns the whole body, or ErrTooLarge or ErrCutShort.
+// ReadBody returns the whole body, or ErrTooLarge, ErrCutShort or desk.ErrUnavailable.
 func ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, ErrTooLarge
+	}
+	// The delay may be the network's or this replica's own, so the client must send again.
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, desk.ErrUnavailable
 	}
 	if err != nil {
 		return nil, ErrCutShort

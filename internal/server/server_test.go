@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -8,6 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 )
 
 // A pipeListener accepts what is sent to it.
@@ -62,6 +66,19 @@ func TestAnOrderMayWaitLongerThanItsBodyMayTake(t *testing.T) {
 		})
 		if err != nil || !strings.HasSuffix(response, "dispensed") {
 			t.Errorf("got %q, %v", response, err)
+		}
+	})
+}
+
+func TestABodyThatIsLateIsToBeSentAgainAndNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		read := make(chan error, 1)
+		_, _ = exchange(head, func(w http.ResponseWriter, r *http.Request) {
+			_, err := httpdoor.ReadBody(w, r)
+			read <- err
+		})
+		if err := <-read; !errors.Is(err, desk.ErrUnavailable) {
+			t.Errorf("got %v", err)
 		}
 	})
 }
