@@ -194,3 +194,8 @@ C's heap, where glibc keeps an arena for each thread. A store driven alone from 
 Found by the last independent check, reading the fix that gave a body 30 s to arrive. A replica paused between a header
 and its body answered 400, which is final, even to the resend of a dispensed order. A client might then have ordered it
 again under a new id. It now answers 503.
+
+## So did a late header
+
+Found by the repeat of that check, which stalled a resend at each byte of its header: 98 of 173 got `net/http`'s own 400.
+A connection whose read times out is now closed, and all 173 get no answer.

@@ -31,7 +31,7 @@ func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 func exchange(request string, handler http.HandlerFunc) (response string, err error) {
 	server, listener := newHTTPS(handler, nil), make(pipeListener)
 	defer server.Close()
-	go server.Serve(listener)
+	go server.Serve(hangUpListener{listener})
 	ours, theirs := net.Pipe()
 	listener <- theirs
 	if err := ours.SetDeadline(time.Now().Add(time.Hour)); err != nil {
@@ -79,6 +79,26 @@ func TestABodyThatIsLateIsToBeSentAgainAndNotRefused(t *testing.T) {
 		})
 		if err := <-read; !errors.Is(err, desk.ErrUnavailable) {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAHeaderThatIsLateGetsNoAnswerAndSoNoRefusal(t *testing.T) {
+	for cut := 1; cut < len(head); cut++ {
+		synctest.Test(t, func(t *testing.T) {
+			if response, err := exchange(head[:cut], nil); response != "" || err != nil {
+				t.Errorf("stalled after %q: got %q, %v", head[:cut], response, err)
+			}
+		})
+	}
+}
+
+func TestAConnectionIsKeptBetweenRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slowly := func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }
+		const get = "GET / HTTP/1.1\r\nHost: a1\r\n\r\n"
+		if response, _ := exchange(get+get, slowly); strings.Count(response, "200 OK") != 2 {
+			t.Errorf("got %q", response)
 		}
 	})
 }

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// A hangUpListener's connections close when a read times out.
+//
+// net/http takes a header that its timeout cut off for a malformed one, and answers
+// 400. That is final, and the delay may have been the network's or our own. With no
+// answer, the client sends its order again.
+type hangUpListener struct{ net.Listener }
+
+func (l hangUpListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &hangUpConn{Conn: conn}, nil
+}
+
+type hangUpConn struct {
+	net.Conn
+	// interrupted says that the deadline is no timeout: net/http sets one in 1970 to
+	// end a read of its own, after every request.
+	interrupted atomic.Bool
+}
+
+func (c *hangUpConn) SetReadDeadline(deadline time.Time) error {
+	c.interrupted.Store(deadline.Year() == time.Unix(0, 0).Year())
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+func (c *hangUpConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) && !c.interrupted.Load() {
+		c.Close()
+	}
+	return n, err
+}
