@@ -193,7 +193,7 @@ C's heap, where glibc keeps an arena for each thread. A store driven alone from 
 
 Found by the last independent check, reading the fix that gave a body 30 s to arrive. A replica paused between a header
 and its body answered 400, which is final, even to the resend of a dispensed order. A client might then have ordered it
-again under a new id. It now answers 503.
+again under a new id. It now answers 503, or over HTTP/1.1 hangs up (see below).
 
 ## So did a late header
 
