@@ -63,7 +63,9 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	https := newHTTPS(routes(deployment, cell, member, node, keeper), identity.Serving())
 	defer https.Close()
 	served := make(chan error, 1)
-	go func() { served <- https.ServeTLS(hangUpListener{netutil.LimitListener(listener, maxConnections)}, "", "") }()
+	go func() {
+		served <- https.ServeTLS(hangUpListener{netutil.LimitListener(listener, maxConnections)}, "", "")
+	}()
 	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.MLLP, "peer", member.Peer)
 
 	select {
