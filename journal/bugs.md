@@ -199,3 +199,9 @@ again under a new id. It now answers 503, or over HTTP/1.1 hangs up (see below).
 
 Found by the repeat of that check, which stalled a resend at each byte of its header: 98 of 173 got `net/http`'s own 400.
 A connection whose read times out is now closed, and all 173 get no answer.
+
+## One of the outsider's planted violations could plant nothing
+
+Found by `outsider/run --seed 84637924`, which saw no violation but failed its own self-test. The plant rewrote the last
+order's position, and that order had been answered only over HL7, so the history held no record to rewrite. The plant now
+picks the last order that has one. The rule that it tests is unchanged.

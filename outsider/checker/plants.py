@@ -113,7 +113,9 @@ def dose_not_counted(_, evidence):
 
 @breaks("real-time")
 def last_order_placed_first(_, evidence):
-    _rewrite(evidence.ended[-1], position=0)
+    # An order answered only over HL7 or FHIR has no record in the history to rewrite.
+    answered = [o for o in evidence.ended if any(c.record and c.state in FINAL for c in o.claims)]
+    _rewrite(answered[-1], position=0)
 
 
 @breaks("real-time")
