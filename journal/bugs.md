@@ -200,6 +200,11 @@ again under a new id. It now answers 503, or over HTTP/1.1 hangs up (see below).
 Found by the repeat of that check, which stalled a resend at each byte of its header: 98 of 173 got `net/http`'s own 400.
 A connection whose read times out is now closed, and all 173 get no answer.
 
+## And a late step of a move
+
+Found by reading, after those two. `PUT /v1/moves/{hospital}` read its body by hand, so over HTTP/2 a late one still got
+400, which stops a mover. All bodies now go through `httpdoor.ReadBody`, and a test tries each route that takes one.
+
 ## One of the outsider's planted violations could plant nothing
 
 Found by `outsider/run --seed 84637924`, which saw no violation but failed its own self-test. The plant rewrote the last

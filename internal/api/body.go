@@ -15,7 +15,7 @@ func readJSON(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 			return nil, errNotJSON
 		}
 	}
-	return httpdoor.ReadBody(w, r)
+	return httpdoor.ReadBody(w, r, httpdoor.MaxBodyBytes)
 }
 
 func writeJSON(w http.ResponseWriter, status int, value any) error {

@@ -3,7 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/json"
-	"io"
+	"errors"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -13,6 +13,7 @@ import (
 
 	"unidose/internal/access"
 	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
 	"unidose/internal/wire"
 )
@@ -48,7 +49,10 @@ func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant
 		return err
 	}
 	step := &wire.MoveStep{}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxStepBytes))
+	body, err := httpdoor.ReadBody(w, r, maxStepBytes)
+	if errors.Is(err, desk.ErrUnavailable) {
+		return err
+	}
 	if err != nil || protojson.Unmarshal(body, step) != nil {
 		return errNotStep
 	}

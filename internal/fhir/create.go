@@ -80,7 +80,7 @@ func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != mediaType && given != "application/json" {
 		return nil, errNotJSON
 	}
-	return httpdoor.ReadBody(w, r)
+	return httpdoor.ReadBody(w, r, httpdoor.MaxBodyBytes)
 }
 
 // names reports whether a condition is a search for just this identifier. That is

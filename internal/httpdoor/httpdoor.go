@@ -16,7 +16,8 @@ import (
 	"unidose/internal/desk"
 )
 
-const maxBodyBytes = 64 << 10
+// MaxBodyBytes is the limit on any body but a step of a move.
+const MaxBodyBytes = 64 << 10
 
 // These are ReadBody's errors.
 var (
@@ -58,8 +59,8 @@ func CleanPaths(mux *http.ServeMux, unclean http.HandlerFunc) http.Handler {
 }
 
 // ReadBody returns the whole body, or ErrTooLarge, ErrCutShort or desk.ErrUnavailable.
-func ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limitBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, ErrTooLarge
 	}

@@ -74,7 +74,7 @@ func TestABodyThatIsLateIsToBeSentAgainAndNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		read := make(chan error, 1)
 		_, _ = exchange(head, func(w http.ResponseWriter, r *http.Request) {
-			_, err := httpdoor.ReadBody(w, r)
+			_, err := httpdoor.ReadBody(w, r, httpdoor.MaxBodyBytes)
 			read <- err
 		})
 		if err := <-read; !errors.Is(err, desk.ErrUnavailable) {
