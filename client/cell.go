@@ -24,6 +24,7 @@ type cell struct {
 	replicas  []*replica
 	turn      atomic.Uint32
 	connected sync.Once
+	appeals   appeals
 }
 
 type replica struct {

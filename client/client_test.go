@@ -76,13 +76,13 @@ func TestRetryAfterIsHonouredOnlyForOverload(t *testing.T) {
 			w.WriteHeader(status)
 		}
 	}
-	handle := inTurn(refuse(503, "3600"), refuse(429, "2"), dispense)
+	handle := inTurn(refuse(503, "3600"), refuse(429, "2"), refuse(429, "2"), dispense)
 	attempts := place(t, connect(t, []*fakeReplica{newFakeReplica(t, handle), newFakeReplica(t, handle), newFakeReplica(t, handle)}))
-	wantStatuses(t, attempts, 503, 429, 200)
+	wantStatuses(t, attempts, 503, 429, 429, 200)
 	if attempts[0].Replica == attempts[1].Replica {
 		t.Error("a 503 was resent to the same replica")
 	}
-	if waited := attempts[2].Start.Sub(attempts[1].End); waited < 2*time.Second {
+	if waited := attempts[3].Start.Sub(attempts[2].End); waited < 2*time.Second {
 		t.Errorf("resent %v after a 429", waited)
 	}
 }

@@ -73,10 +73,11 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 }
 
 // round offers the request to one replica after another, with no pause, until
-// it is done, the cell is overloaded, or every connected replica has refused.
+// it is done, the cell seems overloaded, or every connected replica has refused.
 func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt, done bool, err error) {
 	hospital := hospitalOf(r.Path)
 	var refused []*replica
+	mayAppeal := r.repeatable && rounds == 0
 	for {
 		to, conn, err := c.connect(cmp.Or(r.cell, c.home(hospital, rounds))).pick(refused)
 		if to == nil {
@@ -91,6 +92,8 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 			if err := c.follow(ctx, hospital, to, last.location); err != nil {
 				return last, false, err
 			}
+		case last.HTTP == http.StatusTooManyRequests && mayAppeal && ctx.Err() == nil && to.cell.appeals.spend():
+			mayAppeal = false
 		case last.HTTP == http.StatusTooManyRequests, last.Err != nil && ctx.Err() != nil:
 			return last, !r.repeatable, nil
 		case errors.Is(last.Err, h2.ErrUnavailable): // it was not sent
@@ -100,6 +103,7 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 				return last, true, nil
 			}
 		default:
+			to.cell.appeals.earn()
 			return last, true, nil
 		}
 		refused = append(refused, to)

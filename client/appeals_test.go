@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func refuseForAnHour(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Retry-After", "3600")
+	w.WriteHeader(http.StatusTooManyRequests)
+}
+
+func TestOneReplicasRefusalIsPutToAnotherAtOnce(t *testing.T) {
+	full := newFakeReplica(t, refuseForAnHour)
+	c := connect(t, []*fakeReplica{full, newFakeReplica(t, dispense)})
+	for range 10 {
+		place(t, c)
+	}
+	if full.requests.Load() == 0 {
+		t.Error("no order met the refusal")
+	}
+}
+
+func TestAFullCellGetsOnlyAsManyAppealsAsItsAnswersHaveEarned(t *testing.T) {
+	var full atomic.Bool
+	var refusals atomic.Int64
+	handle := func(w http.ResponseWriter, r *http.Request) {
+		if !full.Load() {
+			dispense(w, r)
+			return
+		}
+		refusals.Add(1)
+		refuseForAnHour(w, r)
+	}
+	c := connect(t, []*fakeReplica{newFakeReplica(t, handle), newFakeReplica(t, handle), newFakeReplica(t, handle)})
+	wantAppeals := func(orders, want int) {
+		t.Helper()
+		full.Store(true)
+		defer full.Store(false)
+		order, _ := c.newRequest(http.MethodPut, orderPath("h1", "o1"), anOrder)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for range orders {
+			_, _, _ = c.round(ctx, request{Request: order, repeatable: true}, 0)
+		}
+		if got := int(refusals.Swap(0)) - orders; got != want {
+			t.Errorf("%d refused orders made %d appeals, want %d", orders, got, want)
+		}
+	}
+	wantAppeals(1, 1)
+	wantAppeals(maxAppeals+100, maxAppeals-1)
+	for range 3 * answersPerAppeal {
+		place(t, c)
+	}
+	wantAppeals(100, 3)
+}
