@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"unidose/internal/wire"
@@ -56,11 +57,13 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if refusal := e.Serves(admit.Group); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(admit.Group)}
 	}
-	program, err := e.rules.Start(admit.Request)
+	request := slices.Clone(admit.Request)
+	program, err := e.rules.Start(request)
 	if err != nil {
 		return Receipt{Refusal: Malformed}
 	}
-	if receipt, known := e.resend(admit, program); known {
+	key := indexKey(admit.Group, admit.Id)
+	if receipt, known := e.resend(key, program); known {
 		return receipt
 	}
 	if e.stage(admit.Group) == wire.Move_FROZEN {
@@ -75,27 +78,24 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 
 	e.state.LastPosition++
-	saved := &wire.Task{
-		Cell: e.cell, Position: e.state.LastPosition, Moves: e.Moves(admit.Group),
-		Group: admit.Group, Id: admit.Id, Request: admit.Request,
-		AdmittedMs: e.state.NowMs, StampUs: e.stampUS,
-		HoldsSubject: true, Calls: make([]*wire.Call, len(e.systems)),
+	task := e.blankTask()
+	task.Cell, task.Position, task.Moves = e.cell, e.state.LastPosition, e.Moves(admit.Group)
+	// The key is a copy of both names.
+	task.key, task.Group, task.Id = key, key[1:1+len(admit.Group)], key[len(key)-len(admit.Id):]
+	task.Request, task.AdmittedMs, task.StampUs, task.HoldsSubject = request, e.state.NowMs, e.stampUS, true
+	for i := range task.calls {
+		task.calls[i].Stage = wire.Call_PLANNED
 	}
-	calls := make([]wire.Call, len(e.systems))
-	for i := range calls {
-		calls[i].Stage = wire.Call_PLANNED
-		saved.Calls[i] = &calls[i]
-	}
-	e.enter(saved, program, plan)
-	return Receipt{Position: saved.Position, Created: true}
+	e.enter(task, program, plan)
+	return Receipt{Position: task.Position, Created: true}
 }
 
 // resend answers a request whose id is already in use.
-func (e *Engine) resend(admit *wire.Admit, program Program) (receipt Receipt, known bool) {
+func (e *Engine) resend(key string, program Program) (receipt Receipt, known bool) {
 	var first Program
-	if task := e.byName[taskName{admit.Group, admit.Id}]; task != nil {
+	if task := e.byName[key]; task != nil {
 		first, receipt.Position = task.program, task.Position
-	} else if receipt.Record = e.storedRecord(admit.Group, admit.Id); receipt.Record != nil {
+	} else if receipt.Record = e.storedRecord(key); receipt.Record != nil {
 		_, first = e.decodeRecord(receipt.Record)
 	} else {
 		return Receipt{}, false
@@ -122,15 +122,15 @@ func (e *Engine) checkDate(group string, datedNS int64) Refusal {
 }
 
 func (e *Engine) anyLaneFull(group string, plan Plan) bool {
-	if e.lanes[subjectLane(group, plan.Subject)].length() >= maxSubjectLane {
+	if subject := e.lanes[string(e.subjectKey(group, plan.Subject))]; subject != nil && subject.claims >= maxSubjectLane {
 		return true
 	}
-	for _, system := range e.systems {
-		name, ok := e.callLane(system, group, plan)
-		if !ok {
-			continue
-		}
-		length := e.lanes[name].length()
+	place := e.lanes[string(e.placeKey(group, plan))]
+	if place == nil {
+		return false
+	}
+	for i, system := range e.systems {
+		length := place.lanes[i].claims
 		stepped := system.Number > 0 && !system.Ordered
 		if stepped && length >= maxSteppedLane || !e.state.Settings.Total && length >= maxPipelinedLane {
 			return true
@@ -139,22 +139,39 @@ func (e *Engine) anyLaneFull(group string, plan Plan) bool {
 	return false
 }
 
+// blankTask returns a task with a call for each system, and nothing else.
+func (e *Engine) blankTask() *Task {
+	task := e.spareTasks.take()
+	if task == nil {
+		task = &Task{Task: wire.Task{Calls: make([]*wire.Call, len(e.systems))}, calls: make([]call, len(e.systems))}
+	}
+	*task = Task{Task: wire.Task{Calls: task.Calls}, engine: e, calls: task.calls}
+	for i, system := range e.systems {
+		task.calls[i] = call{task: task, system: system}
+		task.Calls[i] = &task.calls[i].Call
+	}
+	return task
+}
+
 // enter puts a new or restored task in flight. Tasks enter in position order,
 // which is therefore the order of every lane.
-func (e *Engine) enter(saved *wire.Task, program Program, plan Plan) {
-	task := &Task{Task: saved, engine: e, program: program, tag: plan.Tag, calls: make([]call, len(e.systems))}
-	e.tasks.Load(task.Position, task)
-	e.byName[taskName{task.Group, task.Id}] = task
+func (e *Engine) enter(task *Task, program Program, plan Plan) {
+	task.program, task.tag = program, plan.Tag
+	e.tasks.add(task)
+	e.byName[task.key] = task
 	e.share.Take(task.Group)
 
 	if task.HoldsSubject {
-		e.join(subjectLane(task.Group, plan.Subject), &task.subject, task, nil)
+		e.openLanes(e.subjectKey(task.Group, plan.Subject)).lanes[0].join(&task.subject, task, nil)
 	}
-	for i, system := range e.systems {
+	var place *laneSet
+	for i := range task.calls {
 		call := &task.calls[i]
-		call.Call, call.task, call.system = saved.Calls[i], task, system
-		if name, ok := e.callLane(system, task.Group, plan); ok && call.unfinished() {
-			e.join(name, &call.claim, task, call)
+		if e.hasLane(call.system) && call.unfinished() {
+			if place == nil {
+				place = e.openLanes(e.placeKey(task.Group, plan))
+			}
+			place.lanes[i].join(&call.claim, task, call)
 		}
 		call.count(+1)
 	}

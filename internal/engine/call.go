@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -9,12 +10,12 @@ import (
 
 // A call is one task's business with one system.
 type call struct {
-	*wire.Call
+	wire.Call
 	task   *Task
 	system *system
 	claim  claim
-	// id names the attempt while it is bound.
-	id string
+	// binding is the memory for Binding.
+	binding wire.Binding
 	// boundAt is its place among the bound calls.
 	boundAt int
 	// counted is what count last added to the system's and the lane's totals.
@@ -23,10 +24,32 @@ type call struct {
 
 // attemptID comes from the log alone, never from a replica, term or connection,
 // so that every replica, under every leader, means the same call by it.
-func (c *call) attemptID() string {
+func (c *call) attemptID() string { return string(c.scratchID()) }
+
+func (c *call) scratchID() []byte {
 	t := c.task
-	return t.Cell + ":" + strconv.FormatUint(t.Position, 10) + ":" + t.Group + ":" + t.Id + ":" +
-		c.system.Name + ":" + strconv.Itoa(int(c.Voids)+1)
+	id := strconv.AppendUint(append(append(t.engine.scratch[:0], t.Cell...), ':'), t.Position, 10)
+	for _, name := range [...]string{t.Group, t.Id, c.system.Name} {
+		id = append(append(id, ':'), name...)
+	}
+	t.engine.scratch = strconv.AppendUint(append(id, ':'), uint64(c.Voids)+1, 10)
+	return t.engine.scratch
+}
+
+// boundCall returns nil unless the id is that of an attempt which is out.
+func (e *Engine) boundCall(id string) *call {
+	digits, _, _ := strings.Cut(id[min(len(id), len(e.cell)+1):], ":")
+	position, _ := strconv.ParseUint(digits, 10, 64)
+	task := e.tasks.get(position)
+	if task == nil {
+		return nil
+	}
+	for i := range task.calls {
+		if call := &task.calls[i]; call.Stage == wire.Call_BOUND && string(call.scratchID()) == id {
+			return call
+		}
+	}
+	return nil
 }
 
 // ParseCall returns the task and the system that a call's id names.
@@ -49,9 +72,10 @@ func (c *call) bind(request []byte) {
 	c.change(func() {
 		c.Stage = wire.Call_BOUND
 		c.BoundAfterUs = e.stampUS - c.task.StampUs
-		c.Binding = &wire.Binding{Owner: c.system.Owner, Number: c.system.nextNumber(), Tick: e.state.Ticks}
+		c.binding = wire.Binding{Owner: c.system.Owner, Number: c.system.nextNumber(), Tick: e.state.Ticks}
+		c.Binding = &c.binding
 	})
-	c.system.Stream = append(c.system.Stream, &wire.Vote{Call: c.id, Request: request})
+	c.system.Stream = append(c.system.Stream, &wire.Vote{Call: c.attemptID(), Request: request})
 	if behind := c.claim.behind; behind != nil {
 		e.wake(behind.task)
 	}
@@ -66,7 +90,7 @@ func (c *call) answer(reply []byte) {
 			e.wake(ahead.task)
 		}
 	}
-	c.Reply, c.AnsweredAfterUs = reply, e.stampUS-c.task.StampUs
+	c.Reply, c.AnsweredAfterUs = slices.Clone(reply), e.stampUS-c.task.StampUs
 	c.finish(wire.Call_ANSWERED)
 	e.wake(c.task)
 }
@@ -132,25 +156,28 @@ func (c *call) count(sign int) {
 }
 
 // boundCalls has every call that is out, in no order that may matter.
-type boundCalls struct {
-	calls []*call
-	byID  map[string]*call
+type boundCalls []boundCall
+
+// A boundCall repeats what a tick looks at, which saves it a visit to each call.
+type boundCall struct {
+	call    *call
+	tick    uint64
+	inDoubt bool
 }
 
 func (b *boundCalls) add(c *call) {
-	c.id, c.boundAt = c.attemptID(), len(b.calls)
-	b.calls, b.byID[c.id] = append(b.calls, c), c
+	c.boundAt = len(*b)
+	*b = append(*b, boundCall{c, c.Binding.Tick, c.inDoubt()})
 }
 
 func (b *boundCalls) remove(c *call) {
-	last := len(b.calls) - 1
-	b.calls[c.boundAt], b.calls[last].boundAt = b.calls[last], c.boundAt
-	b.calls[last], b.calls = nil, b.calls[:last]
-	delete(b.byID, c.id)
+	calls, last := *b, len(*b)-1
+	calls[c.boundAt], calls[last].call.boundAt = calls[last], c.boundAt
+	calls[last], *b = boundCall{}, calls[:last]
 }
 
 func (e *Engine) reply(reply *wire.Reply) {
-	call := e.bound.byID[reply.Call]
+	call := e.boundCall(reply.Call)
 	if call == nil {
 		return // A copy, or the reply to a harmless call that was dropped.
 	}

@@ -140,7 +140,7 @@ func (e *Engine) adopt(group *wire.Group, record *wire.Task, program Program) {
 		e.oldest.program = nil
 	}
 	record.Copied = true
-	e.file(record)
+	e.file(indexKey(record.Group, record.Id), record)
 	program.Adopt(record, e.state.LastPosition, e.Store(record.Group))
 }
 

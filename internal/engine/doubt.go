@@ -16,7 +16,7 @@ func (e *Engine) trySettle(call *call) {
 		return
 	}
 	binding.SettleEpoch, binding.SettleTick = system.Number, e.state.Ticks
-	system.Stream = append(system.Stream, &wire.Vote{Call: call.id})
+	system.Stream = append(system.Stream, &wire.Vote{Call: call.attemptID()})
 }
 
 // canBeOvertaken reports whether a later call of the lane may still arrive.
@@ -40,7 +40,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	if group, _, _ := ParseCall(resolve.GetReply().GetCall()); e.Serves(group) == Elsewhere {
 		return Receipt{Refusal: Elsewhere, Owner: e.Owner(group)}
 	}
-	call := e.bound.byID[resolve.GetReply().GetCall()]
+	call := e.boundCall(resolve.GetReply().GetCall())
 	if call == nil || !call.inDoubt() {
 		return Receipt{Refusal: NotInDoubt}
 	}

@@ -22,7 +22,7 @@ type Engine struct {
 	rules Rules
 	table *table
 
-	// state holds the scalars. Its epochs and tasks are filled in only by Save.
+	// state holds the scalars. Its epochs and tasks are kept elsewhere.
 	state   *wire.EngineState
 	systems []*system
 	stampUS int64
@@ -30,10 +30,11 @@ type Engine struct {
 	founding *placement.Founding
 
 	// Everything below follows from the saved state, and Restore rebuilds it.
-	tasks  btree.Map[uint64, *Task]
-	byName map[taskName]*Task
+	tasks byPosition
+	// byName is keyed as the index of records is.
+	byName map[string]*Task
 	bound  boundCalls
-	lanes  map[laneName]*lane
+	lanes  map[string]*laneSet
 	share  fair.Share
 	woken  btree.Map[uint64, *Task]
 	// oldest is the next record to expire, once it has been read.
@@ -42,9 +43,16 @@ type Engine struct {
 		program Program
 	}
 	ended []Ended
-}
 
-type taskName struct{ group, id string }
+	// endedTasks become spare once the entry is over, and nothing points to them.
+	endedTasks []*Task
+	spareTasks spares[Task]
+	spareLanes spares[laneSet]
+	// scratch is for a key or an id that is only looked at.
+	scratch []byte
+	// savedBytes is the size of the last Save.
+	savedBytes int
+}
 
 // Ended is a task's final record.
 type Ended struct {
@@ -65,7 +73,8 @@ func (e *Engine) Begin(entry *wire.Entry) {
 	}
 }
 
-// Apply applies one command. Whatever it holds, it leaves the engine sound.
+// Apply applies one command. Whatever it holds, it leaves the engine sound. It
+// keeps no part of an Admit or a Reply, which may point into a large entry.
 func (e *Engine) Apply(command *wire.Command) Receipt {
 	switch kind := command.Kind.(type) {
 	case *wire.Command_Admit:
@@ -91,6 +100,11 @@ func (e *Engine) Apply(command *wire.Command) Receipt {
 func (e *Engine) End() []Ended {
 	e.runWoken()
 	e.expire(len(e.ended))
+	for _, task := range e.endedTasks {
+		e.spareTasks.keep(task)
+	}
+	clear(e.endedTasks)
+	e.endedTasks = e.endedTasks[:0]
 	ended := e.ended
 	e.ended = e.ended[:0]
 	return ended
@@ -103,12 +117,12 @@ func (e *Engine) Err() error { return e.table.err }
 // configure adopts new settings. The ordering decides which lanes a task joins,
 // so it changes only while there are no tasks.
 func (e *Engine) configure(settings *wire.Settings) {
-	if e.tasks.Len() > 0 {
+	if e.tasks.count > 0 {
 		settings.Total = e.state.Settings.Total
 	}
 	e.state.Settings = settings
 	// Limits may have risen.
-	for _, task := range e.tasks.Values() {
+	for task := range e.tasks.all() {
 		e.wake(task)
 	}
 	e.runWoken()

@@ -51,7 +51,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 		Number: open.Number, Owner: open.Owner, Shim: open.Shim, Open: true,
 		Ordered: open.Ordered, Settle: open.Settle, Probation: open.Probation,
 	}
-	for _, task := range e.tasks.Values() {
+	for task := range e.tasks.all() {
 		call := &task.calls[system.index]
 		e.trySettle(call)
 		if call.unfinished() {
@@ -76,7 +76,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 	if close.Forwarded == nil {
 		return
 	}
-	for _, task := range e.tasks.Values() {
+	for task := range e.tasks.all() {
 		call := &task.calls[system.index]
 		if b := call.Binding; b != nil && b.Owner == close.Owner && b.Number > *close.Forwarded {
 			call.void()
@@ -91,7 +91,7 @@ func (e *Engine) shut(system *system, doubt bool) {
 		return
 	}
 	system.Open, system.Stream = false, nil
-	for _, task := range e.tasks.Values() {
+	for task := range e.tasks.all() {
 		if call := &task.calls[system.index]; call.counted.awaited {
 			call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })
 		}

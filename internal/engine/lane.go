@@ -5,7 +5,7 @@ import "iter"
 // A lane is a first-in, first-out queue of claims, in position order. A task
 // only ever waits for claims ahead of its own, so nothing can deadlock.
 type lane struct {
-	name        laneName
+	set         *laneSet
 	first, last *claim
 	claims      int
 	// unsure counts the calls that are in doubt or belong to a closed epoch.
@@ -13,10 +13,12 @@ type lane struct {
 	unsure int
 }
 
-type laneName struct {
-	// system is nil for a subject's lane.
-	system      *system
-	group, name string
+// A laneSet is the lanes of one name: a place's, one for each system, or a
+// subject's, which is the first. It exists while any of them has a claim.
+type laneSet struct {
+	key    string
+	claims int
+	lanes  []lane
 }
 
 // A claim is a task's place in a lane. Its lane is nil once it has left.
@@ -28,25 +30,40 @@ type claim struct {
 	call *call
 }
 
-func subjectLane(group, subject string) laneName {
-	return laneName{group: group, name: subject}
-}
+// The keys of lane sets. Each is valid until the next use of the engine's scratch.
 
-// callLane names the lane of a task's call, if it has one. Total ordering is
-// nothing more than one lane for each system.
-func (e *Engine) callLane(system *system, group string, plan Plan) (laneName, bool) {
+func (e *Engine) subjectKey(group, subject string) []byte { return e.scratchKey('s', group, subject) }
+
+// Total ordering is nothing more than one place, with a lane for every system.
+func (e *Engine) placeKey(group string, plan Plan) []byte {
 	if e.state.Settings.GetTotal() {
-		return laneName{system: system}, true
+		return nil
 	}
-	name := plan.Lanes[system.index]
-	return laneName{system, group, name}, name != ""
+	return e.scratchKey('p', group, plan.Place)
 }
 
-func (l *lane) length() int {
-	if l == nil {
-		return 0
+func (e *Engine) scratchKey(kind byte, group, name string) []byte {
+	e.scratch = append(append(append(append(e.scratch[:0], kind), group...), '/'), name...)
+	return e.scratch
+}
+
+func (e *Engine) hasLane(system *system) bool { return system.InOrder || e.state.Settings.GetTotal() }
+
+// openLanes returns a set that the caller must join.
+func (e *Engine) openLanes(key []byte) *laneSet {
+	if set := e.lanes[string(key)]; set != nil {
+		return set
 	}
-	return l.claims
+	set := e.spareLanes.take()
+	if set == nil {
+		set = &laneSet{lanes: make([]lane, len(e.systems))}
+		for i := range set.lanes {
+			set.lanes[i].set = set
+		}
+	}
+	set.key = string(key)
+	e.lanes[set.key] = set
+	return set
 }
 
 func (l *lane) all() iter.Seq[*claim] {
@@ -56,12 +73,7 @@ func (l *lane) all() iter.Seq[*claim] {
 	}
 }
 
-func (e *Engine) join(name laneName, c *claim, task *Task, call *call) {
-	l := e.lanes[name]
-	if l == nil {
-		l = &lane{name: name}
-		e.lanes[name] = l
-	}
+func (l *lane) join(c *claim, task *Task, call *call) {
 	*c = claim{lane: l, ahead: l.last, task: task, call: call}
 	if l.last == nil {
 		l.first = c
@@ -70,6 +82,7 @@ func (e *Engine) join(name laneName, c *claim, task *Task, call *call) {
 	}
 	l.last = c
 	l.claims++
+	l.set.claims++
 }
 
 // leave takes the claim out of its lane, and wakes whoever may have waited for it.
@@ -97,7 +110,9 @@ func (e *Engine) leave(c *claim) {
 		c.behind.ahead = c.ahead
 	}
 	*c = claim{}
-	if l.claims--; l.claims == 0 {
-		delete(e.lanes, l.name)
+	l.claims--
+	if l.set.claims--; l.set.claims == 0 {
+		delete(e.lanes, l.set.key)
+		e.spareLanes.keep(l.set)
 	}
 }

@@ -25,14 +25,14 @@ func (e *Engine) Epoch(system string) *wire.Epoch {
 }
 
 // InFlight counts the tasks that have not ended.
-func (e *Engine) InFlight() int { return e.tasks.Len() }
+func (e *Engine) InFlight() int { return e.tasks.count }
 
 // Record returns the task as an encoded wire.Task, ended or not, or nil.
 func (e *Engine) Record(group, id string) []byte {
-	if task := e.byName[taskName{group, id}]; task != nil {
-		return wire.Marshal(task.Task)
+	if task := e.byName[indexKey(group, id)]; task != nil {
+		return wire.Marshal(&task.Task)
 	}
-	return e.storedRecord(group, id)
+	return e.storedRecord(indexKey(group, id))
 }
 
 // FullFor reports whether the task is new, and its group has no share left.
@@ -40,13 +40,13 @@ func (e *Engine) FullFor(group, id string) bool {
 	if e.state.Settings == nil || e.share.Room(group, int(e.state.Settings.MaxInFlight)) {
 		return false
 	}
-	return e.Serves(group) == Accepted && e.byName[taskName{group, id}] == nil && e.storedRecord(group, id) == nil
+	return e.Serves(group) == Accepted && e.byName[indexKey(group, id)] == nil && e.storedRecord(indexKey(group, id)) == nil
 }
 
 // Held reports whether a task up to the position may still change the subject.
 func (e *Engine) Held(group, subject string, position uint64) bool {
-	lane := e.lanes[subjectLane(group, subject)]
-	return lane != nil && lane.first.task.Position <= position
+	set := e.lanes[string(e.subjectKey(group, subject))]
+	return set != nil && set.lanes[0].first.task.Position <= position
 }
 
 // Doubt is a call in doubt.
@@ -71,7 +71,7 @@ func (e *Engine) Doubts() []Doubt {
 			if !call.inDoubt() {
 				continue
 			}
-			doubt := Doubt{Call: call.id, System: call.system.Name, Record: wire.Marshal(task.Task)}
+			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Record: wire.Marshal(&task.Task)}
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Group == task.Group {
 					doubt.Behind = append(doubt.Behind, c.task.Id)
@@ -91,11 +91,13 @@ func (e *Engine) tasksInDoubt() (tasks []*Task) {
 	for _, system := range e.systems {
 		calls += system.inDoubt
 	}
-	e.tasks.Scan(func(_ uint64, task *Task) bool {
+	for task := range e.tasks.all() {
+		if len(tasks) == calls {
+			break
+		}
 		if task.inDoubt() {
 			tasks = append(tasks, task)
 		}
-		return len(tasks) < calls
-	})
+	}
 	return tasks
 }

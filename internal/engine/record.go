@@ -22,25 +22,26 @@ func indexKey(group, id string) string { return "i" + group + "/" + id }
 // end turns a decided task into a record.
 func (e *Engine) end(task *Task) {
 	task.EndedMs = e.state.NowMs
-	record := e.file(task.Task)
-	e.tasks.Delete(task.Position)
-	delete(e.byName, taskName{task.Group, task.Id})
+	record := e.file(task.key, &task.Task)
+	e.tasks.remove(task)
+	delete(e.byName, task.key)
 	e.share.Release(task.Group)
 	e.ended = append(e.ended, Ended{task.Position, record})
+	e.endedTasks = append(e.endedTasks, task)
 }
 
-// file puts a record in the next slot, and returns it encoded.
-func (e *Engine) file(record *wire.Task) []byte {
+// file puts a record in the next slot and under its index key, and returns it encoded.
+func (e *Engine) file(key string, record *wire.Task) []byte {
 	encoded := wire.Marshal(record)
 	e.state.LastSlot++
 	slot := slotKey(e.state.LastSlot)
 	e.table.set(slot, encoded)
-	e.table.set(indexKey(record.Group, record.Id), []byte(slot))
+	e.table.set(key, []byte(slot))
 	return encoded
 }
 
-func (e *Engine) storedRecord(group, id string) []byte {
-	slot := e.table.get(indexKey(group, id))
+func (e *Engine) storedRecord(key string) []byte {
+	slot := e.table.get(key)
 	if slot == nil {
 		return nil
 	}

@@ -6,7 +6,7 @@ import "unidose/internal/wire"
 type Rules interface {
 	// Systems lists the outside systems. Elsewhere a system is its index here.
 	Systems() []System
-	// Start decodes a request.
+	// Start decodes a request, which never changes, so the program may point into it.
 	Start(request []byte) (Program, error)
 }
 
@@ -16,6 +16,9 @@ type System struct {
 	// Harmless means that a call changes nothing that matters, so a task may
 	// still fail after making it.
 	Harmless bool
+	// InOrder means that its calls about one place must keep position order. Any
+	// other calls commute.
+	InOrder bool
 }
 
 // Program is the rules at work on one request.
@@ -24,7 +27,7 @@ type Program interface {
 	// Same reports whether another request under the same id is a resend.
 	Same(other Program) bool
 	// Understands reports whether a reply can be acted on. One that can't is
-	// treated as lost.
+	// treated as lost. The program must not keep the bytes.
 	Understands(system int, reply []byte) bool
 	// Run takes the task from the top as far as it can go. It is called again
 	// whenever that may be further, so its steps must bear repeating.
@@ -43,9 +46,8 @@ type Plan struct {
 	// Subject names the lane of the tasks that touch the same stored state, and
 	// Tag the part of that state which this task may change.
 	Subject, Tag string
-	// Lanes names, for each system, the lane that keeps its calls in position
-	// order. A call with no lane commutes with all others.
-	Lanes []string
+	// Place names the lanes, one at each InOrder system, of the task's calls.
+	Place string
 }
 
 // Outcome is how a task ends. The zero value, Waiting, says that it hasn't.

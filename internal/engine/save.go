@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"unidose/internal/wire"
 )
 
@@ -12,7 +14,7 @@ import (
 func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
 	e := &Engine{
 		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{},
-		byName: map[taskName]*Task{}, bound: boundCalls{byID: map[string]*call{}}, lanes: map[laneName]*lane{},
+		byName: map[string]*Task{}, lanes: map[string]*laneSet{},
 	}
 	e.table.openLayer(0)
 	if err := e.state.UnmarshalVT(saved); err != nil {
@@ -31,15 +33,29 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 		e.systems = append(e.systems, &system{System: described, Epoch: epoch, index: i})
 	}
 	for _, task := range e.state.Tasks {
-		program, err := rules.Start(task.Request)
-		if err != nil {
+		if err := e.restoreTask(task); err != nil {
 			return nil, fmt.Errorf("decoding the task at position %d: %w", task.Position, err)
 		}
-		e.enter(task, program, program.Plan())
 	}
 	e.state.Epochs, e.state.Tasks = nil, nil
 	e.runWoken() // None can go on, but each notes what it waits for.
 	return e, e.Err()
+}
+
+func (e *Engine) restoreTask(saved *wire.Task) error {
+	program, err := e.rules.Start(saved.Request)
+	if err != nil {
+		return err
+	}
+	task := e.blankTask()
+	for i, call := range task.Calls {
+		proto.Merge(call, saved.Calls[i])
+	}
+	saved.Calls = nil
+	proto.Merge(&task.Task, saved)
+	task.key = indexKey(task.Group, task.Id)
+	e.enter(task, program, program.Plan())
+	return nil
 }
 
 // Save returns, between two entries, all that is in memory and the writes since
@@ -50,13 +66,16 @@ func (e *Engine) Save() (saved []byte, writes []Write) {
 	for _, system := range e.systems {
 		state.Epochs = append(state.Epochs, system.Epoch)
 	}
-	state.Tasks = make([]*wire.Task, 0, e.tasks.Len())
-	e.tasks.Scan(func(_ uint64, task *Task) bool {
-		state.Tasks = append(state.Tasks, task.Task)
-		return true
-	})
-	saved = wire.Marshal(state)
-	state.Epochs, state.Tasks = nil, nil
+	groups := state.Groups
+	state.Groups = nil
+	saved = append(make([]byte, 0, e.savedBytes+e.savedBytes/8), wire.Marshal(state)...)
+	state.Epochs, state.Groups = nil, groups
+	// Encoding them as one list would fetch each from memory twice.
+	for task := range e.tasks.all() {
+		saved = wire.AppendField(saved, wire.EngineStateTasks, &task.Task)
+	}
+	saved = append(saved, wire.Marshal(&wire.EngineState{Groups: groups})...)
+	e.savedBytes = len(saved)
 
 	writes = e.table.layers[len(e.table.layers)-1].writes
 	e.table.openLayer(len(writes))

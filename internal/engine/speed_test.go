@@ -30,6 +30,7 @@ func BenchmarkAnOrder(b *testing.B) {
 	}
 
 	var due [entriesPerCall][]*wire.Command
+	var decoder wire.EntryDecoder
 	b.ReportAllocs()
 	for entry := 0; entry*perEntry < b.N; entry++ {
 		b.StopTimer()
@@ -41,12 +42,11 @@ func BenchmarkAnOrder(b *testing.B) {
 			}.Admit()
 			commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 		}
-		encoded := wire.Marshal(&wire.Proposal{Commands: commands})
+		encoded := wire.Marshal(&wire.Entry{Proposals: []*wire.Proposal{{Commands: commands}}})
 		b.StartTimer()
 
-		var proposal wire.Proposal
-		_ = proposal.UnmarshalVT(encoded)
-		for _, command := range proposal.Commands {
+		decoded, _ := decoder.Decode(encoded)
+		for _, command := range decoded.Proposals[0].Commands {
 			e.Apply(command)
 		}
 		e.End()

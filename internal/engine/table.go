@@ -23,7 +23,7 @@ type table struct {
 	disk Disk
 	// layers has one for each checkpoint not yet written, and then the open one.
 	layers []layer
-	// recent has what the rules read from the disk since the last checkpoint.
+	// recent has what the rules have read from under the open layer.
 	// Tasks of one subject come together, and each reads it twice.
 	recent map[string][]byte
 	err    error
@@ -48,17 +48,21 @@ func (t *table) get(key string) []byte {
 }
 
 // getRecent is get for a key that is likely to be read again soon.
-func (t *table) getRecent(key string) []byte {
-	value, ok := t.recent[key]
+func (t *table) getRecent(key []byte) []byte {
+	open := &t.layers[len(t.layers)-1]
+	if i, ok := open.byKey[string(key)]; ok {
+		return open.writes[i].Value
+	}
+	value, ok := t.recent[string(key)]
 	if !ok {
-		value = t.get(key)
-		t.recent[key] = value
+		kept := string(key)
+		value = t.get(kept)
+		t.recent[kept] = value
 	}
 	return value
 }
 
 func (t *table) set(key string, value []byte) {
-	delete(t.recent, key)
 	open := &t.layers[len(t.layers)-1]
 	if i, ok := open.byKey[key]; ok {
 		open.writes[i].Value = value
@@ -96,13 +100,13 @@ func (s Store) Set(key string, value []byte) {
 	if len(value) == 0 {
 		value = nil
 	}
-	s.engine.table.set(s.key(key), value)
+	s.engine.table.set(string(s.key(key)), value)
 }
 
 // Damaged reports a value that can't be decoded, which stops the replica.
 func (s Store) Damaged(err error) { s.engine.table.fail(err) }
 
-func (s Store) key(key string) string { return "s" + s.group + "/" + key }
+func (s Store) key(key string) []byte { return s.engine.scratchKey('s', s.group, key) }
 
 // NowNS is the cell's time.
 func (s Store) NowNS() int64 { return s.engine.state.NowMs * int64(time.Millisecond) }

@@ -8,7 +8,9 @@ import (
 
 // Task is a request in flight. Its exported methods are what a Program may do.
 type Task struct {
-	*wire.Task
+	wire.Task
+	// key finds the task by name, and then its record.
+	key     string
 	engine  *Engine
 	program Program
 	tag     string
@@ -154,7 +156,7 @@ func (t *Task) decide(outcome Outcome) {
 		e.end(t)
 		return
 	}
-	for _, first, ok := e.tasks.Min(); ok && first.Result != ""; _, first, ok = e.tasks.Min() {
+	for first := e.tasks.first(); first != nil && first.Result != ""; first = e.tasks.first() {
 		e.end(first)
 	}
 }

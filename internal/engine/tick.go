@@ -43,16 +43,15 @@ func (e *Engine) tick(nowMS int64) {
 // past their deadline, and those with a call that is or is about to be in doubt.
 // Looking at them all would slow a cell most just when it has a backlog to clear.
 func (e *Engine) due(nowMS int64) (tasks []*Task) {
-	e.tasks.Scan(func(_ uint64, task *Task) bool {
-		late := e.late(task, nowMS)
-		if late {
-			tasks = append(tasks, task)
+	for task := range e.tasks.all() {
+		if !e.late(task, nowMS) {
+			break // Those behind it were admitted no earlier.
 		}
-		return late // Those behind it were admitted no earlier.
-	})
-	for _, call := range e.bound.calls {
-		if call.inDoubt() || e.state.Ticks+1 >= call.Binding.Tick+uint64(e.state.Settings.CallTicks) {
-			tasks = append(tasks, call.task)
+		tasks = append(tasks, task)
+	}
+	for _, bound := range e.bound {
+		if bound.inDoubt || e.state.Ticks+1 >= bound.tick+uint64(e.state.Settings.CallTicks) {
+			tasks = append(tasks, bound.call.task)
 		}
 	}
 	slices.SortFunc(tasks, func(a, b *Task) int { return cmp.Compare(a.Position, b.Position) })

@@ -17,9 +17,9 @@ const (
 
 var systems = []engine.System{
 	formulary: {Name: "formulary", Harmless: true},
-	cabinet:   {Name: "cabinet"},
+	cabinet:   {Name: "cabinet", InOrder: true},
 	billing:   {Name: "billing"},
-	register:  {Name: "register"},
+	register:  {Name: "register", InOrder: true},
 }
 
 // Systems implements engine.Rules.

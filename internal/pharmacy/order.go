@@ -77,7 +77,7 @@ type Rules struct{}
 // Start implements engine.Rules.
 func (Rules) Start(request []byte) (engine.Program, error) {
 	o := &order{}
-	if err := o.UnmarshalVT(request); err != nil {
+	if err := o.UnmarshalVTUnsafe(request); err != nil {
 		return nil, err
 	}
 	if o.Quantity < 1 || o.Quantity > maxQuantity {

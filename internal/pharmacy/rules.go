@@ -35,7 +35,7 @@ func (o *order) Run(task *engine.Task) engine.Outcome {
 			return engine.Waiting
 		}
 		dailyTotal := o.Quantity
-		for _, dose := range o.recentDoses(task) {
+		for dose := range o.recentDoses(task) {
 			// 2. Does it interact with a recent dose?
 			if slices.Contains(drug.interacts, dose.Drug) {
 				return rejected("interaction")
@@ -78,12 +78,11 @@ func (o *order) Run(task *engine.Task) engine.Outcome {
 // Plan queues the order with its patient, and with its bin at the cabinet and
 // at the register. Its other calls commute with everyone's.
 func (o *order) Plan() engine.Plan {
-	bin := o.Cabinet + "/" + o.Drug
 	return engine.Plan{
 		DatedNS: o.OrderedAtNs,
 		Subject: o.Patient,
 		Tag:     o.Drug,
-		Lanes:   []string{cabinet: bin, register: bin},
+		Place:   o.Cabinet + "/" + o.Drug,
 	}
 }
 

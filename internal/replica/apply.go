@@ -20,7 +20,8 @@ const (
 // applier feeds committed entries to the engine, and never any other. That is
 // why no call and no answer can come from state that is later undone.
 type applier struct {
-	index uint64
+	index   uint64
+	decoder wire.EntryDecoder
 	// seqs has the last proposal to take effect from each replica.
 	seqs [Size + 1]uint64
 	// freshUntil passes when no tick has been applied for too long.
@@ -52,8 +53,8 @@ func (r *Replica) apply() {
 }
 
 func (r *Replica) applyEntry(committed *raftpb.Entry) {
-	entry := &wire.Entry{}
-	if err := entry.UnmarshalVT(committed.Data); err != nil {
+	entry, err := r.applier.decoder.Decode(committed.Data)
+	if err != nil {
 		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrDamaged, committed.GetIndex(), err)
 		return
 	}

@@ -125,10 +125,12 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 
 // apply gives the engine a copy of the entry, as a log would.
 func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Receipt) {
-	entry := &wire.Entry{}
-	if err := entry.UnmarshalVT(wire.Marshal(original)); err != nil {
+	data := wire.Marshal(original)
+	entry, err := new(wire.EntryDecoder).Decode(data)
+	if err != nil {
 		c.t.Fatal(err)
 	}
+	defer clear(data) // The engine must not point into it.
 	e.Begin(entry)
 	for _, proposal := range entry.Proposals {
 		for _, command := range proposal.Commands {

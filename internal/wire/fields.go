@@ -1,0 +1,62 @@
+package wire
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// An encoded message is its fields one after another. So a long list in one can be
+// read or written an element at a time, with no message made for each.
+
+// Field is one field of an encoded message.
+type Field struct {
+	Number protowire.Number
+	// Whole is the field with its tag, which is a message in its own right.
+	Whole []byte
+	// Content is nil unless the field is a message, a string or bytes.
+	Content []byte
+}
+
+// CutField returns a message's first field and what follows it.
+func CutField(message []byte) (field Field, rest []byte, err error) {
+	number, kind, tagBytes := protowire.ConsumeTag(message)
+	if tagBytes < 0 {
+		return Field{}, nil, protowire.ParseError(tagBytes)
+	}
+	var valueBytes int
+	if kind == protowire.BytesType {
+		field.Content, valueBytes = protowire.ConsumeBytes(message[tagBytes:])
+	} else {
+		valueBytes = protowire.ConsumeFieldValue(number, kind, message[tagBytes:])
+	}
+	if valueBytes < 0 {
+		return Field{}, nil, protowire.ParseError(valueBytes)
+	}
+	field.Number, field.Whole = number, message[:tagBytes+valueBytes]
+	return field, message[tagBytes+valueBytes:], nil
+}
+
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// AppendField adds to an encoded message a field that holds another.
+func AppendField(message []byte, number protowire.Number, content encodable) []byte {
+	size := content.SizeVT()
+	message = protowire.AppendVarint(protowire.AppendTag(message, number, protowire.BytesType), uint64(size))
+	message = slices.Grow(message, size)[:len(message)+size]
+	if _, err := content.MarshalToSizedBufferVT(message); err != nil {
+		panic(err) // As in Marshal.
+	}
+	return message
+}
+
+// The numbers of the lists that are handled in this way.
+const (
+	EntryProposals   protowire.Number = 4
+	ProposalCommands protowire.Number = 4
+	EngineStateTasks protowire.Number = 9
+	ChartDoses       protowire.Number = 1
+)
