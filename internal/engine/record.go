@@ -11,10 +11,13 @@ import (
 // that it adds, which spreads the work evenly.
 const expiriesPerTick = 64
 
+// RecordPrefix begins the Disk's key of every record, and no other.
+const RecordPrefix = 'r'
+
 // Records are stored by slot, and found through a small index by name. That way
 // the bulk of the data is written in key order, which costs the disk least.
 func slotKey(slot uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte{'r'}, slot))
+	return string(binary.BigEndian.AppendUint64([]byte{RecordPrefix}, slot))
 }
 
 func indexKey(group, id string) string { return "i" + group + "/" + id }

@@ -33,7 +33,7 @@ func (s *Store) logOptions() *pebble.Options {
 	return options
 }
 
-// Nearly every order looks up an id that is not there, which filters make cheap.
+// Most levels don't have the key that is looked up, which their filters make cheap.
 func (s *Store) stateOptions() *pebble.Options {
 	options := s.options()
 	options.MemTableSize = 32 << 20

@@ -109,6 +109,7 @@ func (s *Store) Install(snapshot *Snapshot) (err error) {
 	s.swap.Lock()
 	defer s.swap.Unlock()
 	s.generation++
+	s.absence.forget()
 	s.linked = snapshot.Checkpoint.Index
 	if err, s.state = s.state.Close(), nil; err != nil {
 		return err

@@ -16,7 +16,12 @@ import (
 var checkpointKey = []byte("\x00checkpoint")
 
 // Get implements engine.Disk.
-func (s *Store) Get(key string) ([]byte, error) { return get(s.state, []byte(key)) }
+func (s *Store) Get(key string) ([]byte, error) {
+	if s.absence.certain(key) {
+		return nil, nil
+	}
+	return get(s.state, []byte(key))
+}
 
 // Generation changes when a snapshot is installed.
 func (s *Store) Generation() uint64 { return s.generation }
@@ -39,13 +44,17 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 		if w.Value == nil {
 			err = errors.Join(err, batch.Delete([]byte(w.Key), nil))
 		} else {
+			s.absence.adding(w.Key)
 			err = errors.Join(err, batch.Set([]byte(w.Key), w.Value, nil))
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return batch.Commit(pebble.Sync)
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return blame(s.absence.renew(s.state))
 }
 
 // readCheckpoint returns nil if none was ever written.

@@ -46,9 +46,10 @@ type Store struct {
 	logBase uint64
 
 	// swap is held to replace state, and shared by those who must not see that.
-	swap  sync.RWMutex
-	state *pebble.DB
-	cache *pebble.Cache
+	swap    sync.RWMutex
+	state   *pebble.DB
+	cache   *pebble.Cache
+	absence absence
 	// generation counts the snapshots installed.
 	generation uint64
 	// linked is the index of the latest checkpoint in state, or zero.
