@@ -52,7 +52,7 @@ Seeds run on every core, or on as many as GOMAXPROCS says.`,
 }
 
 func sweep(ctx context.Context, out io.Writer, first uint64, seeds, maxFailures int) error {
-	debug.SetGCPercent(1000) // A run keeps little and makes much garbage.
+	debug.SetGCPercent(sim.GCPercent)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	began, reached, ran, failed := time.Now(), sim.Counts{}, 0, 0

@@ -21,6 +21,10 @@ import (
 	"time"
 )
 
+// GCPercent suits a process that only simulates. A run keeps little and makes much
+// garbage, so at Go's default half of the time goes to collecting it.
+const GCPercent = 1000
+
 // Result is the outcome of one seed.
 type Result struct {
 	Seed uint64

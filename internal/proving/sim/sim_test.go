@@ -6,10 +6,16 @@ import (
 	"maps"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"testing"
 )
 
 var seeds = flag.Int("seeds", seedsPerCore*runtime.GOMAXPROCS(0), "how many fresh seeds to run")
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(GCPercent)
+	m.Run()
+}
 
 func TestFreshSeeds(t *testing.T) {
 	first, reached := rand.Uint64N(1<<48), Counts{}
