@@ -11,10 +11,10 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
-	"strings"
 
 	"unidose/internal/access"
 	"unidose/internal/desk"
+	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
 	"unidose/internal/vitals"
 )
@@ -77,8 +77,7 @@ func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.
 	return func(w http.ResponseWriter, r *http.Request) {
 		var body any
 		err := errUnauthorized
-		token, isBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		if grant, known := c.keeper.Check(token); known && isBearer {
+		if grant, known := httpdoor.Authenticate(w, r, c.keeper); known {
 			body, err = read(r, grant)
 		}
 		w.Header().Set("Content-Type", "application/json")

@@ -1,5 +1,5 @@
-// Package httpdoor is the HTTP that the JSON and FHIR doors have in common: tokens,
-// paths, bodies, waits and redirects. Each door words its errors in its own format.
+// Package httpdoor is the HTTP that the JSON door, the FHIR door and the console have
+// in common: tokens, paths, bodies, waits and redirects. Each words its own errors.
 package httpdoor
 
 import (
