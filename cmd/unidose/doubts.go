@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -34,9 +33,7 @@ func newDoubtsCommand() *cobra.Command {
 		if !*asJSON {
 			return printDoubts(cmd.OutOrStdout(), doubts)
 		}
-		out := json.NewEncoder(cmd.OutOrStdout())
-		out.SetIndent("", "  ")
-		return out.Encode(append([]client.Doubt{}, doubts...))
+		return printIndented(cmd.OutOrStdout(), append([]client.Doubt{}, doubts...))
 	})
 	return cmd
 }

@@ -2,9 +2,10 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -45,24 +46,22 @@ func newNodesCommand() *cobra.Command {
 
 func printNodesJSON(w io.Writer, dir string, nodes []config.Node) error {
 	token, err := access.Token(dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A host's bundle has none.
 		return err
 	}
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(struct {
+	return printIndented(w, struct {
 		CA    string        `json:"ca"`
-		Token string        `json:"token"`
+		Token string        `json:"token,omitempty"`
 		Nodes []config.Node `json:"nodes"`
 	}{keys.CAFile(dir), token, nodes})
 }
 
 func printNodesTable(w io.Writer, nodes []config.Node) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tROLE\tOF\tZONE\tURL\tCOMMAND")
+	fmt.Fprintln(table, "NAME\tROLE\tOF\tHOST\tZONE\tURL\tCOMMAND")
 	for _, n := range nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, cmp.Or(n.Cell, n.System),
-			cmp.Or(n.Zone, "-"), cmp.Or(n.URL, "-"), strings.Join(n.Command, " "))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, cmp.Or(n.Cell, n.System),
+			cmp.Or(n.Host, "-"), cmp.Or(n.Zone, "-"), cmp.Or(n.URL, "-"), strings.Join(n.Command, " "))
 	}
 	return table.Flush()
 }

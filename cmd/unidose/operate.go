@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 	"time"
@@ -28,14 +31,14 @@ func operate(cmd *cobra.Command, run operation) {
 
 // operateAtLength is operate for work of any length, whose patience is for each request.
 func operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deployment, *client.Client, time.Duration) error) {
-	tokenFile := cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
+	readToken := offerTokenFile(cmd)
 	patience := cmd.Flags().Duration("patience", time.Minute, "how long to keep trying")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		deployment, err := config.Load(args[0])
 		if err != nil {
 			return err
 		}
-		token, err := readToken(deployment, *tokenFile)
+		token, err := readToken(deployment)
 		if err != nil {
 			return err
 		}
@@ -48,10 +51,18 @@ func operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deplo
 	}
 }
 
-func readToken(deployment *config.Deployment, file string) (string, error) {
-	if file == "" {
-		return access.Token(deployment.Dir)
+// offerTokenFile gives cmd a --token-file flag, and returns what reads the token.
+func offerTokenFile(cmd *cobra.Command) func(*config.Deployment) (string, error) {
+	file := cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
+	return func(deployment *config.Deployment) (string, error) {
+		if *file != "" {
+			text, err := os.ReadFile(*file)
+			return strings.TrimSpace(string(text)), err
+		}
+		token, err := access.Token(deployment.Dir)
+		if errors.Is(err, fs.ErrNotExist) {
+			return "", fmt.Errorf("%s holds no token (a host's bundle never does): give yours with --token-file", deployment.Dir)
+		}
+		return token, err
 	}
-	text, err := os.ReadFile(file)
-	return strings.TrimSpace(string(text)), err
 }

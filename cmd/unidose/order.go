@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -12,12 +11,10 @@ import (
 
 	"unidose/client"
 	"unidose/internal/config"
-	"unidose/internal/proving/load"
 )
 
 func newOrderCommand() *cobra.Command {
 	var order client.Order
-	var patience time.Duration
 	cmd := &cobra.Command{
 		Use:   "order DIR",
 		Short: "Place one order and print its final record",
@@ -25,26 +22,6 @@ func newOrderCommand() *cobra.Command {
 was acknowledged, whether it was dispensed or rejected.`,
 		Example: "  unidose order run --hospital h017 --patient p42 --cabinet c03 --drug d0013 --quantity 2",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if order.OrderID == "" {
-				order.OrderID = "o-" + rand.Text()
-			}
-			if order.OrderedAt.IsZero() {
-				order.OrderedAt = time.Now().UTC().Truncate(time.Second)
-			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), patience)
-			defer cancel()
-			record, err := placeOrder(ctx, args[0], order)
-			if err != nil {
-				return err
-			}
-			out := json.NewEncoder(cmd.OutOrStdout())
-			out.SetIndent("", "  ")
-			if err := out.Encode(record); err != nil || record.State != client.Failed {
-				return err
-			}
-			return fmt.Errorf("the order failed (%s), and no dose was released", record.Reason)
-		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&order.Hospital, "hospital", "", "the hospital (required)")
@@ -54,23 +31,29 @@ was acknowledged, whether it was dispensed or rejected.`,
 	flags.IntVar(&order.Quantity, "quantity", 1, "units to release")
 	flags.StringVar(&order.OrderID, "order-id", "", "the order's id (default: a random one)")
 	flags.TimeVar(&order.OrderedAt, "ordered-at", time.Time{}, []string{time.RFC3339}, "when it was ordered, in RFC 3339 (default: now)")
-	flags.DurationVar(&patience, "patience", time.Minute, "how long to keep resending")
 	for _, name := range []string{"hospital", "patient", "drug"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
+	operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *client.Client) error {
+		record, err := placeOrder(ctx, replicas, order)
+		if err != nil {
+			return err
+		}
+		if err := printIndented(cmd.OutOrStdout(), record); err != nil || record.State != client.Failed {
+			return err
+		}
+		return fmt.Errorf("the order failed (%s), and no dose was released", record.Reason)
+	})
 	return cmd
 }
 
-func placeOrder(ctx context.Context, dir string, order client.Order) (client.Record, error) {
-	deployment, err := config.Load(dir)
-	if err != nil {
-		return client.Record{}, err
+func placeOrder(ctx context.Context, replicas *client.Client, order client.Order) (client.Record, error) {
+	if order.OrderID == "" {
+		order.OrderID = "o-" + rand.Text()
 	}
-	replicas, err := load.Connect(deployment, 1)
-	if err != nil {
-		return client.Record{}, err
+	if order.OrderedAt.IsZero() {
+		order.OrderedAt = time.Now().UTC().Truncate(time.Second)
 	}
-	defer replicas.Close()
 	record, err := replicas.Place(ctx, order)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("no final answer within --patience; see `unidose status` and `unidose doubts`: %w", err)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,37 +16,42 @@ import (
 const unreachable = "unreachable"
 
 func newStatusCommand() *cobra.Command {
-	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "status DIR",
 		Short: "Show each replica's role and its orders in flight and in doubt",
 		Long: `Status asks every replica for its own view. It exits with 1 unless every cell
 has exactly one leader.`,
 		Example: `  unidose status run
-  unidose status run --json | jq -r '.[] | select(.role == "leader").name'`,
+  unidose status run --json | jq -r '.[] | select(.role == "leader").name'
+  unidose status /etc/unidose --token-file mine`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			d, err := config.Load(args[0])
-			if err != nil {
-				return err
-			}
-			reports, err := survey.Ask(cmd.Context(), d.Dir, d.Nodes(""))
-			if err != nil {
-				return err
-			}
-			show := printStatusTable
-			if asJSON {
-				show = printStatusJSON
-			}
-			errs := []error{show(cmd.OutOrStdout(), reports)}
-			for _, cell := range d.Cells {
-				_, err := survey.Leader(reports, cell.Name)
-				errs = append(errs, err)
-			}
-			return errors.Join(errs...)
-		},
 	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON array of the replicas' answers")
+	asJSON := cmd.Flags().Bool("json", false, "print a JSON array of the replicas' answers")
+	readToken := offerTokenFile(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		d, err := config.Load(args[0])
+		if err != nil {
+			return err
+		}
+		token, err := readToken(d)
+		if err != nil {
+			return err
+		}
+		reports, err := survey.AskAs(cmd.Context(), d.Dir, token, d.Nodes(""))
+		if err != nil {
+			return err
+		}
+		show := printStatusTable
+		if *asJSON {
+			show = printStatusJSON
+		}
+		errs := []error{show(cmd.OutOrStdout(), reports)}
+		for _, cell := range d.Cells {
+			_, err := survey.Leader(reports, cell.Name)
+			errs = append(errs, err)
+		}
+		return errors.Join(errs...)
+	}
 	return cmd
 }
 
@@ -59,9 +63,7 @@ func printStatusJSON(w io.Writer, reports []survey.Report) error {
 			answers[i] = map[string]string{"name": r.Node.Name, "cell": r.Node.Cell, "role": unreachable, "error": r.Err.Error()}
 		}
 	}
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(answers)
+	return printIndented(w, answers)
 }
 
 func printStatusTable(w io.Writer, reports []survey.Report) error {

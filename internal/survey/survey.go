@@ -35,6 +35,11 @@ func Ask(ctx context.Context, dir string, nodes []config.Node) ([]Report, error)
 	if err != nil {
 		return nil, err
 	}
+	return AskAs(ctx, dir, token, nodes)
+}
+
+// AskAs is Ask with another token.
+func AskAs(ctx context.Context, dir, token string, nodes []config.Node) ([]Report, error) {
 	trust, err := keys.Trusting(dir)
 	if err != nil {
 		return nil, err
