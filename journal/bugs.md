@@ -210,3 +210,9 @@ Found by reading, after those two. `PUT /v1/moves/{hospital}` read its body by h
 Found by `outsider/run --seed 84637924`, which saw no violation but failed its own self-test. The plant rewrote the last
 order's position, and that order had been answered only over HL7, so the history held no record to rewrite. The plant now
 picks the last order that has one. The rule that it tests is unchanged.
+
+## A host's own folder could not run `status`, and a bundle kept a key that had left
+
+Found by following `docs/cells.md` and the runbook to the letter. A bundle has no token, and `status`, the runbook's first
+command, had no `--token-file`; nor had `order`, and `nodes --json` failed outright. And by reading: after a replica was
+given to another host, `bundle` left its key in the old host's bundle too, though one name must never run twice.

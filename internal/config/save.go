@@ -4,10 +4,11 @@ import (
 	"bytes"
 	_ "embed"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"text/template"
+
+	"unidose/internal/durable"
 )
 
 //go:embed unidose.toml.tmpl
@@ -23,12 +24,8 @@ func (d *Deployment) Save() error {
 	if err != nil {
 		return err
 	}
-	// A node that starts meanwhile must not read half a file.
-	draft := File(d.Dir) + ".new"
-	if err := os.WriteFile(draft, text, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(draft, File(d.Dir))
+	// Neither a node that starts meanwhile nor one after a power cut may read half a file.
+	return durable.Replace(File(d.Dir), bytes.NewReader(text))
 }
 
 func (d *Deployment) render() ([]byte, error) {

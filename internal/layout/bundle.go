@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"unidose/internal/access"
 	"unidose/internal/config"
@@ -43,7 +44,26 @@ func WriteBundles(d *config.Deployment) (int, error) {
 			}
 		}
 	}
-	return len(files), nil
+	return len(files), dropOthersKeys(d.Dir, files)
+}
+
+// dropOthersKeys takes a node's key out of the bundle of a host that no longer runs it.
+func dropOthersKeys(dir string, filesByHost map[string][]string) error {
+	keysOf := func(dir string) string { return filepath.Dir(keys.NodeFile(dir, "any")) }
+	bundles, _ := os.ReadDir(BundleDir(dir, "")) // A deployment on one machine has none.
+	for _, bundle := range bundles {
+		host := bundle.Name()
+		held, _ := os.ReadDir(keysOf(BundleDir(dir, host))) // Nor has a host of stand-ins any key.
+		for _, key := range held {
+			if slices.Contains(filesByHost[host], filepath.Join(keysOf(dir), key.Name())) {
+				continue
+			}
+			if err := os.Remove(filepath.Join(keysOf(BundleDir(dir, host)), key.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // copyInto copies a file of one folder to the same place in another.

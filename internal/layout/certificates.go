@@ -14,19 +14,9 @@ import (
 // deployment's authority, for the hosts now in its configuration. Earlier
 // certificates stay valid, so nodes can take up the new ones at any time.
 func IssueKeys(d *config.Deployment) error {
-	authority, err := keys.LoadAuthority(d.Dir)
+	authority, err := issueReplicaKeys(d.Dir, d.Cells...)
 	if err != nil {
 		return err
-	}
-	if err := authority.Note(access.ActNow().By); err != nil {
-		return err
-	}
-	for _, cell := range d.Cells {
-		for _, replica := range cell.Replicas {
-			if err := authority.Issue(replica.Name, hosts(replica)...); err != nil {
-				return err
-			}
-		}
 	}
 	for _, system := range d.Systems {
 		for _, shim := range system.Shims {
@@ -41,6 +31,25 @@ func IssueKeys(d *config.Deployment) error {
 		}
 	}
 	return nil
+}
+
+// issueReplicaKeys notes who is issuing, and returns the authority for any other nodes.
+func issueReplicaKeys(dir string, cells ...config.Cell) (*keys.Authority, error) {
+	authority, err := keys.LoadAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := authority.Note(access.ActNow().By); err != nil {
+		return nil, err
+	}
+	for _, cell := range cells {
+		for _, replica := range cell.Replicas {
+			if err := authority.Issue(replica.Name, hosts(replica)...); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return authority, nil
 }
 
 func hosts(replica config.Replica) []string {

@@ -10,9 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/keys"
 )
 
 // Growth describes a cell to add. The zero value suits a deployment on one machine.
@@ -42,7 +40,7 @@ func Grow(d *config.Deployment, g Growth) (*config.Cell, error) {
 	if err := d.Validate(); err != nil {
 		return nil, err
 	}
-	if err := issueCellKeys(d, cell); err != nil {
+	if _, err := issueReplicaKeys(d.Dir, cell); err != nil {
 		return nil, err
 	}
 	// The file comes after the keys, so that an interrupted Grow can be run again.
@@ -87,20 +85,4 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 		seats[node.Host]++
 	}
 	return cell, seats.seatCell(&cell, g.Hosts)
-}
-
-func issueCellKeys(d *config.Deployment, cell config.Cell) error {
-	authority, err := keys.LoadAuthority(d.Dir)
-	if err != nil {
-		return err
-	}
-	if err := authority.Note(access.ActNow().By); err != nil {
-		return err
-	}
-	for _, replica := range cell.Replicas {
-		if err := authority.Issue(replica.Name, hosts(replica)...); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -88,6 +88,27 @@ func TestABundleHoldsOnlyItsOwnKeys(t *testing.T) {
 	}
 }
 
+func TestAReplicaGivenToAnotherHostLeavesNoKeyInItsOldBundle(t *testing.T) {
+	d, err := initHosts(t, hostsText("east", 1, 1, 1, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	replica := &d.Cells[0].Replicas[0]
+	old := replica.Host
+	replica.Host = "spare"
+
+	if _, err := WriteBundles(d); err != nil {
+		t.Fatal(err)
+	}
+
+	if _, err := keys.Load(BundleDir(d.Dir, "spare"), replica.Name); err != nil {
+		t.Error(err)
+	}
+	if _, err := os.Stat(keys.NodeFile(BundleDir(d.Dir, old), replica.Name)); err == nil {
+		t.Errorf("%s's bundle still has the key of %s", old, replica.Name)
+	}
+}
+
 func TestANewCellSharesOneRegionsSystemsAndOwnsNothing(t *testing.T) {
 	d, err := initHosts(t, hostsText("east", 2, 1, 1, 1)+hostsText("west", 1, 1, 1, 1))
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"unidose/internal/config"
+	"unidose/internal/durable"
 	"unidose/internal/keys"
 	"unidose/internal/placement"
 	"unidose/internal/wire"
@@ -37,7 +38,7 @@ func writePlacement(d *config.Deployment, authority *keys.Authority, weights map
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(PlacementFile(d.Dir), append(text, '\n'), 0o644)
+	return durable.Replace(PlacementFile(d.Dir), bytes.NewReader(append(text, '\n')))
 }
 
 // ReadPlacement returns the founding placement, if it is as Init wrote it.
