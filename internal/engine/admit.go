@@ -51,6 +51,9 @@ const (
 	// is still answered well within the deadline.
 	maxSteppedLane   = 64
 	maxPipelinedLane = 2048
+
+	// usualReplyBytes holds all the replies of most tasks.
+	usualReplyBytes = 320
 )
 
 func (e *Engine) admit(admit *wire.Admit) Receipt {
@@ -145,7 +148,10 @@ func (e *Engine) blankTask() *Task {
 	if task == nil {
 		task = &Task{Task: wire.Task{Calls: make([]*wire.Call, len(e.systems))}, calls: make([]call, len(e.systems))}
 	}
-	*task = Task{Task: wire.Task{Calls: task.Calls}, engine: e, calls: task.calls}
+	if cap(task.replies) != usualReplyBytes {
+		task.replies = make([]byte, 0, usualReplyBytes)
+	}
+	*task = Task{Task: wire.Task{Calls: task.Calls}, engine: e, calls: task.calls, replies: task.replies[:0]}
 	for i, system := range e.systems {
 		task.calls[i] = call{task: task, system: system}
 		task.Calls[i] = &task.calls[i].Call

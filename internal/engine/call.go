@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 
@@ -36,11 +35,16 @@ func (c *call) scratchID() []byte {
 	return t.engine.scratch
 }
 
-// boundCall returns nil unless the id is that of an attempt which is out.
-func (e *Engine) boundCall(id string) *call {
+// taskOfCall returns the only task in flight that can have made the call, or nil.
+func (e *Engine) taskOfCall(id string) *Task {
 	digits, _, _ := strings.Cut(id[min(len(id), len(e.cell)+1):], ":")
 	position, _ := strconv.ParseUint(digits, 10, 64)
-	task := e.tasks.get(position)
+	return e.tasks.get(position)
+}
+
+// boundCall returns nil unless the id is that of an attempt which is out.
+func (e *Engine) boundCall(id string) *call {
+	task := e.taskOfCall(id)
 	if task == nil {
 		return nil
 	}
@@ -90,7 +94,9 @@ func (c *call) answer(reply []byte) {
 			e.wake(ahead.task)
 		}
 	}
-	c.Reply, c.AnsweredAfterUs = slices.Clone(reply), e.stampUS-c.task.StampUs
+	kept := append(c.task.replies, reply...)
+	c.task.replies = kept
+	c.Reply, c.AnsweredAfterUs = kept[len(kept)-len(reply):], e.stampUS-c.task.StampUs
 	c.finish(wire.Call_ANSWERED)
 	e.wake(c.task)
 }

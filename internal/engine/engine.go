@@ -49,7 +49,8 @@ type Engine struct {
 	spareTasks spares[Task]
 	spareLanes spares[laneSet]
 	// scratch is for a key or an id that is only looked at.
-	scratch []byte
+	scratch  []byte
+	fetching []*Task
 	// savedBytes is the size of the last Save.
 	savedBytes int
 }
@@ -63,6 +64,7 @@ type Ended struct {
 
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
+	e.fetchAhead(entry)
 	e.stampUS = entry.StampUs
 	if entry.Settings != nil {
 		e.configure(entry.Settings)

@@ -46,6 +46,7 @@ func BenchmarkAnOrder(b *testing.B) {
 		b.StartTimer()
 
 		decoded, _ := decoder.Decode(encoded)
+		e.Begin(decoded)
 		for _, command := range decoded.Proposals[0].Commands {
 			e.Apply(command)
 		}

@@ -16,6 +16,8 @@ type Task struct {
 	tag     string
 	subject claim
 	calls   []call
+	// replies is the memory for its calls' replies.
+	replies []byte
 	woken   bool
 
 	// What the latest run waited for, and whether it found the task hopeless.
@@ -45,7 +47,7 @@ func (t *Task) Need(system int, needed bool) {
 }
 
 // Call makes the task's one call to the system as soon as its turn comes, and
-// returns the reply once that is agreed.
+// returns the reply once that is agreed. The program must not keep those bytes.
 func (t *Task) Call(system int, request func() []byte) (reply []byte, answered bool) {
 	call := &t.calls[system]
 	switch call.Stage {

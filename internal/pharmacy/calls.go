@@ -27,6 +27,7 @@ func (Rules) Systems() []engine.System { return systems }
 
 // A listing is the formulary's reply.
 type listing struct {
+	understood           bool
 	listed, controlled   bool
 	maxDaily, priceCents int64
 	interacts            []string
@@ -34,28 +35,29 @@ type listing struct {
 
 // A release is the cabinet's reply.
 type release struct {
-	released  bool
-	remaining int64
+	understood bool
+	released   bool
+	remaining  int64
 }
 
 func (o *order) askFormulary(task *engine.Task) (*listing, bool) {
 	reply, answered := task.Call(formulary, func() []byte {
 		return about(task).text("drug", o.Drug).end()
 	})
-	if answered && o.drug == nil {
+	if answered && !o.drug.understood {
 		o.drug = decodeListing(reply)
 	}
-	return o.drug, answered
+	return &o.drug, answered
 }
 
 func (o *order) askCabinet(task *engine.Task, dailyTotal int64) (*release, bool) {
 	reply, answered := task.Call(cabinet, func() []byte {
 		return o.aboutDose(task).number("daily_total", dailyTotal).end()
 	})
-	if answered && o.bin == nil {
+	if answered && !o.bin.understood {
 		o.bin = decodeRelease(reply)
 	}
-	return o.bin, answered
+	return &o.bin, answered
 }
 
 func (o *order) tellBilling(task *engine.Task, amountCents int64) (answered bool) {
@@ -77,15 +79,15 @@ func (o *order) Understands(system int, reply []byte) bool {
 	switch system {
 	case formulary:
 		o.drug = decodeListing(reply)
-		return o.drug != nil
+		return o.drug.understood
 	case cabinet:
 		o.bin = decodeRelease(reply)
-		return o.bin != nil
+		return o.bin.understood
 	}
 	return reply[0] == '{' && json.Valid(reply)
 }
 
-func decodeListing(reply []byte) *listing {
+func decodeListing(reply []byte) listing {
 	var fields struct {
 		Listed     *bool           `json:"listed"`
 		MaxDaily   *int64          `json:"max_daily"`
@@ -94,35 +96,35 @@ func decodeListing(reply []byte) *listing {
 		PriceCents *int64          `json:"price_cents"`
 	}
 	if json.Unmarshal(reply, &fields) != nil || fields.Listed == nil {
-		return nil
+		return listing{}
 	}
 	if !*fields.Listed {
-		return &listing{}
+		return listing{understood: true}
 	}
 	if fields.MaxDaily == nil || fields.Controlled == nil || fields.PriceCents == nil || *fields.PriceCents > maxPriceCents {
-		return nil
+		return listing{}
 	}
-	drug := &listing{listed: true, controlled: *fields.Controlled, maxDaily: *fields.MaxDaily, priceCents: *fields.PriceCents}
+	drug := listing{understood: true, listed: true, controlled: *fields.Controlled, maxDaily: *fields.MaxDaily, priceCents: *fields.PriceCents}
 	if json.Unmarshal(fields.Interacts, &drug.interacts) != nil {
-		return nil
+		return listing{}
 	}
 	return drug
 }
 
-func decodeRelease(reply []byte) *release {
+func decodeRelease(reply []byte) release {
 	var fields struct {
 		Released  *bool  `json:"released"`
 		Remaining *int64 `json:"remaining"`
 	}
 	switch {
 	case json.Unmarshal(reply, &fields) != nil || fields.Released == nil:
-		return nil
+		return release{}
 	case !*fields.Released:
-		return &release{}
+		return release{understood: true}
 	case fields.Remaining == nil:
-		return nil
+		return release{}
 	}
-	return &release{released: true, remaining: *fields.Remaining}
+	return release{understood: true, released: true, remaining: *fields.Remaining}
 }
 
 // A request is a JSON object under construction. Votes match only if their

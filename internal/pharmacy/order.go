@@ -90,8 +90,8 @@ func (Rules) Start(request []byte) (engine.Program, error) {
 type order struct {
 	wire.Order
 	// The replies, decoded once.
-	drug *listing
-	bin  *release
+	drug listing
+	bin  release
 }
 
 // Same takes two spellings of one instant for the same time.
