@@ -28,6 +28,8 @@ type claim struct {
 	task          *Task
 	// call is nil in a subject's lane.
 	call *call
+	// awaited says that a task in a subject's lane has had to wait for this one.
+	awaited bool
 }
 
 // The keys of lane sets. Each is valid until the next use of the engine's scratch.
@@ -93,11 +95,11 @@ func (e *Engine) leave(c *claim) {
 	}
 	// A call waits only for the one just ahead, but a task in a subject's lane
 	// may wait for any.
-	for next := c.behind; next != nil; next = next.behind {
+	if c.call != nil && c.behind != nil {
+		e.wake(c.behind.task)
+	}
+	for next := c.behind; c.awaited && next != nil; next = next.behind {
 		e.wake(next.task)
-		if c.call != nil {
-			break
-		}
 	}
 	if c.ahead == nil {
 		l.first = c.behind

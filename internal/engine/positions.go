@@ -2,17 +2,18 @@ package engine
 
 import (
 	"iter"
-
-	"github.com/tidwall/btree"
+	"slices"
 )
 
 const positionsPerPage = 64
 
 // byPosition holds the tasks in flight. Their positions are close together, so
-// pages keep the tree small enough to stay in the processor's cache.
+// pages keep the map small enough to stay in the processor's cache.
 type byPosition struct {
-	pages btree.Map[uint64, *positionPage]
-	count int
+	pages map[uint64]*positionPage
+	// numbers has the keys of pages, in order.
+	numbers []uint64
+	count   int
 }
 
 type positionPage struct {
@@ -22,17 +23,19 @@ type positionPage struct {
 
 // get returns nil if no task in flight has the position.
 func (b *byPosition) get(position uint64) *Task {
-	if page, ok := b.pages.Get(position / positionsPerPage); ok {
+	if page := b.pages[position/positionsPerPage]; page != nil {
 		return page.tasks[position%positionsPerPage]
 	}
 	return nil
 }
 
+// add takes a task with a higher position than any before.
 func (b *byPosition) add(task *Task) {
-	page, ok := b.pages.Get(task.Position / positionsPerPage)
-	if !ok {
+	number := task.Position / positionsPerPage
+	page := b.pages[number]
+	if page == nil {
 		page = &positionPage{}
-		b.pages.Set(task.Position/positionsPerPage, page)
+		b.pages[number], b.numbers = page, append(b.numbers, number)
 	}
 	page.tasks[task.Position%positionsPerPage] = task
 	page.count++
@@ -40,25 +43,27 @@ func (b *byPosition) add(task *Task) {
 }
 
 func (b *byPosition) remove(task *Task) {
-	page, _ := b.pages.Get(task.Position / positionsPerPage)
+	number := task.Position / positionsPerPage
+	page := b.pages[number]
 	page.tasks[task.Position%positionsPerPage] = nil
 	b.count--
 	if page.count--; page.count == 0 {
-		b.pages.Delete(task.Position / positionsPerPage)
+		delete(b.pages, number)
+		i, _ := slices.BinarySearch(b.numbers, number)
+		b.numbers = slices.Delete(b.numbers, i, i+1)
 	}
 }
 
 // all goes in position order. No task may enter or end meanwhile.
 func (b *byPosition) all() iter.Seq[*Task] {
 	return func(yield func(*Task) bool) {
-		b.pages.Scan(func(_ uint64, page *positionPage) bool {
-			for _, task := range &page.tasks {
+		for _, number := range b.numbers {
+			for _, task := range &b.pages[number].tasks {
 				if task != nil && !yield(task) {
-					return false
+					return
 				}
 			}
-			return true
-		})
+		}
 	}
 }
 

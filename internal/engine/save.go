@@ -14,7 +14,7 @@ import (
 func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
 	e := &Engine{
 		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{},
-		byName: map[string]*Task{}, lanes: map[string]*laneSet{},
+		tasks: byPosition{pages: map[uint64]*positionPage{}}, byName: map[string]*Task{}, lanes: map[string]*laneSet{},
 	}
 	e.table.openLayer(0)
 	if err := e.state.UnmarshalVT(saved); err != nil {

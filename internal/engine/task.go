@@ -68,7 +68,7 @@ func (t *Task) Call(system int, request func() []byte) (reply []byte, answered b
 func (t *Task) Behind(tags ...string) bool {
 	for c := t.subject.ahead; c != nil; c = c.ahead {
 		if slices.Contains(tags, c.task.tag) {
-			t.waitsInLane = c
+			t.waitsInLane, c.awaited = c, true
 			return true
 		}
 	}

@@ -105,7 +105,7 @@ func decodeListing(reply []byte) listing {
 		return listing{}
 	}
 	drug := listing{understood: true, listed: true, controlled: *fields.Controlled, maxDaily: *fields.MaxDaily, priceCents: *fields.PriceCents}
-	if json.Unmarshal(fields.Interacts, &drug.interacts) != nil {
+	if string(fields.Interacts) != "[]" && json.Unmarshal(fields.Interacts, &drug.interacts) != nil {
 		return listing{}
 	}
 	return drug
