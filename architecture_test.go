@@ -23,7 +23,7 @@ var pure = map[string][]string{
 	"fair":      {},
 	"pace":      {},
 	"placement": {"wire"},
-	"engine":    {"fair", "placement", "wire"},
+	"engine":    {"fair", "placement", "prefetch", "wire"},
 	"pharmacy":  {"engine", "wire"},
 	"replica":   {"engine", "fair", "pace", "placement", "wire"},
 	"shim":      {"pace", "wire"},

@@ -49,7 +49,8 @@ type Engine struct {
 	spareTasks spares[Task]
 	spareLanes spares[laneSet]
 	// scratch is for a key or an id that is only looked at.
-	scratch  []byte
+	scratch []byte
+	// fetching is memory for fetchAhead.
 	fetching []*Task
 	// savedBytes is the size of the last Save.
 	savedBytes int

@@ -2,7 +2,8 @@ package engine_test
 
 import (
 	"fmt"
-	"strings"
+	"math/rand/v2"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -13,9 +14,10 @@ import (
 )
 
 // BenchmarkAnOrder is what one order costs the one goroutine that applies entries,
-// with 10,000 in flight and a disk that takes no time.
+// at 30,000 orders/s in entries 5 ms apart, with a disk that takes no time. Replies
+// come in no order, as they do from real systems: most of the cost is cache misses.
 func BenchmarkAnOrder(b *testing.B) {
-	const perEntry, entriesPerCall, entriesPerCheckpoint = 32, 100, 1000
+	const perEntry, entriesPerCheckpoint, quickestCall, slowestCall = 150, 200, 4, 40
 	replies := map[string]string{
 		"formulary": `{"ref":"0123456789abcdef","listed":true,"max_daily":9999,"interacts":[],"controlled":false,"price_cents":105}`,
 		"cabinet":   `{"ref":"0123456789abcdef","released":true,"remaining":99990}`,
@@ -29,15 +31,17 @@ func BenchmarkAnOrder(b *testing.B) {
 		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1, Ordered: true}}})
 	}
 
-	var due [entriesPerCall][]*wire.Command
+	var due [slowestCall][]*wire.Command
 	var decoder wire.EntryDecoder
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	b.ReportAllocs()
 	for entry := 0; entry*perEntry < b.N; entry++ {
 		b.StopTimer()
-		commands := due[entry%entriesPerCall]
+		commands := due[entry%slowestCall]
+		due[entry%slowestCall] = nil
 		for n := entry * perEntry; n < (entry+1)*perEntry; n++ {
 			admit, _ := pharmacy.Order{
-				Hospital: fmt.Sprint("h", n/4%140), OrderID: fmt.Sprint("o-", n), Patient: fmt.Sprint("p", n/4),
+				Hospital: fmt.Sprint("h", n/4%140), OrderID: fmt.Sprint("0123456789-", n), Patient: fmt.Sprint("p", n/4),
 				Cabinet: fmt.Sprint("c", n/4%23), Drug: fmt.Sprint("d", n%397), Quantity: 1, OrderedAt: now.Format(time.RFC3339),
 			}.Admit()
 			commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
@@ -51,26 +55,23 @@ func BenchmarkAnOrder(b *testing.B) {
 			e.Apply(command)
 		}
 		e.End()
-		var writes []engine.Write
 		if entry%entriesPerCheckpoint == 0 {
-			_, writes = e.Save()
+			e.Save()
 		}
 
 		b.StopTimer()
-		if entry%entriesPerCheckpoint == 0 {
-			disk.Write(writes)
-			e.Saved()
+		if entry%entriesPerCheckpoint == entriesPerCheckpoint/10 {
+			e.Saved() // No patient comes back, so the disk need not keep anything.
 		}
-		commands = nil
 		for system, reply := range replies {
 			epoch := e.Epoch(system)
 			for _, vote := range epoch.Stream {
-				commands = append(commands, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: strings.Clone(vote.Call), Body: []byte(reply)}}})
+				at := (entry + quickestCall + rand.IntN(slowestCall-quickestCall)) % slowestCall
+				due[at] = append(due[at], &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(reply)}}})
 			}
 			forwarded := &wire.Forwarded{System: system, Owner: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream))}
 			e.Apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
 		}
-		due[entry%entriesPerCall] = commands
 		b.StartTimer()
 	}
 }
