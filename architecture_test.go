@@ -25,7 +25,7 @@ var pure = map[string][]string{
 	"placement": {"wire"},
 	"engine":    {"fair", "placement", "prefetch", "wire"},
 	"pharmacy":  {"engine", "wire"},
-	"replica":   {"engine", "fair", "pace", "placement", "wire"},
+	"replica":   {"engine", "fair", "pace", "placement", "prefetch", "wire"},
 	"shim":      {"pace", "wire"},
 }
 

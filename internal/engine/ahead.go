@@ -5,21 +5,34 @@ import (
 	"unidose/internal/wire"
 )
 
-// fetchAhead starts to bring the tasks that an entry's replies are for into the
-// processor's cache. Each has lain idle for a whole call, and following its pointers
-// one by one would be half of the engine's time. So each pass asks for what the one
-// before has made known, for all the tasks at once.
-func (e *Engine) fetchAhead(entry *wire.Entry) {
+// Expect starts to bring the tasks that replies are for into the processor's cache,
+// and changes nothing. Each has lain idle for a whole call, and to follow its pointers
+// one by one is slow. So each pass asks, for all the tasks at once, for what the pass
+// before has made known.
+func (e *Engine) Expect(commands []*wire.Command) {
 	tasks := e.fetching[:0]
-	for _, proposal := range entry.Proposals {
-		for _, command := range proposal.Commands {
-			if reply := command.GetReply(); reply != nil {
-				if task := e.taskOfCall(reply.Call); task != nil {
-					prefetch.Pointee(task)
-					tasks = append(tasks, task)
-				}
+	for _, command := range commands {
+		if reply := command.GetReply(); reply != nil {
+			if task := e.taskOfCall(reply.Call); task != nil {
+				tasks = append(tasks, task)
 			}
 		}
+	}
+	fetchSaved(tasks)
+	for _, task := range tasks {
+		prefetch.Pointee(task.program)
+		task.subject.fetchAhead()
+		for i := range task.calls {
+			task.calls[i].claim.fetchAhead()
+		}
+	}
+	e.fetching = tasks
+}
+
+// fetchSaved fetches all that is encoded with the tasks.
+func fetchSaved(tasks []*Task) {
+	for _, task := range tasks {
+		prefetch.Pointee(task)
 	}
 	for _, task := range tasks {
 		prefetch.Slice(task.calls)
@@ -27,15 +40,7 @@ func (e *Engine) fetchAhead(entry *wire.Entry) {
 		prefetch.Slice(task.Request)
 		prefetch.Slice(task.replies[:cap(task.replies)])
 		prefetch.String(task.key)
-		prefetch.Pointee(task.program)
 	}
-	for _, task := range tasks {
-		task.subject.fetchAhead()
-		for i := range task.calls {
-			task.calls[i].claim.fetchAhead()
-		}
-	}
-	e.fetching = tasks
 }
 
 func (c *claim) fetchAhead() {

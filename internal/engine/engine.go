@@ -44,13 +44,13 @@ type Engine struct {
 	}
 	ended []Ended
 
-	// endedTasks become spare once the entry is over, and nothing points to them.
+	// endedTasks become spare after a Run, when nothing points to them.
 	endedTasks []*Task
 	spareTasks spares[Task]
 	spareLanes spares[laneSet]
 	// scratch is for a key or an id that is only looked at.
 	scratch []byte
-	// fetching is memory for fetchAhead.
+	// fetching is memory for Expect.
 	fetching []*Task
 	// savedBytes is the size of the last Save.
 	savedBytes int
@@ -65,7 +65,6 @@ type Ended struct {
 
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
-	e.fetchAhead(entry)
 	e.stampUS = entry.StampUs
 	if entry.Settings != nil {
 		e.configure(entry.Settings)
@@ -98,16 +97,22 @@ func (e *Engine) Apply(command *wire.Command) Receipt {
 	return Receipt{}
 }
 
-// End finishes an entry: it runs every task as far as it can go, and returns
-// those that ended. The slice is valid until the next Begin.
-func (e *Engine) End() []Ended {
+// Run takes every task as far as it can go. Calls are numbered as it goes, so all
+// replicas must call it after the same commands.
+func (e *Engine) Run() {
 	e.runWoken()
-	e.expire(len(e.ended))
 	for _, task := range e.endedTasks {
 		e.spareTasks.keep(task)
 	}
 	clear(e.endedTasks)
 	e.endedTasks = e.endedTasks[:0]
+}
+
+// End finishes an entry with a Run, and returns the tasks that ended in it. The slice
+// is valid until the next Begin.
+func (e *Engine) End() []Ended {
+	e.Run()
+	e.expire(len(e.ended))
 	ended := e.ended
 	e.ended = e.ended[:0]
 	return ended

@@ -71,8 +71,11 @@ func (e *Engine) Save() (saved []byte, writes []Write) {
 	saved = append(make([]byte, 0, e.savedBytes+e.savedBytes/8), wire.Marshal(state)...)
 	state.Epochs, state.Groups = nil, groups
 	// Encoding them as one list would fetch each from memory twice.
-	for task := range e.tasks.all() {
-		saved = wire.AppendField(saved, wire.EngineStateTasks, &task.Task)
+	for tasks := range slices.Chunk(slices.Collect(e.tasks.all()), positionsPerPage) {
+		fetchSaved(tasks)
+		for _, task := range tasks {
+			saved = wire.AppendField(saved, wire.EngineStateTasks, &task.Task)
+		}
 	}
 	saved = append(saved, wire.Marshal(&wire.EngineState{Groups: groups})...)
 	e.savedBytes = len(saved)

@@ -51,6 +51,7 @@ func BenchmarkAnOrder(b *testing.B) {
 
 		decoded, _ := decoder.Decode(encoded)
 		e.Begin(decoded)
+		e.Expect(decoded.Proposals[0].Commands)
 		for _, command := range decoded.Proposals[0].Commands {
 			e.Apply(command)
 		}

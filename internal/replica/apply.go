@@ -86,6 +86,7 @@ func (r *Replica) applyProposal(proposal *wire.Proposal) {
 	r.applier.seqs[proposal.Replica] = proposal.Seq
 
 	commands := proposal.Commands
+	r.engine.Expect(commands)
 	if ours {
 		for _, item := range r.takeApplied(proposal.Seq) {
 			count := len(item.commands())
@@ -96,6 +97,7 @@ func (r *Replica) applyProposal(proposal *wire.Proposal) {
 	for _, command := range commands {
 		r.engine.Apply(command)
 	}
+	r.engine.Run() // While these tasks are still in the processor's cache.
 }
 
 // applyItem applies commands that somebody is waiting on here.

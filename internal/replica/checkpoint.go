@@ -9,14 +9,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"unidose/internal/engine"
+	"unidose/internal/prefetch"
 	"unidose/internal/wire"
 )
 
 const (
 	// checkpointTicks is counted in the log, so that all replicas take their
 	// checkpoints at the same entries and can compare them.
-	checkpointTicks = 10
-	keptDigests     = 4
+	checkpointTicks  = 10
+	fetchWritesAhead = 16
+	keptDigests      = 4
 )
 
 // ErrDiverged means that this replica's state is not that of its peers.
@@ -40,7 +42,10 @@ func chain(previous uint64, saved []byte, writes []engine.Write) uint64 {
 	hash := xxhash.New()
 	_, _ = hash.Write(binary.BigEndian.AppendUint64(nil, previous))
 	_, _ = hash.Write(saved)
-	for _, write := range writes {
+	for i, write := range writes {
+		soon := writes[min(i+fetchWritesAhead, len(writes)-1)]
+		prefetch.String(soon.Key)
+		prefetch.Slice(soon.Value)
 		_, _ = hash.WriteString(write.Key)
 		_, _ = hash.Write(write.Value)
 	}
