@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"unidose/internal/proving/history"
+	"unidose/internal/proving/load"
 	"unidose/internal/proving/waits"
 )
 
@@ -17,7 +18,7 @@ const (
 )
 
 func (r *run) overload(ctx context.Context) (err error) {
-	r.player.DropRefused = true
+	r.player.OnRefusal = load.Drop
 	r.measured, err = r.play(ctx,
 		phase{name: warmUp, rate: r.Rate, duration: r.WarmUp},
 		phase{name: before, rate: r.Rate, duration: beforeDuration},

@@ -62,6 +62,12 @@ var rows = []row{
 		name: "overload", about: "--rate, twice that, then --rate again; a 429 is not resent", rate: capacityRate, duration: 15 * time.Second,
 		script: (*run).overload, judge: judgeOverload,
 	}, {
+		name: "storm", about: "twice --rate, then a quarter; every 429 is resent at once", rate: capacityRate, duration: 10 * time.Second,
+		script: storm(0), judge: judgeStorm,
+	}, {
+		name: "slow-storm", about: "the same, but resent after a second", rate: capacityRate, duration: 10 * time.Second,
+		script: storm(time.Second), judge: judgeStorm,
+	}, {
 		name: "hot-bin", about: "the peak, and 400 orders/s more on one bin", hotRate: 400,
 		script: (*run).steady, judge: judgeHotBin,
 	}, {

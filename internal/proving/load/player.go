@@ -22,9 +22,8 @@ type Player struct {
 	// Rival, if set, gets the orders in Client's place, and reads are left out.
 	// It makes one attempt, and returns the order's final record.
 	Rival func(context.Context, client.Order) ([]byte, error)
-	// DropRefused gives up on an event at its first 429, so that resends do not
-	// add to the rate that is offered.
-	DropRefused bool
+	// OnRefusal, if set, takes over from the client after a 429.
+	OnRefusal RefusalPolicy
 	// History is the file to write. It is flushed every second.
 	History string
 	// Patience is how long after its due time an event is given up on.
@@ -132,42 +131,56 @@ func (p *play) unixMicro(t time.Time) int64 {
 func (p *play) send(ctx context.Context, e Event) {
 	ctx, cancel := context.WithDeadline(ctx, p.timeAt(e.AtMS).Add(p.Patience))
 	defer cancel()
+	if p.Rival != nil {
+		p.placeAtRival(ctx, e)
+		return
+	}
+	state, refused := p.ask(ctx, e, false)
+	for refused && p.OnRefusal(ctx) {
+		state, refused = p.ask(ctx, e, true)
+	}
+	switch {
+	case !e.isOrder():
+	case state == client.Failed:
+		p.tally.failed.Add(1)
+	case state.Final():
+		p.tally.acknowledged.Add(1)
+	default:
+		p.tally.abandoned.Add(1)
+	}
+}
+
+// ask lets the client resend until it has an answer, or a 429 that is for OnRefusal.
+// Only the first of those is recorded, since there may be thousands.
+func (p *play) ask(ctx context.Context, e Event, refusedBefore bool) (state client.State, refused bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	ctx = client.WithObserver(ctx, func(a client.Attempt) {
-		p.record(e, a)
-		if p.DropRefused && a.HTTP == http.StatusTooManyRequests {
+		if refused = p.OnRefusal != nil && a.HTTP == http.StatusTooManyRequests; refused {
 			cancel()
+		}
+		if !refused || !refusedBefore {
+			p.record(e, a)
 		}
 	})
 
 	// What a read returned matters only to the history.
 	switch {
-	case p.Rival != nil:
-		p.placeAtRival(ctx, e)
 	case e.ReadPatient != "":
 		_, _ = p.Client.Doses(ctx, e.Hospital, e.ReadPatient)
 	case e.ReadOrder != "":
 		_, _ = p.Client.Get(ctx, e.Hospital, e.ReadOrder)
 	default:
-		p.place(ctx, e)
+		record, _ := p.Client.Place(ctx, p.order(e))
+		state = record.State
 	}
+	return state, refused
 }
 
 func (p *play) order(e Event) client.Order {
 	return client.Order{
 		Hospital: e.Hospital, OrderID: e.OrderID, Patient: e.Patient, Cabinet: e.Cabinet,
 		Drug: e.Drug, Quantity: e.Quantity, OrderedAt: p.orderedAt(e),
-	}
-}
-
-func (p *play) place(ctx context.Context, e Event) {
-	record, err := p.Client.Place(ctx, p.order(e))
-	switch {
-	case err != nil:
-		p.tally.abandoned.Add(1)
-	case record.State == client.Failed:
-		p.tally.failed.Add(1)
-	default:
-		p.tally.acknowledged.Add(1)
 	}
 }
 

@@ -120,3 +120,25 @@ func TestAnInterruptedPlayLeavesAWholeHistory(t *testing.T) {
 		t.Errorf("got %v, %+v", err, attempts)
 	}
 }
+
+func TestARefusalPolicyTakesOverFromTheClient(t *testing.T) {
+	for want, policy := range map[string]RefusalPolicy{"[429]": Drop, "[429 200]": Pester(0)} {
+		var requests atomic.Int64
+		player := playerFor(t, func(w http.ResponseWriter, _ *http.Request) {
+			if requests.Add(1) <= 5 {
+				w.Header().Set("Retry-After", "3600")
+				w.WriteHeader(http.StatusTooManyRequests)
+			}
+			fmt.Fprint(w, `{"state":"dispensed"}`)
+		})
+		player.OnRefusal = policy
+		_, err := player.Play(t.Context(), slices.Values([]Event{orderAt(0, "o1")}))
+		var got []int
+		for _, a := range historyOf(t, player) {
+			got = append(got, a.HTTP)
+		}
+		if err != nil || fmt.Sprint(got) != want {
+			t.Errorf("recorded %v, want %v (%v)", got, want, err)
+		}
+	}
+}
