@@ -53,7 +53,7 @@ func (c *cell) run(d time.Duration) {
 	}
 }
 
-func (c *cell) step(id uint64) {
+func (c *cell) step(id uint64) []replica.Answer {
 	r := c.replicas[id]
 	r.Advance(c.now, time.Unix(1_800_000_000, 0).Add(c.now))
 	effects := r.Flush()
@@ -73,6 +73,7 @@ func (c *cell) step(id uint64) {
 	for range effects.Checkpoints {
 		r.CheckpointWritten()
 	}
+	return effects.Answers
 }
 
 func (c *cell) wantServing() {

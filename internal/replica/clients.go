@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	// maxUnapplied bounds the requests that wait for their entry, and is enough to
-	// ride out an election. A queue that stays long is not a hiccup but more than
-	// the cell can do, and then maxStanding keeps the wait short for those let in.
-	maxUnapplied = 4096
-	maxStanding  = 512
 	// maxWaiting bounds those that wait for a task, and maxReading the reads
 	// among them, which are tried again after every entry.
 	maxWaiting = 1 << 16
@@ -67,8 +62,9 @@ type clients struct {
 	// watching has the requests that wait for the task at each position to end.
 	watching map[uint64][]*Request
 	reading  []*Request
-	// shortAt is when few requests last waited for their entry.
-	shortAt time.Duration
+	// shortAt is when few requests last waited for their entry. The replica counts
+	// as overloaded before overloadedUntil.
+	shortAt, overloadedUntil time.Duration
 }
 
 // Submit takes a request.
@@ -83,35 +79,6 @@ func (r *Replica) Submit(request *Request) {
 		c.queue(request).Take(request.Group)
 		r.proposer.unsent = append(r.proposer.unsent, item{request: request})
 	}
-}
-
-// wouldOverload lets one replica refuse what a full cell would. Otherwise all five
-// would log and apply each resend, and the refusals would crowd out the work.
-func (r *Replica) wouldOverload(request *Request) bool {
-	admit := request.Command.GetAdmit()
-	return admit != nil && r.engine.FullFor(admit.Group, admit.Id)
-}
-
-// queue keeps resolutions apart from orders. Doubts are one way that a cell fills
-// up, so what clears them must not be refused for that reason.
-func (c *clients) queue(request *Request) *fair.Share {
-	if request.Command.GetResolve() != nil {
-		return &c.resolving
-	}
-	return &c.unapplied
-}
-
-func (r *Replica) hasRoom(request *Request) bool {
-	c, limit := &r.clients, maxUnapplied
-	if c.queue(request) == &c.resolving {
-		return c.resolving.Room(request.Group, limit)
-	}
-	if c.unapplied.Total() < maxStanding/4 {
-		c.shortAt = r.now
-	} else if r.now-c.shortAt > 2*r.Election {
-		limit = maxStanding
-	}
-	return c.unapplied.Room(request.Group, limit) && c.waiting.Room(request.Group, maxWaiting)
 }
 
 // Cancel answers a request with what is known by now, if it has no answer yet.

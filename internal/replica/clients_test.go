@@ -34,6 +34,38 @@ func TestAResolutionIsTakenWhileOrdersAreRefused(t *testing.T) {
 	}
 }
 
+func TestAnOverloadOutlastsAnEmptyQueueUntilNothingIsRefused(t *testing.T) {
+	c := newCell(t)
+	refusedOf := func(burst int) (refused int) {
+		for i := range burst {
+			hospital := fmt.Sprint("h", i)
+			c.replicas[1].Submit(&replica.Request{Group: hospital, Command: &wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Group: hospital}}}})
+		}
+		for _, answer := range c.step(1) {
+			if answer.Refusal == engine.Overloaded {
+				refused++
+			}
+		}
+		c.run(300 * time.Millisecond)
+		return refused
+	}
+	if got := refusedOf(4000) + refusedOf(4000); got != 0 {
+		t.Errorf("%d were refused of bursts that the cell cleared", got)
+	}
+	if got := refusedOf(5000); got != 5000-4096 {
+		t.Errorf("%d were refused of a burst too large", got)
+	}
+	for range 5 {
+		if got := refusedOf(4000); got != 4000-512 {
+			t.Errorf("%d were refused in the overload", got)
+		}
+	}
+	c.run(time.Second)
+	if got := refusedOf(4000); got != 0 {
+		t.Errorf("%d were refused after it", got)
+	}
+}
+
 func TestAFullCellRefusesANewOrderAloneButTakesAResendAndAnotherHospitals(t *testing.T) {
 	c := newCell(t)
 	r, orderedAt := c.replicas[1], time.Unix(1_800_000_000, 0).Add(c.now/2).Format(time.RFC3339Nano)

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"time"
+
+	"unidose/internal/fair"
+)
+
+const (
+	// maxUnapplied bounds the requests that wait for their entry, and is enough to
+	// ride out an election. A queue that stays long is not a hiccup but more than
+	// the cell can do, and then maxStanding keeps the wait short for those let in.
+	maxUnapplied = 4096
+	maxStanding  = 512
+	longQueue    = 128
+	// An overload is over once nothing has been refused for overloadMemory. A queue
+	// that is short for a moment proves nothing: that is what the refusals are for.
+	overloadMemory = time.Second
+)
+
+// queue keeps resolutions apart from orders. Doubts are one way that a cell fills
+// up, so what clears them must not be refused for that reason.
+func (c *clients) queue(request *Request) *fair.Share {
+	if request.Command.GetResolve() != nil {
+		return &c.resolving
+	}
+	return &c.unapplied
+}
+
+func (r *Replica) hasRoom(request *Request) bool {
+	c := &r.clients
+	if c.queue(request) == &c.resolving {
+		return c.resolving.Room(request.Group, maxUnapplied)
+	}
+	if !c.unapplied.Room(request.Group, r.unappliedLimit()) {
+		c.overloadedUntil = r.now + overloadMemory
+		return false
+	}
+	return c.waiting.Room(request.Group, maxWaiting)
+}
+
+func (r *Replica) unappliedLimit() int {
+	c := &r.clients
+	if c.unapplied.Total() < longQueue {
+		c.shortAt = r.now
+	}
+	if r.now < c.overloadedUntil || r.now-c.shortAt > 2*r.Election {
+		return maxStanding
+	}
+	return maxUnapplied
+}
+
+// wouldOverload lets one replica refuse what a full cell would. Otherwise all five
+// would log and apply each resend, and the refusals would crowd out the work.
+func (r *Replica) wouldOverload(request *Request) bool {
+	admit := request.Command.GetAdmit()
+	return admit != nil && r.engine.FullFor(admit.Group, admit.Id)
+}
