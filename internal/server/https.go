@@ -4,10 +4,13 @@ import (
 	"crypto/tls"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/net/netutil"
 
 	"unidose/internal/access"
 	"unidose/internal/api"
@@ -47,12 +50,19 @@ func routes(deployment *config.Deployment, cell *config.Cell, member config.Repl
 	})
 }
 
+// guard is the listener that newHTTPS's server must be given.
+func guard(listener net.Listener) net.Listener {
+	return newBrakingListener(hangUpListener{netutil.LimitListener(listener, maxConnections)})
+}
+
 func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
-	return &http.Server{
-		Handler: handler, TLSConfig: tlsConfig,
+	server := &http.Server{
+		Handler: handler, TLSConfig: tlsConfig, ConnContext: withBrake,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 32 << 10,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second},
 		// Anyone who can reach the port could otherwise fill the log with bad handshakes.
 		ErrorLog: log.New(io.Discard, "", 0),
 	}
+	useHTTP2(server)
+	return server
 }

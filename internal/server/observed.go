@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"unidose/internal/engine"
 	"unidose/internal/metrics"
 	"unidose/internal/replica"
 	"unidose/internal/replicad"
@@ -11,7 +12,7 @@ import (
 )
 
 // observedNode is the replica as every front door gets it, so that none can forget
-// to count or trace an order.
+// to count or trace an order, or to charge for a refusal.
 type observedNode struct {
 	*replicad.Node
 	answers *metrics.Answers
@@ -19,12 +20,14 @@ type observedNode struct {
 }
 
 func (n observedNode) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
-	if request.Command.GetAdmit() == nil {
-		return n.Node.Do(ctx, request, wait)
-	}
 	started := time.Now()
 	answer := n.Node.Do(ctx, request, wait)
-	n.answers.Count(answer, time.Since(started))
-	n.tracer.Order(ctx, answer, started)
+	if answer.Unavailable || answer.Refusal == engine.Overloaded {
+		chargeRefusal(ctx)
+	}
+	if request.Command.GetAdmit() != nil {
+		n.answers.Count(answer, time.Since(started))
+		n.tracer.Order(ctx, answer, started)
+	}
 	return answer
 }

@@ -9,8 +9,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/desk"
@@ -64,7 +62,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	defer https.Close()
 	served := make(chan error, 1)
 	go func() {
-		served <- https.ServeTLS(hangUpListener{netutil.LimitListener(listener, maxConnections)}, "", "")
+		served <- https.ServeTLS(guard(listener), "", "")
 	}()
 	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.MLLP, "peer", member.Peer)
 
