@@ -15,6 +15,10 @@ const (
 	maxApplyBytes = 256 << 10
 	// maxUnwritten checkpoints wait for the disk before the engine waits too.
 	maxUnwritten = 8
+	// commandsPerRun lets tasks run while they are still in the processor's cache.
+	// Otherwise a replica would be slowest just when it has a backlog. It decides how
+	// calls are numbered, so it is part of wire.Version.
+	commandsPerRun = 64
 )
 
 // applier feeds committed entries to the engine, and never any other. That is
@@ -85,27 +89,32 @@ func (r *Replica) applyProposal(proposal *wire.Proposal) {
 	}
 	r.applier.seqs[proposal.Replica] = proposal.Seq
 
-	commands := proposal.Commands
-	r.engine.Expect(commands)
+	next := 0
 	if ours {
 		for _, item := range r.takeApplied(proposal.Seq) {
-			count := len(item.commands())
-			r.applyItem(item, commands[:count])
-			commands = commands[count:]
+			end := next + len(item.commands())
+			r.finishItem(item, r.applyCommands(proposal.Commands, next, end))
+			next = end
 		}
 	}
-	for _, command := range commands {
-		r.engine.Apply(command)
-	}
-	r.engine.Run() // While these tasks are still in the processor's cache.
+	r.applyCommands(proposal.Commands, next, len(proposal.Commands))
 }
 
-// applyItem applies commands that somebody is waiting on here.
-func (r *Replica) applyItem(item item, commands []*wire.Command) {
-	var receipt engine.Receipt
-	for _, command := range commands {
-		receipt = r.engine.Apply(command)
+// applyCommands applies a proposal's commands from first up to end, and returns the
+// last one's receipt. However they are divided, the engine runs after the same ones.
+func (r *Replica) applyCommands(commands []*wire.Command, first, end int) (receipt engine.Receipt) {
+	for i := first; i < end; i++ {
+		if i%commandsPerRun == 0 {
+			r.engine.Run()
+			r.engine.Expect(commands[i:min(i+commandsPerRun, len(commands))])
+		}
+		receipt = r.engine.Apply(commands[i])
 	}
+	return receipt
+}
+
+// finishItem tells whoever is waiting here that the item's commands are applied.
+func (r *Replica) finishItem(item item, receipt engine.Receipt) {
 	r.retire(item)
 	if item.request != nil {
 		r.proceed(item.request, receipt)
