@@ -28,8 +28,9 @@ func createLineFile(path string) (*lineFile, error) {
 	return &lineFile{file: file, buffer: bufio.NewWriterSize(file, 256<<10)}, nil
 }
 
+// write takes any json.RawMessage in value to be valid, and on one line.
 func (f *lineFile) write(value any) {
-	line, err := json.Marshal(value)
+	line, err := json.Append(make([]byte, 0, 1<<10), value, json.TrustRawMessage)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err == nil {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -211,13 +212,14 @@ func (p *play) record(e Event, a client.Attempt) {
 	p.history.write(&line)
 }
 
-// asJSON keeps a body that is not JSON as a string.
+// asJSON puts a body on one line, as a string if it is not JSON.
 func asJSON(body []byte) []byte {
 	if len(body) == 0 {
 		return nil
 	}
 	if json.Valid(body) {
-		return body
+		// In valid JSON, a newline is only ever space between tokens.
+		return bytes.ReplaceAll(body, []byte("\n"), nil)
 	}
 	return json.AppendEscape(nil, string(body), 0)
 }
