@@ -1,4 +1,6 @@
 // Package loop runs a pure core: one goroutine at a time, on batches of events.
+// It polls the core's sockets itself, since waking another thread costs more than
+// most turns do, and an order would pay for it some fifty times.
 package loop
 
 import (
@@ -10,48 +12,44 @@ import (
 const (
 	// beat is how often an idle core gets to look at its timers.
 	beat = 5 * time.Millisecond
-	// maxQueued events make those who post wait, which pushes back on sockets.
+	// maxQueued events make those who post wait.
 	maxQueued = 4096
 )
 
-// Loop takes turns. A turn calls advance, then every event that is waiting, then
-// flush. The busier the core, the more events share one flush, so batching follows
-// the load and needs no timer.
+// Loop takes turns. A turn calls advance, then every socket that is ready and every
+// event that is waiting, then flush. The busier the core, the more of them share one
+// flush, so batching follows the load and needs no timer.
 type Loop struct {
 	advance func()
 	flush   func() (more bool, err error)
 	events  chan func()
+	poller  poller
 	// turn is held by whoever is running the core, and for good once it has stopped.
 	turn    sync.Mutex
 	err     error
-	wake    chan struct{}
 	stopped chan struct{}
 }
 
 // New returns a loop that takes events, and runs them once Run is called. If flush
 // says that there is more, another turn follows at once.
 func New(advance func(), flush func() (more bool, err error)) *Loop {
-	l := &Loop{
-		advance: advance, flush: flush,
-		events: make(chan func(), maxQueued), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
-	}
+	l := &Loop{advance: advance, flush: flush, events: make(chan func(), maxQueued), stopped: make(chan struct{})}
 	l.turn.Lock()
 	return l
 }
 
 // Post queues an event. If the loop has stopped, the event never runs.
 func (l *Loop) Post(event func()) {
-	l.Queue(event)
-	l.signal()
+	l.queue(event)
+	l.poller.wake()
 }
 
-// Queue is Post for a caller that will call Turn before it waits for anything.
-func (l *Loop) Queue(event func()) {
+func (l *Loop) queue(event func()) {
 	select {
 	case l.events <- event:
 		return
 	default:
-		l.signal()
+		l.poller.wake()
 	}
 	select {
 	case l.events <- event:
@@ -59,39 +57,36 @@ func (l *Loop) Queue(event func()) {
 	}
 }
 
-// Turn takes a turn on the caller's goroutine, unless one is under way, and then
-// that one's successor does the work. Waking another thread costs more than most
-// turns do, and an order would pay for it some fifty times.
-func (l *Loop) Turn() {
-	if !l.turn.TryLock() {
+// Do is Post for a caller with time to spare. If the loop is asleep, the caller
+// takes the turn in place of waking it.
+func (l *Loop) Do(event func()) {
+	l.queue(event)
+	if !l.poller.asleep.Load() || !l.turn.TryLock() {
+		l.poller.wake()
 		return
 	}
-	more := l.takeTurn()
+	more := l.takeTurn(nil)
 	if more { // But only once: the caller has work of its own.
-		more = l.takeTurn()
+		more = l.takeTurn(nil)
 	}
 	l.turn.Unlock()
-	if more || len(l.events) > 0 {
-		l.signal()
+	if more {
+		l.poller.wake()
 	}
 }
 
-func (l *Loop) takeTurn() (more bool) {
+func (l *Loop) takeTurn(ready []*Socket) (more bool) {
 	if l.err == nil {
 		l.advance()
+		for _, socket := range ready {
+			socket.attend()
+		}
 		for range len(l.events) {
 			(<-l.events)()
 		}
 		more, l.err = l.flush()
 	}
 	return more || l.err != nil
-}
-
-func (l *Loop) signal() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 }
 
 // Call runs an event and waits for it. It reports false if the loop has stopped.
@@ -113,24 +108,28 @@ func (l *Loop) Call(event func()) bool {
 func (l *Loop) Stopped() <-chan struct{} { return l.stopped }
 
 // Run takes the turns that nobody else does. It returns flush's error, or the
-// cause of ctx's end.
+// cause of ctx's end, having closed every socket.
 func (l *Loop) Run(ctx context.Context) error {
 	defer close(l.stopped)
-	ticker := time.NewTicker(beat)
-	defer ticker.Stop()
+	if err := l.poller.open(); err != nil {
+		return err
+	}
+	defer l.poller.close()
 	for ctx.Err() == nil {
-		more := l.takeTurn()
+		patience := beat
+		if l.takeTurn(l.poller.ready()) {
+			patience = 0
+		}
 		if l.err != nil {
 			return l.err
 		}
+		l.poller.prepare()
 		l.turn.Unlock()
-		if !more && len(l.events) == 0 {
-			select {
-			case <-l.wake:
-			case <-ticker.C:
-			}
-		}
+		err := l.poller.wait(patience)
 		l.turn.Lock()
+		if err != nil {
+			return err
+		}
 	}
 	return context.Cause(ctx)
 }

@@ -57,8 +57,7 @@ func (n *Node) writeLog() {
 				n.stop(err)
 				return
 			}
-			n.loop.Queue(n.core.LogWritten)
-			n.loop.Turn()
+			n.loop.Do(n.core.LogWritten)
 		case <-n.ctx.Done():
 			return
 		}

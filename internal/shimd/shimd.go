@@ -148,8 +148,7 @@ func (n *node) attendOutside(number uint64) {
 	for err == nil {
 		var reply *wire.Reply
 		if reply, err = connection.Receive(); err == nil {
-			n.loop.Queue(func() { n.core.FromOutside(number, reply) })
-			n.loop.Turn()
+			n.loop.Do(func() { n.core.FromOutside(number, reply) })
 		} else if errors.Is(err, connector.ErrWorn) {
 			n.loop.Post(func() { n.core.Worn(number) })
 			err = nil

@@ -2,24 +2,23 @@
 package transport
 
 import (
-	"bufio"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"time"
 
 	"unidose/internal/keys"
-	"unidose/internal/spool"
+	"unidose/internal/loop"
 )
 
 const (
 	headerBytes   = 4
 	maxFrameBytes = 32 << 20
-	bufferBytes   = 32 << 10
-	// maxKeptBytes is the largest frame whose buffer is used again.
+	// recordBytes is the most that one read of TLS gives.
+	recordBytes = 16 << 10
+	// maxKeptBytes is the largest buffer that is used again.
 	maxKeptBytes = 256 << 10
 )
 
@@ -30,47 +29,56 @@ type Message interface {
 	UnmarshalVT([]byte) error
 }
 
-// Conn is a connection whose other end has proven its name.
+// Conn is a connection whose other end has proven its name. Its reads and writes
+// wait, until Attend gives it to a loop.
 type Conn struct {
 	// Name is the one in the other end's certificate.
 	Name     string
 	Protocol Protocol
 
-	conn           *tls.Conn
-	socket         *socket
-	reader         *bufio.Reader
-	frame, sending []byte
+	conn   *tls.Conn
+	socket *socket
+	// received has been read from TLS, and taken up to that many bytes.
+	received, sending []byte
+	taken             int
 }
 
-// A socket lies beneath TLS, so that the sender encrypts and writes by itself.
+// A socket lies beneath TLS, so that a loop can take it over after the handshake.
 type socket struct {
 	net.Conn
-	// spool is nil while writes may wait: in a handshake, and for a snapshot.
-	spool *spool.Spool
+	// idle is zero during the handshake, which has its own limit.
+	idle    time.Duration
+	adopted *loop.Socket
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.adopted != nil {
+		return s.adopted.Read(p)
+	}
+	if s.idle > 0 {
+		_ = s.SetReadDeadline(time.Now().Add(s.idle)) // It fails only if the read will.
+	}
+	return s.Conn.Read(p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
-	if s.spool == nil {
-		return s.Conn.Write(p)
+	if s.adopted != nil {
+		return s.adopted.Write(p)
 	}
-	s.spool.Add(func(buffer []byte) []byte { return append(buffer, p...) })
-	return len(p), nil
+	if s.idle > 0 {
+		_ = s.SetWriteDeadline(time.Now().Add(s.idle)) // It fails only if the write will.
+	}
+	return s.Conn.Write(p)
 }
 
 func newConn(conn *tls.Conn) *Conn {
 	state := conn.ConnectionState()
-	c := &Conn{
-		Name: keys.PeerName(state), Protocol: Protocol(state.NegotiatedProtocol),
-		conn: conn, socket: conn.NetConn().(*socket), reader: bufio.NewReaderSize(conn, bufferBytes),
-	}
-	if c.Protocol == Messages {
-		c.socket.spool = spool.New(c.socket.Conn)
-	}
+	c := &Conn{Name: keys.PeerName(state), Protocol: Protocol(state.NegotiatedProtocol), conn: conn, socket: conn.NetConn().(*socket)}
+	c.socket.idle = c.Protocol.idle()
 	return c
 }
 
-// Send never waits on a Messages connection. Only one goroutine may send at a
-// time. If it fails, so will the next Receive.
+// Send is for one goroutine at a time. If it fails, so will the next Receive.
 func (c *Conn) Send(message Message) {
 	frame := appendFrame(c.sending[:0], message)
 	if len(frame) <= maxKeptBytes {
@@ -92,56 +100,63 @@ func appendFrame(buffer []byte, message Message) []byte {
 	return buffer
 }
 
-// Receive waits for the next message. Only one goroutine may read.
+// Receive takes the next message. Only one goroutine may read.
 func (c *Conn) Receive(message Message) error {
-	var header [headerBytes]byte
-	if _, err := io.ReadFull(c, header[:]); err != nil {
-		return err
-	}
-	size := int(binary.BigEndian.Uint32(header[:]))
-	if size > maxFrameBytes {
-		return fmt.Errorf("a frame of %d bytes is too large", size)
-	}
-	frame := slices.Grow(c.frame[:0], size)[:size]
-	if size <= maxKeptBytes {
-		c.frame = frame
-	}
-	if _, err := io.ReadFull(c, frame); err != nil {
+	frame, err := c.nextFrame()
+	if err != nil {
 		return err
 	}
 	return message.UnmarshalVT(frame)
 }
 
+// nextFrame keeps what it has read when it fails, so that it can be tried again.
+func (c *Conn) nextFrame() ([]byte, error) {
+	if err := c.fill(headerBytes); err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(c.received[c.taken:]))
+	if size > maxFrameBytes {
+		return nil, fmt.Errorf("a frame of %d bytes is too large", size)
+	}
+	if err := c.fill(headerBytes + size); err != nil {
+		return nil, err
+	}
+	c.taken += headerBytes + size
+	return c.received[c.taken-size : c.taken], nil
+}
+
+// fill reads until that many bytes wait to be taken.
+func (c *Conn) fill(bytes int) error {
+	for len(c.received)-c.taken < bytes {
+		if c.taken > 0 {
+			buffer := c.received[:0]
+			if cap(buffer) > maxKeptBytes {
+				buffer = nil
+			}
+			c.received, c.taken = append(buffer, c.received[c.taken:]...), 0
+		}
+		have := len(c.received)
+		c.received = slices.Grow(c.received, max(recordBytes, bytes-have))
+		n, err := c.conn.Read(c.received[have:cap(c.received)])
+		if c.received = c.received[:have+n]; n == 0 && err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Read reads raw bytes, for bulk data.
 func (c *Conn) Read(p []byte) (int, error) {
-	if c.reader.Buffered() == 0 {
-		_ = c.conn.SetReadDeadline(time.Now().Add(c.Protocol.idle())) // It fails only if the read will.
+	if err := c.fill(1); err != nil {
+		return 0, err
 	}
-	return c.reader.Read(p)
+	n := copy(p, c.received[c.taken:])
+	c.taken += n
+	return n, nil
 }
 
 // Write writes raw bytes, for bulk data.
-func (c *Conn) Write(p []byte) (int, error) {
-	if c.socket.spool == nil {
-		_ = c.conn.SetWriteDeadline(time.Now().Add(c.Protocol.idle())) // It fails only if the write will.
-	}
-	return c.conn.Write(p)
-}
+func (c *Conn) Write(p []byte) (int, error) { return c.conn.Write(p) }
 
-// hasMessage reports whether Receive would return without waiting.
-func (c *Conn) hasMessage() bool {
-	if c.reader.Buffered() < headerBytes {
-		return false
-	}
-	header, _ := c.reader.Peek(headerBytes)
-	return c.reader.Buffered()-headerBytes >= int(binary.BigEndian.Uint32(header))
-}
-
-// Close ends the connection, and may be called more than once.
-func (c *Conn) Close() {
-	if c.socket.spool != nil {
-		c.socket.spool.Close()
-	} else {
-		c.socket.Close()
-	}
-}
+// Close ends a connection that no loop has, and may be called more than once.
+func (c *Conn) Close() { c.socket.Close() }

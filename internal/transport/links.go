@@ -1,49 +1,67 @@
 package transport
 
-import "unidose/internal/loop"
+import (
+	"net"
+
+	"unidose/internal/loop"
+)
 
 // Links is the current connection to each node, by name. It belongs to a loop.
-type Links map[string]*Conn
+type Links map[string]*link
 
-// Send drops the message if there is no connection.
+type link struct {
+	*Conn
+	end func()
+}
+
+// Send never waits, and drops the message if there is no connection.
 func (l Links) Send(name string, message Message) {
-	if conn := l[name]; conn != nil {
-		conn.Send(message)
+	if link := l[name]; link != nil {
+		link.Send(message)
 	}
 }
 
-// Attend makes conn the link to its node, and reads it until it breaks or a newer
-// one takes its place. It calls deliver and lost on the loop, and never delivers
-// from an older connection after a newer one.
+// Attend gives conn to the loop as the link to its node, and returns once it has
+// broken or a newer one has taken its place. The loop calls deliver and lost, and
+// never delivers from an older connection after a newer one.
 func Attend[M any, P interface {
 	*M
 	Message
 }](on *loop.Loop, links Links, conn *Conn, deliver func(P), lost func()) {
-	on.Post(func() {
-		if old := links[conn.Name]; old != nil {
-			old.Close()
-			lost()
-		}
-		links[conn.Name] = conn
-	})
-	for {
-		message := P(new(M))
-		if conn.Receive(message) != nil {
-			break
-		}
-		on.Queue(func() {
-			if links[conn.Name] == conn {
-				deliver(message)
+	ended := make(chan struct{})
+	end := func() {
+		conn.socket.adopted.Close()
+		delete(links, conn.Name)
+		lost()
+		close(ended)
+	}
+	read := func() {
+		frame, err := conn.nextFrame()
+		for ; err == nil; frame, err = conn.nextFrame() {
+			message := P(new(M))
+			if err = message.UnmarshalVT(frame); err != nil {
+				break
 			}
-		})
-		if !conn.hasMessage() {
-			on.Turn()
+			deliver(message)
+		}
+		if err != loop.ErrDrained {
+			end()
 		}
 	}
 	on.Post(func() {
-		if links[conn.Name] == conn {
-			delete(links, conn.Name)
-			lost()
+		var err error
+		if conn.socket.adopted, err = on.Adopt(conn.socket.Conn.(*net.TCPConn), conn.socket.idle, read); err != nil {
+			close(ended)
+			return
 		}
+		if old := links[conn.Name]; old != nil {
+			old.end()
+		}
+		links[conn.Name] = &link{conn, end}
+		read() // The handshake may have read beyond its end.
 	})
+	select {
+	case <-ended:
+	case <-on.Stopped():
+	}
 }

@@ -1,0 +1,98 @@
+package loop
+
+import (
+	"encoding/binary"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A poller sleeps until a socket is ready or somebody wakes it. All but wait and
+// wake need the loop's turn, and all but wake are for Run alone.
+type poller struct {
+	sockets, due []*Socket
+	// polled has the bell, and then the sockets that there were at the last prepare.
+	polled []unix.PollFd
+	// bell is a File because ringing one that has been closed does no harm.
+	bell          *os.File
+	asleep, woken atomic.Bool
+}
+
+func (p *poller) open() error {
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("eventfd", err)
+	}
+	p.bell, p.polled = os.NewFile(uintptr(fd), "bell"), []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+	return nil
+}
+
+func (p *poller) close() {
+	for _, socket := range p.sockets {
+		unix.Close(socket.fd)
+	}
+	p.bell.Close()
+}
+
+// prepare lists what to wait for. Only here is a descriptor closed, so that its
+// number is never another file's while it is being polled.
+func (p *poller) prepare() {
+	p.sockets = slices.DeleteFunc(p.sockets, func(socket *Socket) bool {
+		if socket.closed {
+			unix.Close(socket.fd)
+		}
+		return socket.closed
+	})
+	p.polled = p.polled[:1]
+	for _, socket := range p.sockets {
+		events := int16(unix.POLLIN)
+		if socket.unsent.Len() > 0 {
+			events |= unix.POLLOUT
+		}
+		p.polled = append(p.polled, unix.PollFd{Fd: int32(socket.fd), Events: events})
+	}
+}
+
+// wait says that it sleeps before it looks at woken, and wake does the reverse, so
+// one of them always sees the other.
+func (p *poller) wait(patience time.Duration) error {
+	p.asleep.Store(patience > 0)
+	if p.woken.Load() {
+		patience = 0
+	}
+	_, err := unix.Poll(p.polled, int(patience.Milliseconds()))
+	for err == unix.EINTR {
+		_, err = unix.Poll(p.polled, 0)
+	}
+	p.asleep.Store(false)
+	p.woken.Store(false)
+	if err == nil && p.polled[0].Revents != 0 {
+		var rings [8]byte
+		_, err = p.bell.Read(rings[:])
+	}
+	return os.NewSyscallError("poll", err)
+}
+
+var oneRing = binary.NativeEndian.AppendUint64(nil, 1)
+
+func (p *poller) wake() {
+	p.woken.Store(true)
+	if p.asleep.CompareAndSwap(true, false) {
+		_, _ = p.bell.Write(oneRing) // It fails only once the loop has stopped.
+	}
+}
+
+// ready returns the sockets for which the last wait found something to do.
+func (p *poller) ready() []*Socket {
+	p.due = p.due[:0]
+	now := time.Now()
+	for i, polled := range p.polled[1:] {
+		if socket := p.sockets[i]; socket.note(polled.Revents, now) {
+			p.due = append(p.due, socket)
+		}
+	}
+	return p.due
+}
