@@ -93,8 +93,10 @@ func TestAReplicaWithAWipedOrOlderDiskCatchesUp(t *testing.T) {
 	}
 }
 
-// flip inverts a byte in the middle of each file that matches.
-func flip(t *testing.T, pattern string) {
+func middle(size int) int { return size / 2 }
+
+// flip inverts a byte in each file that matches.
+func flip(t *testing.T, pattern string, at func(size int) int) {
 	t.Helper()
 	paths, err := filepath.Glob(pattern)
 	must(t, err)
@@ -103,7 +105,7 @@ func flip(t *testing.T, pattern string) {
 		contents, err := os.ReadFile(path)
 		must(t, err)
 		if len(contents) > 0 {
-			contents[len(contents)/2] ^= 0xff
+			contents[at(len(contents))] ^= 0xff
 			must(t, os.WriteFile(path, contents, 0o600))
 			flipped++
 		}
@@ -114,14 +116,17 @@ func flip(t *testing.T, pattern string) {
 }
 
 func TestAReplicaWithACorruptedDiskCatchesUp(t *testing.T) {
-	for name, pattern := range map[string]string{
-		"label":          "label",
-		"log tables":     "log/*.sst",
-		"log WAL":        "log/*.log",
-		"log manifest":   "log/MANIFEST-*",
-		"state tables":   "state/*.sst",
-		"state WAL":      "state/*.log",
-		"state manifest": "state/MANIFEST-*",
+	for name, damage := range map[string]struct {
+		pattern string
+		at      func(size int) int
+	}{
+		"label":              {"label", middle},
+		"log":                {"log/*.log", middle},
+		"log's kept entries": {"log/*.log", func(size int) int { return max(0, size-4<<10) }},
+		"log's last write":   {"log/*.log", func(size int) int { return size - 1 }},
+		"state tables":       {"state/*.sst", middle},
+		"state WAL":          {"state/*.log", middle},
+		"state manifest":     {"state/MANIFEST-*", middle},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCell(t, shortLog)
@@ -134,7 +139,7 @@ func TestAReplicaWithACorruptedDiskCatchesUp(t *testing.T) {
 			traffic.awaitAcknowledged()
 
 			c.kill(victim)
-			flip(t, filepath.Join(c.member(victim).Data, pattern))
+			flip(t, filepath.Join(c.member(victim).Data, damage.pattern), damage.at)
 			c.restart(victim)
 			traffic.finish()
 			c.proveWhole(victim)

@@ -59,7 +59,10 @@ var errStopped = errors.New("the replica was stopped")
 
 // StoreOptions says where the named replica's disk is.
 func StoreOptions(deployment *config.Deployment, member config.Replica, fail func(error)) store.Options {
-	return store.Options{Dir: member.Data, MarkerDir: deployment.MarkerDir, Deployment: deployment.ID, Name: member.Name, Fail: fail}
+	return store.Options{
+		Dir: member.Data, MarkerDir: deployment.MarkerDir, Deployment: deployment.ID, Name: member.Name,
+		KeepLogBytes: deployment.KeepLogBytes, Fail: fail,
+	}
 }
 
 // Start starts the named replica. It runs until Close, or until it fails.

@@ -11,8 +11,9 @@ import (
 
 const cacheBytes = 128 << 20
 
-func (s *Store) options() *pebble.Options {
-	return &pebble.Options{
+// Most levels don't have the key that is looked up, which their filters make cheap.
+func (s *Store) stateOptions() *pebble.Options {
+	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Cache:              s.cache,
 		FS:                 stoppingFS{vfs.Default, pebbleLogger{s.Fail}},
@@ -23,19 +24,6 @@ func (s *Store) options() *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.Fail(blame(info.Details)) },
 		},
 	}
-}
-
-// The log is read only at a start, and soon deleted, so compressing it is waste.
-func (s *Store) logOptions() *pebble.Options {
-	options := s.options()
-	options.MemTableSize = 8 << 20
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	return options
-}
-
-// Most levels don't have the key that is looked up, which their filters make cheap.
-func (s *Store) stateOptions() *pebble.Options {
-	options := s.options()
 	options.MemTableSize = 32 << 20
 	options.L0StopWritesThreshold = 24
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 2 }

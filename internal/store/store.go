@@ -4,8 +4,8 @@
 //	log/    the Raft log, synced before anything is acknowledged
 //	state/  the latest checkpoint, with the records and charts under it
 //
-// The log and the state are two Pebble databases, so that a sync of the small
-// one never queues behind the large one, and a snapshot can replace the state whole.
+// The state is a Pebble database, which a snapshot replaces whole. The log is plain
+// files, since every order waits four times for its sync.
 package store
 
 import (
@@ -30,6 +30,8 @@ import (
 type Options struct {
 	Dir, MarkerDir   string
 	Deployment, Name string
+	// KeepLogBytes says how much room to make for a new log.
+	KeepLogBytes int
 	// Fail is told of an error in the background. The process must then end,
 	// without Close: after a failed sync, nobody knows what the disk holds.
 	Fail func(error)
@@ -42,8 +44,7 @@ type Store struct {
 	lock   io.Closer
 	marker *marker
 
-	log     *pebble.DB
-	logBase uint64
+	log log
 
 	// swap is held to replace state, and shared by those who must not see that.
 	swap    sync.RWMutex
@@ -79,7 +80,7 @@ func Open(options Options) (*Store, replica.Saved, error) {
 	saved, err := s.load()
 	if errors.Is(err, replica.ErrDamaged) {
 		slog.Error("setting the disk aside, to catch up from the peers", "error", err, "kept_in", s.path(damagedFolder))
-		if err = errors.Join(s.closeDatabases(), s.setAside()); err == nil {
+		if err = errors.Join(s.closeFiles(), s.setAside()); err == nil {
 			saved, err = s.load()
 		}
 	}
@@ -106,26 +107,23 @@ func (s *Store) load() (saved replica.Saved, err error) {
 	if err := s.undoTransfers(); err != nil {
 		return saved, err
 	}
-	if err := s.loadDatabases(&saved); err != nil {
+	if err := s.loadFiles(&saved); err != nil {
 		return saved, blame(err)
 	}
 	saved.Disk, saved.Marker = s, s.marker.read()
 	return saved, nil
 }
 
-func (s *Store) loadDatabases(saved *replica.Saved) (err error) {
+func (s *Store) loadFiles(saved *replica.Saved) (err error) {
 	defer func() {
 		if panicked := recover(); panicked != nil {
 			err = fmt.Errorf("reading it panicked: %v", panicked)
 		}
 	}()
-	if s.log, err = pebble.Open(s.path(logFolder), s.logOptions()); err != nil {
+	if err := s.log.open(s.path(logFolder), s.KeepLogBytes, saved); err != nil {
 		return err
 	}
 	if s.state, err = pebble.Open(s.path(stateFolder), s.stateOptions()); err != nil {
-		return err
-	}
-	if saved.Head, saved.Entries, err = s.readLog(); err != nil {
 		return err
 	}
 	saved.Checkpoint, err = readCheckpoint(s.state)
@@ -176,15 +174,13 @@ func (s *Store) Close() error {
 	s.swap.Lock()
 	defer s.swap.Unlock()
 	defer s.cache.Unref()
-	return errors.Join(s.closeDatabases(), s.marker.close(), s.lock.Close())
+	return errors.Join(s.closeFiles(), s.marker.close(), s.lock.Close())
 }
 
-func (s *Store) closeDatabases() (err error) {
-	for _, db := range []**pebble.DB{&s.log, &s.state} {
-		if *db != nil {
-			err = errors.Join(err, (*db).Close())
-			*db = nil
-		}
+func (s *Store) closeFiles() error {
+	err := s.log.close()
+	if s.state != nil {
+		err, s.state = errors.Join(err, s.state.Close()), nil
 	}
 	return err
 }

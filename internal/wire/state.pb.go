@@ -908,6 +908,68 @@ func (x *LogHead) GetInherited() *Marker {
 	return nil
 }
 
+// LogFrame is one write of the log, as it lies on the disk.
+type LogFrame struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the writes, so that a lost one shows.
+	Serial        uint64            `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Head          *LogHead          `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	Entries       []*LogFrame_Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogFrame) Reset() {
+	*x = LogFrame{}
+	mi := &file_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogFrame) ProtoMessage() {}
+
+func (x *LogFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
+func (*LogFrame) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LogFrame) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *LogFrame) GetHead() *LogHead {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *LogFrame) GetEntries() []*LogFrame_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // Marker counts the syncs of one life of a replica.
 type Marker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -919,7 +981,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +993,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1006,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Marker) GetLife() uint64 {
@@ -959,6 +1021,66 @@ func (x *Marker) GetSyncs() uint64 {
 		return x.Syncs
 	}
 	return 0
+}
+
+type LogFrame_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogFrame_Entry) Reset() {
+	*x = LogFrame_Entry{}
+	mi := &file_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogFrame_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogFrame_Entry) ProtoMessage() {}
+
+func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
+func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *LogFrame_Entry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogFrame_Entry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogFrame_Entry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
 }
 
 var File_state_proto protoreflect.FileDescriptor
@@ -1053,7 +1175,15 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12'\n" +
 	"\x06marker\x18\x06 \x01(\v2\x0f.unidose.MarkerR\x06marker\x12-\n" +
-	"\tinherited\x18\a \x01(\v2\x0f.unidose.MarkerR\tinherited\"2\n" +
+	"\tinherited\x18\a \x01(\v2\x0f.unidose.MarkerR\tinherited\"\xc2\x01\n" +
+	"\bLogFrame\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
+	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +
+	"\aentries\x18\x03 \x03(\v2\x17.unidose.LogFrame.EntryR\aentries\x1aE\n" +
+	"\x05Entry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"2\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncsB\x17Z\x15unidose/internal/wireb\x06proto3"
@@ -1071,39 +1201,43 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_state_proto_goTypes = []any{
-	(Call_Stage)(0),     // 0: unidose.Call.Stage
-	(*Checkpoint)(nil),  // 1: unidose.Checkpoint
-	(*EngineState)(nil), // 2: unidose.EngineState
-	(*Epoch)(nil),       // 3: unidose.Epoch
-	(*Vote)(nil),        // 4: unidose.Vote
-	(*Task)(nil),        // 5: unidose.Task
-	(*Call)(nil),        // 6: unidose.Call
-	(*Binding)(nil),     // 7: unidose.Binding
-	(*LogHead)(nil),     // 8: unidose.LogHead
-	(*Marker)(nil),      // 9: unidose.Marker
-	(*Settings)(nil),    // 10: unidose.Settings
-	(*Group)(nil),       // 11: unidose.Group
-	(*Resolve)(nil),     // 12: unidose.Resolve
+	(Call_Stage)(0),        // 0: unidose.Call.Stage
+	(*Checkpoint)(nil),     // 1: unidose.Checkpoint
+	(*EngineState)(nil),    // 2: unidose.EngineState
+	(*Epoch)(nil),          // 3: unidose.Epoch
+	(*Vote)(nil),           // 4: unidose.Vote
+	(*Task)(nil),           // 5: unidose.Task
+	(*Call)(nil),           // 6: unidose.Call
+	(*Binding)(nil),        // 7: unidose.Binding
+	(*LogHead)(nil),        // 8: unidose.LogHead
+	(*LogFrame)(nil),       // 9: unidose.LogFrame
+	(*Marker)(nil),         // 10: unidose.Marker
+	(*LogFrame_Entry)(nil), // 11: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 12: unidose.Settings
+	(*Group)(nil),          // 13: unidose.Group
+	(*Resolve)(nil),        // 14: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
-	10, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	12, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
 	3,  // 1: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	5,  // 2: unidose.EngineState.tasks:type_name -> unidose.Task
-	11, // 3: unidose.EngineState.groups:type_name -> unidose.Group
+	13, // 3: unidose.EngineState.groups:type_name -> unidose.Group
 	4,  // 4: unidose.Epoch.stream:type_name -> unidose.Vote
 	6,  // 5: unidose.Task.calls:type_name -> unidose.Call
-	12, // 6: unidose.Task.resolutions:type_name -> unidose.Resolve
+	14, // 6: unidose.Task.resolutions:type_name -> unidose.Resolve
 	0,  // 7: unidose.Call.stage:type_name -> unidose.Call.Stage
 	7,  // 8: unidose.Call.binding:type_name -> unidose.Binding
-	9,  // 9: unidose.LogHead.marker:type_name -> unidose.Marker
-	9,  // 10: unidose.LogHead.inherited:type_name -> unidose.Marker
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 9: unidose.LogHead.marker:type_name -> unidose.Marker
+	10, // 10: unidose.LogHead.inherited:type_name -> unidose.Marker
+	8,  // 11: unidose.LogFrame.head:type_name -> unidose.LogHead
+	11, // 12: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1119,7 +1253,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
