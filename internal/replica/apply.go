@@ -31,6 +31,8 @@ type applier struct {
 	// freshUntil passes when no tick has been applied for too long.
 	freshUntil time.Duration
 
+	// taken is the newest of the unwritten checkpoints, until its turn to be written.
+	taken     *CheckpointWrite
 	unwritten []entryID
 	// digests has those of the latest checkpoints, oldest first.
 	digests []*wire.Digest
@@ -73,9 +75,7 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) {
 	r.applier.index = committed.GetIndex()
 	if entry.TickMs != 0 {
 		r.applier.freshUntil = r.now + stallElections*r.Election
-		if r.engine.Ticks()%checkpointTicks == 0 {
-			r.checkpoint(entryID{committed.GetTerm(), committed.GetIndex()})
-		}
+		r.checkpointIfDue(entryID{committed.GetTerm(), committed.GetIndex()})
 	}
 }
 

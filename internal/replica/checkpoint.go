@@ -31,10 +31,22 @@ func (r *Replica) checkpoint(id entryID) {
 	a.digests = append(a.digests, &wire.Digest{Index: id.index, Value: digest})
 	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
 	a.unwritten = append(a.unwritten, id)
-	r.effects.Checkpoints = append(r.effects.Checkpoints, CheckpointWrite{
+	a.taken = &CheckpointWrite{
 		Checkpoint: &wire.Checkpoint{Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved},
 		Writes:     writes,
-	})
+	}
+}
+
+// checkpointIfDue follows a tick. The replicas take a checkpoint together, but write
+// it in turn, so that a majority always has its disk free for the log.
+func (r *Replica) checkpointIfDue(id entryID) {
+	a, phase := &r.applier, r.engine.Ticks()%checkpointTicks
+	if phase == 0 {
+		r.checkpoint(id)
+	}
+	if a.taken != nil && phase == (r.ID-1)*checkpointTicks/Size {
+		r.effects.Checkpoints, a.taken = append(r.effects.Checkpoints, *a.taken), nil
+	}
 }
 
 // chain makes a difference at any time show in every later digest.
@@ -74,7 +86,7 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	}
 	r.engine = restored
 	a := &r.applier
-	a.index, a.unwritten = checkpoint.GetIndex(), nil
+	a.index, a.taken, a.unwritten = checkpoint.GetIndex(), nil, nil
 	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest()}}
 	copy(a.seqs[:], checkpoint.GetSeqs())
 	return nil
