@@ -9,8 +9,8 @@ snapshot must carry it at any of those points to a replica that then numbers its
 | An explicit state machine | Can be saved, but the rules are scattered over handlers. |
 | **Run the rules again from the top** whenever something they waited for happens | Chosen. A call that was made returns its agreed reply, so the saved state is the replies, one memo and one flag. |
 
-These were weighed on paper, not built. Running from the top costs little: `BenchmarkAnOrder` takes 21 µs and 76
-allocations an order, with no cost above 15% of that.
+These were weighed on paper, not built. Running from the top costs little: an order's time goes to
+[waiting for memory](capacity.md).
 
 **Waking is not state.** Who was woken, and who waits for what, is not saved. The engine always runs the lowest
 position that can go on, and a run that can't go on changes nothing, so the result depends on the saved state alone.

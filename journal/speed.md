@@ -44,13 +44,7 @@ a second there, and spacing cuts that to 500. The same build gave 37 ms at p50 i
 
 ## At capacity, the cost is one thread
 
-Every replica applies every order on one goroutine: about 50 µs an order, of which a quarter is reading Pebble and the
-rest is spread thin, mostly over cache misses. That ends a cell at about 15,000 orders/s. We cached charts between
-their two reads, and stopped looking at every order at every tick. Nothing else stood out enough to matter against a
-target of 30,000.
-
-The next design would run the engine in shards by hospital, which share nothing but positions and call numbers. We did
-not build it. Cells are the same idea and exist already, and one cell carries Larchfield's peak several times over.
+That has [a file of its own](capacity.md).
 
 ## Over capacity, the cost was the refusals
 
