@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"path/filepath"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -48,8 +47,7 @@ func (r *run) measure(ctx context.Context, during func(context.Context) error) (
 // play plays the phases with no gap between them, waits for their orders, and
 // returns the history's path.
 func (r *run) play(ctx context.Context, phases ...phase) (string, error) {
-	// A collection makes sends late, so trade memory for fewer of them.
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer postponeCollections()()
 	group, ctx := errgroup.WithContext(ctx)
 	var scripted atomic.Bool
 	events := func(yield func(load.Event) bool) {
