@@ -8,6 +8,8 @@ real time and of reused positions across hospitals, so it keeps a small step for
 time after. The row drops an order at its first 429. "Normal" is an added p99 of 100 ms, the limit for capacity, in
 every second that follows.
 
+**Storms.** `storm` and `slow-storm` resend every 429, without limit. Only an order's first goes into the history.
+
 **Restarts.** With `settle` a doubt can come and go between two looks at the status. The row turns `settle` off, so a
 doubt lasts unless its reply turns up, and looks every 50 ms.
 

@@ -24,6 +24,12 @@ connection. It counts silence in ticks, which a pause of our own drops. With two
 had been moved elsewhere 309 ms later. At 60,000/s the driver is still a large part of the wait; `load` prints how late
 it sent orders so that this shows.
 
+**The collector was still the limit.** `bench floor --rate 30000` had an added p99 of 97 and 99 ms, and the late sends lined
+up with the driver's collections, of 30 to 100 ms each. `bench` now lets garbage fill a twelfth of the free memory, and
+the same runs gave 4.7 and 3.4. That postpones them: a run of more than a minute or so meets one, and `load` is as it was.
+Ending idle senders, whose stacks each collection shrinks, and checking a body once took the sends' p99 at 18,000/s
+from 38 ms late to 8, in one pair of runs. The stand-ins take up to 1.3 cores each at 30,000/s, and needed no change.
+
 **Stand-ins.** Replies and sends are timed by `timerfd` (`internal/proving/alarm`), as an idle Go program sleeps in whole
 milliseconds. The action log is synced in groups every 5 ms, well before a reply is due. Without `ordered`, a call is
 therefore never performed in the last half of the least latency (10 ms) before its reply.

@@ -46,10 +46,4 @@ a second there, and spacing cuts that to 500. The same build gave 37 ms at p50 i
 
 That has [a file of its own](capacity.md).
 
-## Over capacity, the cost was the refusals
-
-Offered 20,000/s, a cell first reached waits of 36 s. It held every request that it could not look at, memory reached
-its limit, and the collector took a quarter of the CPU. `chaos` then showed worse: a backlog of 100,000 orders, each
-resent every second, never drained. Now a replica refuses before queueing when its core is behind, and shortens a queue
-that stays long, and the client gives resends turns that follow what gets through. The failing run passes since, though
-the machine was also less busy than when it failed. A client that resends without limit can still do this harm.
+The [front door](door.md) has what HTTP costs, and what happens over capacity.
