@@ -31,11 +31,12 @@ builds decide alike. Figures are µs an order in `applyEntry`, at 14,000 to 26,0
 | 17,000 | 58 and 109 | |
 | 22,000 | falls behind | 41 and 103, 85 and 200, 118 and 351 |
 | 25,000 | | from 35 and 94 to 85 and 175 |
-| 26,000 to 28,000 | | falls behind in about half of the runs |
+| 26,000 to 28,000 | | falls behind in most runs |
 
-These are runs of 6 s. The worse ones are those in which the driver itself was 30 ms or more late. At one rate the whole
-cell's CPU hardly fell, because a faster loop sends more and smaller batches. At 25,000/s it is 0.53 to 0.58 s per 1,000
-orders. **Both targets are missed.**
+These are runs of 6 s. Those from 25,000 on are of several builds, some with the cheaper HTTP/2 of f933c98. In the worse
+ones up to 25,000, the driver itself was 30 ms or more late. At 14,000/s the whole cell's CPU hardly fell, probably because a
+faster loop sends more and smaller batches. At 25,000/s it is 0.52 to 0.58 s per 1,000 orders. **Both targets are missed.**
+At the peak, three pairs of runs with one seed showed 5% less CPU, and no clear change in the wait.
 
 ## Not reading, in place of reading ahead
 
