@@ -26,6 +26,7 @@ a disk that is empty, old or damaged: it catches up from its peers by itself.`,
 			if err != nil {
 				return err
 			}
+			spareThreads()
 			collectLazily(replicaHeapBytes)
 			err = server.Run(cmd.Context(), deployment, args[1])
 			if errors.Is(err, replica.ErrDamaged) {

@@ -20,6 +20,7 @@ one stands by. On SIGTERM it hands over, and waits for the replies that it is ow
 			if err != nil {
 				return err
 			}
+			spareThreads()
 			collectLazily(shimHeapBytes)
 			return shimd.Run(cmd.Context(), deployment, args[1])
 		},
