@@ -183,6 +183,7 @@ func (r *Replica) replicate() {
 	r.propose()
 	r.lead()
 	r.drainRaft()
+	r.chooseReserves()
 	r.addressPeers()
 	r.writeLog()
 }
