@@ -24,12 +24,6 @@ func (p *Pacer) Committed(latency time.Duration) {
 	p.latency += (min(latency, maxLatency) - p.latency) / 16
 }
 
-// Latency is how long messages have lately taken to commit.
-func (p *Pacer) Latency() time.Duration { return p.latency }
-
-// Pacing reports whether commits are slow enough for messages to be worth saving.
-func (p *Pacer) Pacing() bool { return p.latency > easyLatency }
-
 // Holds reports whether to wait, for about inFlight messages to be under way.
 func (p *Pacer) Holds(now time.Duration, inFlight int) bool {
 	// Pacing sets in gradually, and is complete at twice easyLatency.

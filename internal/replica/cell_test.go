@@ -22,16 +22,6 @@ type cell struct {
 	now      time.Duration
 	// stopped has why each replica that has stopped did so.
 	stopped [replica.Size + 1]error
-	// delay is how long messages take to reach each replica, and inbox has them meanwhile.
-	delay [replica.Size + 1]time.Duration
-	inbox [replica.Size + 1][]envelope
-	syncs [replica.Size + 1]int
-}
-
-type envelope struct {
-	from    uint64
-	sentAt  time.Duration
-	message *wire.PeerMessage
 }
 
 func newCell(t *testing.T) *cell {
@@ -66,9 +56,6 @@ func (c *cell) run(d time.Duration) {
 func (c *cell) step(id uint64) []replica.Answer {
 	r := c.replicas[id]
 	r.Advance(c.now, time.Unix(1_800_000_000, 0).Add(c.now))
-	for ; len(c.inbox[id]) > 0 && c.inbox[id][0].sentAt+c.delay[id] <= c.now; c.inbox[id] = c.inbox[id][1:] {
-		r.FromPeer(c.inbox[id][0].from, c.inbox[id][0].message)
-	}
 	effects := r.Flush()
 	c.stopped[id] = effects.Stop
 	for _, out := range effects.Peers {
@@ -76,14 +63,11 @@ func (c *cell) step(id uint64) []replica.Answer {
 		if err := message.UnmarshalVT(wire.Marshal(out.Message)); err != nil {
 			c.t.Fatal(err)
 		}
-		if c.delay[out.To] > 0 {
-			c.inbox[out.To] = append(c.inbox[out.To], envelope{id, c.now, message})
-		} else if c.stopped[out.To] == nil {
+		if c.stopped[out.To] == nil {
 			c.replicas[out.To].FromPeer(id, message)
 		}
 	}
 	if effects.Log != nil {
-		c.syncs[id]++
 		r.LogWritten()
 	}
 	for range effects.Checkpoints {

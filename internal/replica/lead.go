@@ -33,7 +33,6 @@ type leader struct {
 	timedAt time.Duration
 	// outreached counts the pulses in a row at which a peer had the greater reach.
 	outreached int
-	reserves   reserves
 }
 
 func (r *Replica) enqueue(proposal *wire.Proposal) {
@@ -86,7 +85,6 @@ func (r *Replica) lead() {
 	}
 	if tick {
 		l.tickAt = r.now + TickInterval
-		l.reserves.holdTrial(r.log.last().index + 1)
 	}
 }
 

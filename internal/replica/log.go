@@ -39,7 +39,6 @@ type log struct {
 	dirty     bool
 	dirtyFrom uint64
 	syncs     uint64
-	wroteAt   time.Duration
 	// held waits for the next write, and writing.held for the one under way.
 	held    []*raftpb.Message
 	writing *write
@@ -173,10 +172,10 @@ func (r *Replica) logIsFull() bool {
 // writeLog starts a write of all that has gathered during the last one.
 func (r *Replica) writeLog() {
 	l := r.log
-	if !l.dirty || l.writing != nil || r.syncCanWait() {
+	if !l.dirty || l.writing != nil {
 		return
 	}
-	l.syncs, l.wroteAt = l.syncs+1, r.now
+	l.syncs++
 	base, last := l.base(), l.last()
 	marker := &wire.Marker{Life: r.Life, Syncs: l.syncs}
 	r.effects.Log = &LogWrite{

@@ -25,11 +25,6 @@ type peer struct {
 	acked   entryID
 	ackedAt time.Duration
 
-	// toldCommit and toldReserve are as of the last message to it, and saysReserve
-	// of the last from it.
-	toldCommit               uint64
-	toldReserve, saysReserve bool
-
 	raft []*raftpb.Message
 	out  *wire.PeerMessage
 }
@@ -68,7 +63,6 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 		r.withdrawVotes(id)
 		peer.life, peer.pulse = message.Life, nil
 	}
-	peer.saysReserve = message.Reserve
 	forThisLife := message.ForLife == r.Life
 	for _, encoded := range message.Raft {
 		m := &raftpb.Message{}
@@ -151,9 +145,6 @@ func (p *peer) outgoing() *wire.PeerMessage {
 // addressPeers puts all that is ready for a peer into one message.
 func (r *Replica) addressPeers() {
 	for id, peer := range r.others() {
-		if r.withholds(id, peer) {
-			continue
-		}
 		for _, m := range peer.raft {
 			out := peer.outgoing()
 			out.Raft = append(out.Raft, encodeRaft(m))

@@ -183,7 +183,6 @@ func (r *Replica) replicate() {
 	r.propose()
 	r.lead()
 	r.drainRaft()
-	r.chooseReserves()
 	r.addressPeers()
 	r.writeLog()
 }

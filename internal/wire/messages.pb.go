@@ -31,11 +31,9 @@ type PeerMessage struct {
 	// The receiver's life, as the sender last heard.
 	ForLife uint64 `protobuf:"fixed64,2,opt,name=for_life,json=forLife,proto3" json:"for_life,omitempty"`
 	// Encoded raftpb.Messages.
-	Raft      [][]byte    `protobuf:"bytes,3,rep,name=raft,proto3" json:"raft,omitempty"`
-	Proposals []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	Pulse     *Pulse      `protobuf:"bytes,5,opt,name=pulse,proto3" json:"pulse,omitempty"`
-	// From a leader: its commits are not waiting for the receiver.
-	Reserve       bool `protobuf:"varint,6,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	Raft          [][]byte    `protobuf:"bytes,3,rep,name=raft,proto3" json:"raft,omitempty"`
+	Proposals     []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	Pulse         *Pulse      `protobuf:"bytes,5,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,13 +101,6 @@ func (x *PeerMessage) GetPulse() *Pulse {
 		return x.Pulse
 	}
 	return nil
-}
-
-func (x *PeerMessage) GetReserve() bool {
-	if x != nil {
-		return x.Reserve
-	}
-	return false
 }
 
 // Pulse is what every replica keeps telling every other.
@@ -728,14 +719,13 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\"\xc1\x01\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\"\xa7\x01\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x19\n" +
 	"\bfor_life\x18\x02 \x01(\x06R\aforLife\x12\x12\n" +
 	"\x04raft\x18\x03 \x03(\fR\x04raft\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12$\n" +
-	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\x12\x18\n" +
-	"\areserve\x18\x06 \x01(\bR\areserve\"\xaa\x03\n" +
+	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\"\xaa\x03\n" +
 	"\x05Pulse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
