@@ -23,7 +23,7 @@ The price is `x/net`'s server API, which is deprecated. Measure again on moving 
 
 In a whole cell that is little. The five replicas' CPU-s per 1,000, before and after: 0.73 and 0.69 with one connection
 and 0.75 and 0.72 with four, at 12,000/s; with `net/http` as the client at 8,000/s, 1.02 and 0.98 over HTTP/2, and 0.95
-both times over HTTP/1.1, which is unchanged. No change in the wait shows through the noise.
+both times over HTTP/1.1, which is unchanged. At the peak it is 2.16 and 2.14. No change in the wait shows through the noise.
 
 **Wrong guesses.**
 
@@ -58,18 +58,20 @@ fell behind, gave up their waiting orders and had them resent. The brake then ke
 for each core, up to six, by not reading. It forgives large debts, so we have seen 1.5 to 2 times that get through.
 
 With both, a backlog of 100,000 drained in 6 s, and one of 76,000 that was resent every second (`slow-storm`) in 7. So did
-80,000 behind 15,000 HTTP/1.1 connections of `net/http`, in 4. A storm still costs a quarter of what the cell could serve,
+80,000 behind 15,000 HTTP/1.1 connections of `net/http`, in 4, and 140,000 over its HTTP/2 in 8.
+A storm still costs a quarter of what the cell could serve,
 and our client may take a braked connection for a silent one, and resend. HL7 has no brake.
 
 **"Normal again after 19 s"** did not come back: the same command gave 1 s before any of these changes. The row judges
 each second's p99, so one bad second is enough, and we found two sources of those: a base rate at the edge of capacity,
-and the [driver's collections](driver.md). Only the run at 18,000 was made after those were postponed.
+and the [driver's collections](driver.md). Only the runs at 18,000 and 26,000 were made after those were postponed.
 
 | `bench overload --rate` | p99 in the seconds before, ms | served, % | 429, % | normal after, s |
 | --- | --- | --- | --- | --- |
 | 15,000 | 41 to 53 | 193 | 0 | 1 |
 | 18,000 | 38 to 99 | 162 | 14 | 6; the backlog was gone in 1 |
 | 24,000, which was over capacity | 217 to 455 | 90 | 53 | never |
+| 26,000, just over it | 104 to 313 | 91 | 52 | 17, **missed**; waits were as before in 1 |
 
 ## A 429 from one replica
 
