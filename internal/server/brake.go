@@ -35,7 +35,10 @@ type brakingListener struct {
 	refusals *rate.Limiter
 }
 
-func refusalsPerSecond() int { return refusalsPerCore * min(runtime.GOMAXPROCS(0), maxRefusingCores) }
+// A small machine is given more threads than it has cores, so both are looked at.
+func refusalsPerSecond() int {
+	return refusalsPerCore * min(runtime.GOMAXPROCS(0), runtime.NumCPU(), maxRefusingCores)
+}
 
 func newBrakingListener(listener net.Listener) brakingListener {
 	perSecond := refusalsPerSecond()
