@@ -19,6 +19,8 @@ const (
 	checkpointTicks  = 10
 	fetchWritesAhead = 16
 	keptDigests      = 4
+	// fewWrites take the disk no longer than an entry does, and need not wait their turn.
+	fewWrites = 16
 )
 
 // ErrDiverged means that this replica's state is not that of its peers.
@@ -44,7 +46,8 @@ func (r *Replica) checkpointIfDue(id entryID) {
 	if phase == 0 {
 		r.checkpoint(id)
 	}
-	if a.taken != nil && phase == (r.ID-1)*checkpointTicks/Size {
+	ourTurn := phase == (r.ID-1)*checkpointTicks/Size
+	if a.taken != nil && (ourTurn || len(a.taken.Writes) < fewWrites) {
 		r.effects.Checkpoints, a.taken = append(r.effects.Checkpoints, *a.taken), nil
 	}
 }
