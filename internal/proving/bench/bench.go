@@ -32,6 +32,8 @@ type Options struct {
 	// good run, unless Keep is set.
 	Dir  string
 	Keep bool
+	// ReplicaDir, if set, gets the replicas' data instead, in a folder of the same name.
+	ReplicaDir string
 	// ProfileDir, if set, gets ROW-NODE.prof for each node that can profile itself.
 	ProfileDir string
 	// Log is told how the run goes.
@@ -48,6 +50,10 @@ type Options struct {
 	// Orders is how many the row "stored" preloads, at PreloadRate.
 	Orders      int
 	PreloadRate float64
+	// Rounds is how often it then measures. Runs that name the same file in Turns
+	// preload side by side, and then take their rounds in turn.
+	Rounds int
+	Turns  string
 }
 
 // run is one run of a row.
@@ -67,6 +73,7 @@ type run struct {
 	histories []string
 	measured  string
 	phases    uint64 // how many have been played
+	rounds    []round
 	// figures are those taken while playing.
 	figures []Figure
 }
@@ -98,7 +105,7 @@ func runRow(ctx context.Context, row row, options Options) (*Result, error) {
 		return nil, fmt.Errorf("%w\nthe run is kept in %s", err, dir)
 	}
 	if !r.Keep {
-		err = os.RemoveAll(dir)
+		err = errors.Join(os.RemoveAll(dir), os.RemoveAll(r.replicaFolder(dir)))
 	}
 	return result, err
 }

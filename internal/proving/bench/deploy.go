@@ -43,6 +43,9 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 	if err := edit(dir, append(always, r.settings...)...); err != nil {
 		return err
 	}
+	if err := r.moveReplicas(dir); err != nil {
+		return err
+	}
 	if r.deployment, err = config.Load(dir); err != nil {
 		return err
 	}
@@ -62,6 +65,24 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 	}})
 	r.chooseSubjects()
 	return nil
+}
+
+func (r *run) replicaFolder(dir string) string {
+	if r.ReplicaDir == "" {
+		return filepath.Join(dir, "data")
+	}
+	return filepath.Join(r.ReplicaDir, filepath.Base(dir))
+}
+
+var replicaData = regexp.MustCompile(`data = "data/(a\d)"`)
+
+func (r *run) moveReplicas(dir string) error {
+	text, err := os.ReadFile(config.File(dir))
+	folder, absErr := filepath.Abs(r.replicaFolder(dir))
+	if err := errors.Join(err, absErr); err != nil || r.ReplicaDir == "" {
+		return err
+	}
+	return os.WriteFile(config.File(dir), replicaData.ReplaceAll(text, []byte(`data = "`+folder+`/$1"`)), 0o600)
 }
 
 func (r *run) profiledBinaries(ctx context.Context) (map[string]bool, error) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +21,30 @@ const (
 	replicaLimitMiB = 1024
 )
 
+// A round is the peak on a full store, and then the wiping of a replica.
+type round struct {
+	// suffix ends the names of its phases. The last round has none, and is the headline.
+	suffix string
+	// peak and wipe are its histories.
+	peak, wipe string
+}
+
 func (r *run) stored(ctx context.Context) error {
 	if r.PreloadRate <= 0 {
 		return errors.New("the preload's rate must be above 0")
 	}
+	err := r.inTurn(ctx, shared, func() error { return r.preload(ctx) })
+	for number := 1; number < r.Rounds && err == nil; number++ {
+		err = r.inTurn(ctx, alone, func() error { return r.playRound(ctx, round{suffix: fmt.Sprint(number)}) })
+	}
+	if err == nil {
+		err = r.inTurn(ctx, alone, func() error { return r.playRound(ctx, round{}) })
+	}
+	// The audit must not disturb another run's last round.
+	return cmp.Or(err, r.inTurn(ctx, shared, func() error { return nil }))
+}
+
+func (r *run) preload(ctx context.Context) error {
 	for sent := 0; sent < r.Orders; sent += preloadBatch {
 		seconds := float64(min(preloadBatch, r.Orders-sent)) / r.PreloadRate
 		batch := phase{name: fmt.Sprint("pre", sent/preloadBatch), rate: r.PreloadRate, duration: time.Duration(seconds * float64(time.Second))}
@@ -32,13 +53,21 @@ func (r *run) stored(ctx context.Context) error {
 		}
 		r.logf("preloaded about %d orders", min(sent+preloadBatch, r.Orders))
 	}
-	if err := r.steady(ctx); err != nil {
+	return nil
+}
+
+func (r *run) playRound(ctx context.Context, this round) (err error) {
+	this.peak, err = r.play(ctx,
+		phase{name: warmUp + this.suffix, rate: r.Rate, duration: r.WarmUp},
+		phase{name: measured + this.suffix, rate: r.Rate, duration: r.Duration, metered: true})
+	if err != nil {
 		return err
 	}
 	atPeak := r.usage
-	_, err := r.play(ctx, phase{name: wiped, rate: r.Rate, metered: true, during: r.wipeFollower})
+	r.figures = append(r.figures, atMost("replica MiB", r.peakMiB(config.RoleReplica), replicaLimitMiB))
+	this.wipe, err = r.play(ctx, phase{name: wiped + this.suffix, rate: r.Rate, metered: true, during: r.wipeFollower})
 	r.figures = append(r.figures, atMost("replica MiB around the wipe", r.peakMiB(config.RoleReplica), replicaLimitMiB))
-	r.usage = atPeak
+	r.usage, r.measured, r.rounds = atPeak, this.peak, append(r.rounds, this)
 	return err
 }
 
@@ -63,11 +92,15 @@ func (r *run) wipeFollower(ctx context.Context) error {
 }
 
 func judgeStored(r *run, result *Result) error {
-	result.add(
-		figure("orders stored", result.Audit.Counts.Dispensed+result.Audit.Counts.Rejected),
-		atMost("replica MiB", r.peakMiB(config.RoleReplica), replicaLimitMiB))
-	return errors.Join(judgePeak(r, result),
-		r.addGroup(result, "while the wiped replica returned", r.histories[len(r.histories)-1], inPhase(wiped)))
+	result.add(figure("orders stored", result.Audit.Counts.Dispensed+result.Audit.Counts.Rejected))
+	err := judgePeak(r, result)
+	for _, round := range r.rounds {
+		if round.suffix != "" {
+			err = errors.Join(err, r.addGroup(result, "round "+round.suffix, round.peak, inPhase(measured+round.suffix)))
+		}
+		err = errors.Join(err, r.addGroup(result, "while the wiped replica returned", round.wipe, inPhase(wiped+round.suffix)))
+	}
+	return err
 }
 
 // peakMiB is the most memory that any node of the role had.
