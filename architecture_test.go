@@ -18,18 +18,20 @@ import (
 
 const internal = "unidose/internal/"
 
-// pure has each package that must be deterministic, with those of ours that it may import.
+// pure has each package that must be deterministic, with what it may import
+// beyond pureLibraries.
 var pure = map[string][]string{
 	"fair":      {},
 	"pace":      {},
 	"placement": {"wire"},
+	"prefetch":  {"reflect", "unsafe"},
 	"engine":    {"fair", "placement", "prefetch", "wire"},
 	"pharmacy":  {"engine", "wire"},
 	"replica":   {"engine", "fair", "pace", "placement", "prefetch", "wire"},
 	"shim":      {"pace", "wire"},
 }
 
-// pureLibraries are all else that they may import.
+// pureLibraries are what any of them may import.
 var pureLibraries = strings.Fields(`
 	bytes cmp encoding/binary errors fmt iter maps math math/bits math/rand/v2 slices sort strconv strings time
 	github.com/cespare/xxhash/v2 github.com/segmentio/encoding/json github.com/tidwall/btree

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -93,10 +94,16 @@ func TestAReplicaWithAWipedOrOlderDiskCatchesUp(t *testing.T) {
 	}
 }
 
-func middle(size int) int { return size / 2 }
+func middle(contents []byte) int { return len(contents) / 2 }
+
+// Every write in a file of the log begins with the same stamp, and then its checksum.
+const stampBytes = 8
+
+func inLastWrite(log []byte) int       { return bytes.LastIndex(log, log[:stampBytes]) + stampBytes }
+func inWriteBeforeLast(log []byte) int { return bytes.LastIndex(log, log[:stampBytes]) - 1 }
 
 // flip inverts a byte in each file that matches.
-func flip(t *testing.T, pattern string, at func(size int) int) {
+func flip(t *testing.T, pattern string, at func(contents []byte) int) {
 	t.Helper()
 	paths, err := filepath.Glob(pattern)
 	must(t, err)
@@ -105,7 +112,7 @@ func flip(t *testing.T, pattern string, at func(size int) int) {
 		contents, err := os.ReadFile(path)
 		must(t, err)
 		if len(contents) > 0 {
-			contents[at(len(contents))] ^= 0xff
+			contents[at(contents)] ^= 0xff
 			must(t, os.WriteFile(path, contents, 0o600))
 			flipped++
 		}
@@ -118,15 +125,17 @@ func flip(t *testing.T, pattern string, at func(size int) int) {
 func TestAReplicaWithACorruptedDiskCatchesUp(t *testing.T) {
 	for name, damage := range map[string]struct {
 		pattern string
-		at      func(size int) int
+		at      func(contents []byte) int
+		// noticed is what the replica must then say, which shows that the flip hit its mark.
+		noticed string
 	}{
-		"label":              {"label", middle},
-		"log":                {"log/*.log", middle},
-		"log's kept entries": {"log/*.log", func(size int) int { return max(0, size-4<<10) }},
-		"log's last write":   {"log/*.log", func(size int) int { return size - 1 }},
-		"state tables":       {"state/*.sst", middle},
-		"state WAL":          {"state/*.log", middle},
-		"state manifest":     {"state/MANIFEST-*", middle},
+		"label":              {"label", middle, "its label can't be read"},
+		"log":                {"log/*.log", middle, ""},
+		"log's kept entries": {"log/*.log", inWriteBeforeLast, "entries are missing from the log"},
+		"log's last write":   {"log/*.log", inLastWrite, ""},
+		"state tables":       {"state/*.sst", middle, ""},
+		"state WAL":          {"state/*.log", middle, ""},
+		"state manifest":     {"state/MANIFEST-*", middle, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCell(t, shortLog)
@@ -140,8 +149,15 @@ func TestAReplicaWithACorruptedDiskCatchesUp(t *testing.T) {
 
 			c.kill(victim)
 			flip(t, filepath.Join(c.member(victim).Data, damage.pattern), damage.at)
+			logged := len(c.log(victim))
 			c.restart(victim)
 			traffic.finish()
+			eventually(t, func() error {
+				if !strings.Contains(c.log(victim)[logged:], damage.noticed) {
+					return fmt.Errorf("%s has not said %q", victim, damage.noticed)
+				}
+				return nil
+			})
 			c.proveWhole(victim)
 		})
 	}

@@ -38,6 +38,10 @@ func flipping(text string) func([]byte) []byte {
 	}
 }
 
+func sameEntry(a, b *raftpb.Entry) bool {
+	return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && bytes.Equal(a.Data, b.Data)
+}
+
 func TestATornLastWriteIsDroppedAndTheLogGoesOn(t *testing.T) {
 	d := newDisk(t)
 	d.writeLog(1, 0, 1, 2)
@@ -99,10 +103,7 @@ func TestALogThatIsCutCompactedAndReopenedAtRandomStaysTrueAndSmall(t *testing.T
 			continue
 		}
 		d.reopen()
-		same := func(a, b *raftpb.Entry) bool {
-			return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && bytes.Equal(a.Data, b.Data)
-		}
-		if !d.saved.Head.EqualVT(head) || !slices.EqualFunc(d.saved.Entries, want, same) {
+		if !d.saved.Head.EqualVT(head) || !slices.EqualFunc(d.saved.Entries, want, sameEntry) {
 			t.Fatalf("after write %d, the log came back different, with the head %v", term, d.saved.Head)
 		}
 	}
