@@ -216,3 +216,9 @@ picks the last order that has one. The rule that it tests is unchanged.
 Found by following `docs/cells.md` and the runbook to the letter. A bundle has no token, and `status`, the runbook's first
 command, had no `--token-file`; nor had `order`, and `nodes --json` failed outright. And by reading: after a replica was
 given to another host, `bundle` left its key in the old host's bundle too, though one name must never run twice.
+
+## One hospital's burst got the others a 429
+
+Found in review. Any refusal began an overload, which lowers the queue's limit to 512. So a hospital that had filled its
+own share of 2,048 had every other refused until that was applied. An overload now begins only when the whole queue is
+three quarters full, which takes more than three hospitals, or has stayed long.

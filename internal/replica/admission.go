@@ -32,8 +32,12 @@ func (r *Replica) hasRoom(request *Request) bool {
 	if c.queue(request) == &c.resolving {
 		return c.resolving.Room(request.Group, maxUnapplied)
 	}
-	if !c.unapplied.Room(request.Group, r.unappliedLimit()) {
-		c.overloadedUntil = r.now + overloadMemory
+	if limit := r.unappliedLimit(); !c.unapplied.Room(request.Group, limit) {
+		// One group that has used up its share starts no overload. The lower limit
+		// would then refuse all the others, for a queue that is none of theirs.
+		if limit == maxStanding || c.unapplied.Total() > maxUnapplied*3/4 {
+			c.overloadedUntil = r.now + overloadMemory
+		}
 		return false
 	}
 	return c.waiting.Room(request.Group, maxWaiting)

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,5 +94,21 @@ func TestAFullCellRefusesANewOrderAloneButTakesAResendAndAnotherHospitals(t *tes
 	excess := place("h1", share)
 	if answers := r.Flush().Answers; len(answers) != 1 || answers[0].Request != excess || answers[0].Refusal != engine.Overloaded {
 		t.Errorf("without asking its peers, it answered %+v", answers)
+	}
+}
+
+func TestABurstFromOneHospitalDoesNotGetAnotherRefused(t *testing.T) {
+	c := newCell(t)
+	for _, hospital := range append(slices.Repeat([]string{"loud"}, 3000), "quiet") {
+		c.replicas[1].Submit(&replica.Request{Group: hospital, Command: &wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Group: hospital}}}})
+	}
+	refused := map[string]int{}
+	for _, answer := range c.step(1) {
+		if answer.Refusal == engine.Overloaded {
+			refused[answer.Request.Group]++
+		}
+	}
+	if refused["loud"] != 3000-2048 || refused["quiet"] != 0 {
+		t.Errorf("these were refused: %v", refused)
 	}
 }
