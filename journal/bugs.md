@@ -222,3 +222,8 @@ given to another host, `bundle` left its key in the old host's bundle too, thoug
 Found in review. Any refusal began an overload, which lowers the queue's limit to 512. So a hospital that had filled its
 own share of 2,048 had every other refused until that was applied. An overload now begins only when the whole queue is
 three quarters full, which takes more than three hospitals, or has stayed long.
+
+## The fault that corrupts a disk had begun to miss
+
+Found in review. A new log reserves nine files of zeros, and `chaos` chose among all files and all bytes, so it could
+damage what nothing would ever read. It now chooses among the bytes that have been written.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -83,14 +84,18 @@ func corrupt(s *strike) error {
 	return errors.Join(os.RemoveAll(s.disk(name)), s.start(name))
 }
 
+// writtenBytes leaves out the zeros that a new log reserves. They are most of a
+// young disk, and to damage them would test nothing.
+func writtenBytes(contents []byte) int { return len(bytes.TrimRight(contents, "\x00")) }
+
 func (s *strike) damageFile(disk string) error {
 	var paths []string
 	err := filepath.WalkDir(disk, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
+		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
-		info, err := entry.Info()
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		contents, err := os.ReadFile(path)
+		if writtenBytes(contents) > 0 {
 			paths = append(paths, path)
 		}
 		return err
@@ -103,7 +108,7 @@ func (s *strike) damageFile(disk string) error {
 	if err != nil {
 		return err
 	}
-	at := s.random.IntN(len(contents))
+	at := s.random.IntN(writtenBytes(contents))
 	how := oneOf(s.random, "flipping a bit of", "zeroing a sector of", "truncating", "removing")
 	s.logf("%s %s (byte %d of %d)", how, path, at, len(contents))
 	switch how {
