@@ -14,7 +14,7 @@ import (
 	"unidose/client"
 	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/proving/load"
+	"unidose/internal/operator"
 )
 
 // An operation is a command's work on the deployment named by its first argument.
@@ -42,7 +42,7 @@ func operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deplo
 		if err != nil {
 			return err
 		}
-		replicas, err := load.ConnectAs(deployment, token, 1)
+		replicas, err := operator.Connect(deployment, token, 1)
 		if err != nil {
 			return err
 		}

@@ -4,30 +4,16 @@ import (
 	"unidose/client"
 	"unidose/internal/access"
 	"unidose/internal/config"
-	"unidose/internal/keys"
+	"unidose/internal/operator"
 )
 
-// Connect returns a client for every cell of a deployment, with its token and
-// that many connections to each replica.
+// Connect is operator.Connect with the deployment's own token.
 func Connect(deployment *config.Deployment, connections int) (*client.Client, error) {
 	token, err := access.Token(deployment.Dir)
 	if err != nil {
 		return nil, err
 	}
-	return ConnectAs(deployment, token, connections)
-}
-
-// ConnectAs is Connect with another token.
-func ConnectAs(deployment *config.Deployment, token string, connections int) (*client.Client, error) {
-	trust, err := keys.Trusting(deployment.Dir)
-	if err != nil {
-		return nil, err
-	}
-	options := client.Options{Token: token, TLS: trust, Connections: connections}
-	for _, cell := range deployment.Cells {
-		options.Cells = append(options.Cells, cell.URLs())
-	}
-	return client.New(options)
+	return operator.Connect(deployment, token, connections)
 }
 
 // LogsBySystem returns each system's action logs, one for each region: the file

@@ -1,0 +1,21 @@
+package operator
+
+import (
+	"unidose/client"
+	"unidose/internal/config"
+	"unidose/internal/keys"
+)
+
+// Connect returns a client for every cell of a deployment, with that many
+// connections to each replica.
+func Connect(deployment *config.Deployment, token string, connections int) (*client.Client, error) {
+	trust, err := keys.Trusting(deployment.Dir)
+	if err != nil {
+		return nil, err
+	}
+	options := client.Options{Token: token, TLS: trust, Connections: connections}
+	for _, cell := range deployment.Cells {
+		options.Cells = append(options.Cells, cell.URLs())
+	}
+	return client.New(options)
+}
