@@ -14,9 +14,10 @@ One file for each key decision: the problem, the options with their numbers, and
 | Speed and scale | |
 | --- | --- |
 | [speed](speed.md) | The bottleneck as it moved, from `baseline` on |
+| [polling](polling.md) | One thread polls, and nobody spins |
 | [capacity](capacity.md) | What an order costs the one thread that applies it |
 | [door](door.md) | What HTTP costs, and clients that resend without limit |
-| [speculation](speculation.md) | Built, measured and removed |
+| [speculation](speculation.md), [reserves](reserves.md) | Built, measured and removed |
 | [placement](placement.md), [moves](moves.md) | Who owns a hospital, and how that changes |
 | [scale](scale.md) | What gave first at 130,000 orders/s |
 

@@ -38,6 +38,9 @@ ones up to 25,000, the driver itself was 30 ms or more late. At 14,000/s the who
 faster loop sends more and smaller batches. At 25,000/s it is 0.52 to 0.58 s per 1,000 orders. **Both targets are missed.**
 At the peak, three pairs of runs with one seed showed 5% less CPU, and no clear change in the wait.
 
+Prefetching costs a little assembly, so it was checked again on an idle AMD host. At 18,000/s, p99 was 82, 77 and 62 ms with it,
+and 85, 81 and 82 without, for the same CPU. That is a small gain, and it is the first thing to remove if it gets in the way.
+
 ## Not reading, in place of reading ahead
 
 Four reads in five look for an order id that is not there. Other goroutines could make them while the entry commits,

@@ -27,11 +27,21 @@ of its time was in the kernel. These are virtual machines, where waking an idle 
 **Wrong guess.** We expected the first of these to halve the wait, since it removes some twenty hand-offs an agreement.
 But the hand-offs had also let a replica write to its peers in parallel, and the two effects cancel.
 
-**What is left.** Each of an order's four agreements takes 2.3 ms on the Intel host and 4 ms on the AMD one. There, with
-timers in the code, a commit took 2.2 ms, of which the sync was 1.1 (a bare `fdatasync` with five writers: 0.4 to 0.6).
-With the data in memory, the whole added wait fell only from 20 to 15 ms, so it is the hops and not the disk. The
-driver and the stand-ins alone add 1.5 ms. The target of 6 ms leaves 1.1 ms an agreement, which one sync and five hops
-don't fit into on these machines. Polling in place of sleeping might, at the price of a busy core for every node.
+**Wrong guess.** We then concluded that it was the hops and not the disk, and that little more could be had. A second look,
+with the kernel's profile and counters, found that a third of the wait was the disk, and a third of the CPU still waking.
+
+| change | the peak's p50 / p99 in ms, on the AMD host | |
+| --- | --- | --- |
+| before | 15 / 22 | |
+| [The loop polls its own sockets](polling.md) | 13 / 20 | kept |
+| [The log in plain files that are written over](storage.md) | 11 / 17 | kept |
+| [Checkpoints written in turn](storage.md) | 2 less at p99, in longer runs | kept |
+| [Spinning in place of sleeping](polling.md) | 9 / 19, for half as much CPU again | dropped |
+
+**What is left.** With timers in the code, in µs on the Intel and the AMD host: a hop between nodes takes 60 to 95 and 150 to
+220, a sync 280 and 410, and a whole commit 700 and 1,260. An agreement is a commit and three more hops, and the driver and
+the stand-ins add 0.8 and 1.4 ms an order by themselves. The target of 6 ms just fits the first host. On the second it does
+not, even with the data in memory, where p50 is 8.
 
 ## Across zones, the cost is hops and packets
 
@@ -42,8 +52,10 @@ a second there, and spacing cuts that to 500. The same build gave 37 ms at p50 i
 109 with the leader on the slowest machine, so only alternating runs mean anything. Spacing that ignores the first
 2 ms of the commit time gave p99 77 to 82 ms against 62 to 72, so it now becomes complete at 4 ms.
 
+Polling, the new log and [two more threads](polling.md) then took p50 from 69 and 76 ms to 51 and 54, on a slow set of machines
+whose idle cell added 35. Twice as many messages in flight were worse, and half as many no better. Sending to
+[only two followers at once](reserves.md) gained nothing.
+
 ## At capacity, the cost is one thread
 
-That has [a file of its own](capacity.md).
-
-The [front door](door.md) has what HTTP costs, and what happens over capacity.
+That has [a file of its own](capacity.md). The [front door](door.md) has what HTTP costs, and what happens over capacity.
