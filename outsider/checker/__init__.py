@@ -18,6 +18,7 @@ RULES = {
     "fresh-records": reads.fresh_records,
     "fresh-doses": reads.fresh_doses,
     "no-guess": failures.no_guess,
+    "serves": failures.serves,
     "fair-failure": failures.fair_failure,
 }
 

@@ -53,6 +53,9 @@ def refusals(evidence):
                 yield f"{order}: a good request was refused: {attempt}"
             elif claim.state == "taken" and (not order.record or order.is_(attempt["request"])):
                 yield f"{order}: was called taken, by no other order: {attempt}"
+    for attempt in evidence.attempts:
+        if attempt["op"] == "doses" and attempt["http"] not in (0, 200, 307, 429, 503):
+            yield f"a good read was refused: {attempt}"
 
 
 def finishes(evidence):

@@ -1,5 +1,6 @@
 """Out of reach means delayed or refused, and an order fails only for a cause that the contract permits."""
 
+import itertools
 from collections import defaultdict
 
 from .evidence import rank
@@ -7,6 +8,8 @@ from .record import SYSTEMS
 
 # A fault excuses failures for this long after it was mended.
 HEALING_US = 5 * 10**6
+# A cell that ends no order for this long is not serving.
+STALL_US = 5 * 10**6
 
 
 def no_guess(evidence):
@@ -22,6 +25,17 @@ def no_guess(evidence):
             if (order.record["cell"] == outage["cell"] and outage["start_us"] + evidence.skew_us < order.sent_us
                     and order.admitted_us < outage["end_us"] - evidence.skew_us):
                 yield f"{order}: admitted without a majority"
+
+
+def serves(evidence):
+    """While three trusted replicas reach each other, new orders keep being acknowledged."""
+    for span in (fault["three_up"] for fault in evidence.faults if "three_up" in fault):
+        ends = sorted(order.ended_us for order in evidence.ended
+                      if order.record["cell"] == span["cell"] and order.record["state"] != "failed"
+                      and span["start_us"] < order.sent_us and order.ended_us < span["end_us"])
+        for since_us, until_us in itertools.pairwise([span["start_us"], *ends, span["end_us"]]):
+            if until_us - since_us > STALL_US:
+                yield f"cell {span['cell']} had a majority, but acknowledged no new order from {since_us} to {until_us}"
 
 
 def fair_failure(evidence):

@@ -93,6 +93,11 @@ def resend_called_taken(_, evidence):
     _claim(evidence, "json", "order", "dispensed")[1].attempt.update(http=422, body={"detail": "taken"})
 
 
+@breaks("refusals")
+def patient_not_found(record, evidence):
+    _later(record, _order(evidence), op="doses", http=404)
+
+
 @breaks("finishes")
 def order_left_waiting(record, evidence):
     request = _order(evidence).sendings[0].attempt["request"] | {"order_id": "stuck"}
@@ -156,6 +161,13 @@ def served_without_a_majority(record, evidence):
     order = _order(evidence)
     outage = {"cell": order.record["cell"], "start_us": order.sent_us - 10**6, "end_us": order.ended_us + 10**6}
     record.faults.append(outage | {"excuses": [], "outage": outage})
+
+
+@breaks("serves")
+def stalled_by_a_minority(record, evidence):
+    last_us = max(attempt["end_us"] for attempt in record.attempts)
+    span = {"cell": _order(evidence).record["cell"], "start_us": last_us - 10**7, "end_us": last_us + 6 * 10**6}
+    record.faults.append(span | {"excuses": [], "three_up": span})
 
 
 @breaks("fair-failure")

@@ -32,7 +32,7 @@ class Faults:
             self._reconcile(systems)
         self._journal.write(**self._line, end_us=now_us())
 
-    def crash(self, count, damage="keep"):
+    def crash(self, count, damage="keep", more_s="0"):
         """Kills the leader and count - 1 others. Up to two come back with the damage done to their disks."""
         victims = self._replicas()[:int(count)]
         self._prepare(damage, victims[:2])
@@ -40,6 +40,19 @@ class Faults:
         with self._outage(victims):
             self._damage(damage, victims[:2])
             self._linger()
+            time.sleep(float(more_s))
+        self._machine.start(*victims)
+
+    def relapse(self, count, damage="keep"):
+        """Crashes replicas, and then again and again while they start and catch up."""
+        victims = self._replicas()[:int(count)]
+        self._machine.kill(*victims)
+        with self._outage(victims):
+            self._damage(damage, victims[:2])
+        for _ in range(5):
+            self._machine.start(*victims)
+            time.sleep(self._random.uniform(0.05, 1.5))
+            self._machine.kill(*victims)
         self._machine.start(*victims)
 
     def freeze(self, count, whom="leader", more_s="0"):
@@ -145,13 +158,15 @@ class Faults:
 
     @contextlib.contextmanager
     def _outage(self, victims):
-        """Notes a time all through which a cell certainly had no trusted majority."""
+        """Notes a time all through which a cell certainly had no trusted majority, or certainly had one."""
         start_us = now_us() + 50_000  # A signal is delivered after kill(2) returns.
         yield
+        span = {"cell": self._deployment.nodes[victims[0]]["cell"], "start_us": start_us, "end_us": now_us()}
         if len(victims) > 2:
             self._line["excuses"].append("majority")
-            self._line["outage"] = {"cell": self._deployment.nodes[victims[0]]["cell"],
-                                    "start_us": start_us, "end_us": now_us()}
+            self._line["outage"] = span
+        else:
+            self._line["three_up"] = span
 
     def _excuse(self, system):
         self._line["excuses"] = SYSTEMS[:] if system == "all" else [system]

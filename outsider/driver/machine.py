@@ -7,6 +7,8 @@ import time
 from pathlib import Path
 
 READY_WITHIN_S = 60
+# No fault here damages a file or a replica's memory, so no node has cause to say these words of the runbook's.
+ALARMS = ["setting the disk aside", "was outvoted"]
 
 
 class Machine:
@@ -64,6 +66,12 @@ class Machine:
             time.sleep(0.1)
         if ended := [name for name, process in self._processes.items() if process.poll() is not None]:
             raise RuntimeError(f"{ended} ended unasked")
+
+    def check_logs(self):
+        for name in self.deployment.nodes:
+            for line in (self.deployment.folder / f"{name}.log").read_text().splitlines():
+                if any(alarm in line for alarm in ALARMS):
+                    raise RuntimeError(f"{name} said: {line}")
 
     def shut_down(self):
         self.kill(*self._processes)

@@ -9,8 +9,11 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from .crowd import Crowd
 from .deployment import Deployment
 from .faults import Faults
+from .flood import flood
+from .latecomer import latecomer
 from .machine import Machine
 from .record import write_export, write_setup
 from .ward import Ward
@@ -24,6 +27,8 @@ class Scenario:
     rate: int = 300  # Of `unidose load`, in the background.
     init: list = field(default_factory=list)
     settings: dict = field(default_factory=dict)
+    crowd: list = field(default_factory=list)  # Clients beside the ward and the load.
+    calm_s: float = 0  # Of traffic before the first fault.
 
 
 # A short deadline lets orders fail within a short fault. Where none may fail, the default stands.
@@ -45,6 +50,13 @@ SCENARIOS = {
                        "move a", "freeze 1", "move b leaders"], init=["--cells", "2"]),
     "peak": Scenario(["crash 1", "crash 2 wipe", "freeze 1", "shim cabinet wipe leader", "restart cabinet",
                       "blackout rollback"], rate=3000),
+    # By the first fault the log has begun to use its files again. A replica that is away for 12 s needs a snapshot.
+    "aged": Scenario(["crash 5", "freeze 2 leader 11", "crash 2 wipe", "blackout", "crash 1 keep 11",
+                      "relapse 2 wipe", "crash 2 rollback", "relapse 5", "blackout wipe"],
+                     rate=3000, crowd=[latecomer], calm_s=20),
+    "flood": Scenario(["crash 1", "freeze 1 leader 5", "crash 2 wipe", "freeze 3 followers 3",
+                       "shim cabinet wipe leader", "blackout"],
+                      settings={"max_in_flight": 2048}, crowd=[flood, latecomer]),
 }
 
 
@@ -58,6 +70,7 @@ def play(scenario, binary, folder, seed):
         machine.await_ready()
         _attack(scenario, machine, record, seed)
         write_export(deployment, record)
+        machine.check_logs()
     finally:
         machine.shut_down()
         for log in (deployment.folder / "data").glob("standin-*/*.jsonl"):
@@ -70,10 +83,13 @@ def _attack(scenario, machine, record, seed):
     ward, faults = Ward(deployment, record, WARD_RATE, seed), Faults(machine, record, seed)
     argv = [deployment.binary, "load", deployment.folder, "--rate", str(scenario.rate), "--duration", "1h",
             "--until-eof", "--seed", str(seed), "--history", record / "history-load.jsonl"]
+    crowd = Crowd(scenario.crowd, deployment, record)
+    crowd.start()
     with open(deployment.folder / "load.log", "w") as log, \
             subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=log, stderr=log) as load:
         ward.start()
         try:
+            time.sleep(scenario.calm_s)
             for fault in scenario.faults:
                 time.sleep(1.5)
                 faults.inject(fault)
@@ -83,7 +99,10 @@ def _attack(scenario, machine, record, seed):
             raise
         finally:
             load.stdin.close()
-            ward.finish()
+            try:
+                crowd.finish()
+            finally:
+                ward.finish()
 
 
 def _deploy(scenario, binary, folder):
