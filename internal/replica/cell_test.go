@@ -22,6 +22,8 @@ type cell struct {
 	now      time.Duration
 	// stopped has why each replica that has stopped did so.
 	stopped [replica.Size + 1]error
+	// stuck says whose disk finishes no write, and writing who waits for one.
+	stuck, writing [replica.Size + 1]bool
 }
 
 func newCell(t *testing.T) *cell {
@@ -67,7 +69,8 @@ func (c *cell) step(id uint64) []replica.Answer {
 			c.replicas[out.To].FromPeer(id, message)
 		}
 	}
-	if effects.Log != nil {
+	if c.writing[id] = c.writing[id] || effects.Log != nil; c.writing[id] && !c.stuck[id] {
+		c.writing[id] = false
 		r.LogWritten()
 	}
 	for range effects.Checkpoints {

@@ -15,10 +15,6 @@ const (
 	// among them, which are tried again after every entry.
 	maxWaiting = 1 << 16
 	maxReading = 1024
-	// A replica sends clients elsewhere once it has applied no tick for
-	// stallElections, or is maxTicksBehind a peer.
-	stallElections = 3
-	maxTicksBehind = 10
 )
 
 // Request is a client's. It has a Command or a Read, and gets exactly one Answer.
@@ -60,8 +56,9 @@ type clients struct {
 	// resolving is unapplied for resolutions.
 	resolving fair.Share
 	// watching has the requests that wait for the task at each position to end.
-	watching map[uint64][]*Request
-	reading  []*Request
+	watching    map[uint64][]*Request
+	reading     []*Request
+	crawlsUntil time.Duration
 	// shortAt is when few requests last waited for their entry. The replica counts
 	// as overloaded before overloadedUntil.
 	shortAt, overloadedUntil time.Duration
@@ -171,26 +168,6 @@ func (r *Replica) tryRead(request *Request) (answered bool) {
 	}
 	r.answer(answer)
 	return true
-}
-
-func (r *Replica) serving() bool {
-	return r.trust.trusted && r.now < r.applier.freshUntil && !r.behind()
-}
-
-func (r *Replica) behind() bool {
-	for _, peer := range r.heard() {
-		if peer.pulse.Ticks > r.engine.Ticks()+maxTicksBehind {
-			return true
-		}
-	}
-	return false
-}
-
-// serveClients keeps nobody waiting at a replica that is getting nowhere.
-func (r *Replica) serveClients() {
-	if !r.serving() {
-		r.cancelAll()
-	}
 }
 
 func (r *Replica) cancelAll() {

@@ -1,0 +1,50 @@
+package replica
+
+const (
+	// A replica sends clients elsewhere once it has applied no tick for
+	// stallElections, or is maxTicksBehind a peer.
+	stallElections = 3
+	maxTicksBehind = 10
+	// crawlElections outlasts the quicker syncs between a crawling disk's slow ones.
+	crawlElections = 5
+)
+
+func (r *Replica) serving() bool {
+	return r.trust.trusted && r.now < r.applier.freshUntil && !r.behind() && !r.crawling()
+}
+
+// crawling reports whether this follower's disk has lately been far slower than the
+// others'. The leader sends it entries only as fast as it syncs them, so its clients
+// are better off elsewhere. A leader never crawls: it hands over first.
+func (r *Replica) crawling() bool { return r.now < r.clients.crawlsUntil && !r.leading() }
+
+// watchDisk needs the cell to have gone on without us, since a stall that all share
+// is no reason to send anyone away.
+func (r *Replica) watchDisk() {
+	write := r.log.writing
+	if write == nil || r.now-write.since <= r.Election {
+		return
+	}
+	for _, peer := range r.heard() {
+		if peer.pulse.Ticks > write.ticks+uint64(r.Election/TickInterval) {
+			r.clients.crawlsUntil = r.now + crawlElections*r.Election
+		}
+	}
+}
+
+func (r *Replica) behind() bool {
+	for _, peer := range r.heard() {
+		if peer.pulse.Ticks > r.engine.Ticks()+maxTicksBehind {
+			return true
+		}
+	}
+	return false
+}
+
+// serveClients keeps nobody waiting at a replica that is getting nowhere.
+func (r *Replica) serveClients() {
+	r.watchDisk()
+	if !r.serving() {
+		r.cancelAll()
+	}
+}
