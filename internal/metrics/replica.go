@@ -21,6 +21,8 @@ func replicaUnready(v *vitals.Vitals) string {
 		return ""
 	case !v.Trusted:
 		return "suspect: waiting for three trusted peers, or all four, to catch it up"
+	case v.Crawling:
+		return "its disk is far slower than its peers'"
 	case v.Role == replica.Recovering:
 		return "catching up with its peers"
 	}

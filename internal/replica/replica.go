@@ -198,7 +198,9 @@ const (
 type Status struct {
 	Role string
 	// Serving says whether it would take an order now.
-	Serving       bool
+	Serving bool
+	// Crawling says that it would not, because its disk is far slower than its peers'.
+	Crawling      bool
 	Trusted       bool
 	Term, Applied uint64
 	// Leader is the id of the leader, or zero.
@@ -208,7 +210,7 @@ type Status struct {
 // Status returns the replica's own view.
 func (r *Replica) Status() Status {
 	status := Status{
-		Role: Follower, Serving: r.serving(), Trusted: r.trust.trusted,
+		Role: Follower, Serving: r.serving(), Crawling: r.crawling(), Trusted: r.trust.trusted,
 		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead,
 	}
 	if !r.trust.trusted || r.behind() {

@@ -13,7 +13,7 @@ func TestAReplicaWhoseDiskCrawlsSendsClientsElsewhereUntilItRecovers(t *testing.
 		c.stuck[id] = true
 		c.run(800 * time.Millisecond)
 		for other := uint64(1); other <= replica.Size; other++ {
-			if status := c.replicas[other].Status(); status.Serving == (other == id) {
+			if status := c.replicas[other].Status(); status.Serving == (other == id) || status.Crawling != (other == id) {
 				t.Errorf("with the disk of %d stuck, replica %d has %+v", id, other, status)
 			}
 		}
