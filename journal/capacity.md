@@ -46,8 +46,8 @@ and 85, 81 and 82 without, for the same CPU. That is a small gain, and it is the
 Four reads in five look for an order id that is not there. Other goroutines could make them while the entry commits,
 but that spends the same CPU, and wakes more threads. A Bloom filter spends one cache miss. It is built by a scan after
 each start or snapshot, 25 ms of it for each checkpoint, and until then Pebble is asked. With 14 million orders in a store
-on its own, a new id took 2.6 µs in place of 13.7. The row `stored` was not run again, and at 3,000 orders/s such reads
-were only about 5% of the loop's time, so they may not be what raises its p99.
+on its own, a new id took 2.6 µs in place of 13.7. The row `stored` has since gone from a p99 of 39 ms to about 12, but the log
+and the checkpoints changed too, and at 3,000 orders/s such reads were only about 5% of the loop's time.
 
 ## Wrong guesses
 

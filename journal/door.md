@@ -78,5 +78,5 @@ and the [driver's collections](driver.md). Only the runs at 18,000 and 26,000 we
 With the leader's disk crawling, it refused 110 orders that the others would have taken, and they waited out
 `Retry-After`'s second. The client now puts a request's first 429 to one other replica at once. It may do so 1,000 times,
 and then once for every ten answers, so a full cell gets a tenth more attempts at most. It does not shun the replica,
-since in an overload that would drive all orders at whichever had not refused yet. That is tested against fake replicas;
-the run with the slow disk has not been repeated.
+since in an overload that would drive all orders at whichever had not refused yet. That alone left 1.2 s:
+the [cause](speed.md) was in the replica.

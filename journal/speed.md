@@ -56,6 +56,21 @@ Polling, the new log and [two more threads](polling.md) then took p50 from 69 an
 whose idle cell added 35. Twice as many messages in flight were worse, and half as many no better. Sending to
 [only two followers at once](reserves.md) gained nothing.
 
+**Not explained.** Some runs have a few slow seconds, in both builds. We suspected lost packets, but in one such run no
+machine's TCP had a timeout.
+
+## After a failover, the cost was a follower's slow disk
+
+A leader with a crawling disk handed over in time, and yet the longest wait was 1.2 s. Its log showed why: as a follower it
+kept taking orders, got its entries late, and after six seconds stopped applying them, with eight checkpoints unwritten.
+
+| | max added, ms | |
+| --- | --- | --- |
+| The client puts a 429 to a second replica | 1,167, 1,196, 1,206 | kept, but it was not the cause |
+| A follower whose sync is stuck while the cell goes on answers 503 | 386, 308, 339 | kept |
+
+More room for late entries and checkpoints would only have put it off, since that disk can't take the peak's writes at all.
+
 ## At capacity, the cost is one thread
 
 That has [a file of its own](capacity.md). The [front door](door.md) has what HTTP costs, and what happens over capacity.
