@@ -227,3 +227,9 @@ three quarters full, which takes more than three hospitals, or has stayed long.
 
 Found in review. A new log reserves nine files of zeros, and `chaos` chose among all files and all bytes, so it could
 damage what nothing would ever read. It now chooses among the bytes that have been written.
+
+## The simulator blamed a cell for probes that never reached it
+
+Found by seed 221007817179385, one of 100,000. With two replicas left broken and a window of one second, five probes in a row
+spent that second at the broken two, and were then rightly refused as too old. The demand was wrong, and not the cell. Probes
+now go only to the replicas that were healed, so each of the five tries is a real one.

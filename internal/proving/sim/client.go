@@ -2,6 +2,7 @@ package sim
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -97,6 +98,8 @@ func (w *world) decodeRecord(encoded []byte) *pharmacy.Record {
 type order struct {
 	history.Request
 	cell *cell
+	// avoids has the replicas that its client never places it at.
+	avoids []*replicaNode
 	// status is that of the latest attempt, and record the latest up to the final one.
 	status int
 	record *pharmacy.Record
@@ -165,7 +168,8 @@ func (w *world) respondToPut(o *order, answer *replica.Answer) (status int, body
 
 // place resends the order, to any replica, until it is final.
 func (w *world) place(o *order) {
-	w.put(o, oneOf(w.random, o.cell.replicas...), w.patience(), func() {
+	replicas := slices.DeleteFunc(slices.Clone(o.cell.replicas), func(r *replicaNode) bool { return slices.Contains(o.avoids, r) })
+	w.put(o, oneOf(w.random, replicas...), w.patience(), func() {
 		if !o.final {
 			w.after(w.between(20*ms, 600*ms), func() { w.place(o) })
 		}

@@ -18,12 +18,14 @@ const recoveryLimit = 60 * time.Second
 // finish heals the world, demands progress, and audits the run.
 func (w *world) finish() {
 	w.attendToDoubts()
-	if w.setup.healThreeFirst && w.healThree() {
-		w.reached["progress demanded of three replicas"]++
-		w.demandService(w.unfinished)
+	if w.setup.healThreeFirst {
+		if left := w.healThree(); left != nil {
+			w.reached["progress demanded of three replicas"]++
+			w.demandService(w.unfinished, left)
+		}
 	}
 	w.healAll()
-	w.demandService(w.unrest)
+	w.demandService(w.unrest, nil)
 	w.demandMoves()
 	for _, o := range w.orders {
 		w.get(o, oneOf(w.random, o.cell.replicas...))
@@ -93,13 +95,15 @@ func (r *replicaNode) unrest() string {
 // demandService wants each cell to finish its work, and then dispense an order that
 // needs every system: failing all orders would also finish them. The first tries
 // may still meet what the storm left behind, such as an epoch whose shim is dead.
-func (w *world) demandService(pending func() string) {
+// None goes to a broken replica, where it could rightly grow too old to be admitted.
+func (w *world) demandService(pending func() string, broken []*replicaNode) {
 	const tries = 5
 	w.demandNo(pending)
 	for _, hospital := range w.probed() {
 		for try := 1; w.err == nil; try++ {
 			name := fmt.Sprint("probe", len(w.orders))
 			probe := w.newOrder(hospital, name, name, controlledDrug)
+			probe.avoids = broken
 			w.place(probe)
 			w.demandNo(pending)
 			if probe.record != nil && probe.record.State == pharmacy.Dispensed {

@@ -17,12 +17,12 @@ func (w *world) healAll() {
 // healThree heals all but two replicas of each cell, whose faults stay as they are
 // for good. The contract says that three trusted replicas are enough, so it does
 // nothing unless each cell has three, or three whose markers will make them so.
-func (w *world) healThree() (healed bool) {
-	var left []*replicaNode
+// It returns those that it has left.
+func (w *world) healThree() (left []*replicaNode) {
 	for _, c := range w.cells {
 		fit := slices.DeleteFunc(shuffled(w.random, c.replicas), func(r *replicaNode) bool { return r.marker == nil || r.diskLost })
 		if len(fit) <= replica.Size/2 {
-			return false
+			return nil
 		}
 		three := fit[:replica.Size/2+1]
 		left = append(left, slices.DeleteFunc(slices.Clone(c.replicas), func(r *replicaNode) bool { return slices.Contains(three, r) })...)
@@ -35,7 +35,7 @@ func (w *world) healThree() (healed bool) {
 		}
 	}
 	w.heal(healing)
-	return true
+	return left
 }
 
 // heal undoes the faults of the processes, and of the links among them.
