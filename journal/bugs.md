@@ -233,3 +233,8 @@ damage what nothing would ever read. It now chooses among the bytes that have be
 Found by seed 221007817179385, one of 100,000. With two replicas left broken and a window of one second, five probes in a row
 spent that second at the broken two, and were then rightly refused as too old. The demand was wrong, and not the cell. Probes
 now go only to the replicas that were healed, so each of the five tries is a real one.
+
+## Disks that were all slow sent every follower's clients away
+
+Found in review, a quarter of an hour after ce28215 brought it in. A follower took its disk to crawl if the cell's ticks had
+moved on during one sync, but they do that too when every sync is slow. It now needs three peers that say their disks are quick.

@@ -42,6 +42,8 @@ type log struct {
 	// held waits for the next write, and writing.held for the one under way.
 	held    []*raftpb.Message
 	writing *write
+	// lastSync is how long the write before that took.
+	lastSync time.Duration
 }
 
 type write struct {
@@ -196,6 +198,7 @@ func (r *Replica) writeLog() {
 // LogWritten says that the LogWrite is synced and its marker is in place.
 func (r *Replica) LogWritten() {
 	held := r.log.writing.held
+	r.log.lastSync = r.now - r.log.writing.since
 	r.log.writing = nil
 	r.release(held)
 }

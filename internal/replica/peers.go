@@ -130,7 +130,7 @@ func (r *Replica) pulse() {
 			ClockMs: r.clockUS / 1000, Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
 			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(),
-			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
+			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach, QuickDisk: r.quickDisk(),
 		}
 	}
 }

@@ -13,25 +13,6 @@ func (r *Replica) serving() bool {
 	return r.trust.trusted && r.now < r.applier.freshUntil && !r.behind() && !r.crawling()
 }
 
-// crawling reports whether this follower's disk has lately been far slower than the
-// others'. The leader sends it entries only as fast as it syncs them, so its clients
-// are better off elsewhere. A leader never crawls: it hands over first.
-func (r *Replica) crawling() bool { return r.now < r.clients.crawlsUntil && !r.leading() }
-
-// watchDisk needs the cell to have gone on without us, since a stall that all share
-// is no reason to send anyone away.
-func (r *Replica) watchDisk() {
-	write := r.log.writing
-	if write == nil || r.now-write.since <= r.Election {
-		return
-	}
-	for _, peer := range r.heard() {
-		if peer.pulse.Ticks > write.ticks+uint64(r.Election/TickInterval) {
-			r.clients.crawlsUntil = r.now + crawlElections*r.Election
-		}
-	}
-}
-
 func (r *Replica) behind() bool {
 	for _, peer := range r.heard() {
 		if peer.pulse.Ticks > r.engine.Ticks()+maxTicksBehind {
@@ -39,6 +20,36 @@ func (r *Replica) behind() bool {
 		}
 	}
 	return false
+}
+
+// crawling reports whether this follower's disk has lately been far slower than the
+// others'. The leader sends it entries only as fast as it syncs them, so its clients
+// are better off elsewhere. A leader never crawls: it hands over first.
+func (r *Replica) crawling() bool { return r.now < r.clients.crawlsUntil && !r.leading() }
+
+// watchDisk needs three quick peers to have gone on without us. Slowness that all
+// share is no reason to send anyone away, and three replicas must be left to serve.
+func (r *Replica) watchDisk() {
+	write, quick := r.log.writing, 0
+	if write == nil || r.now-write.since <= r.Election {
+		return
+	}
+	for _, peer := range r.heard() {
+		if pulse := peer.pulse; pulse.Trusted && pulse.QuickDisk && pulse.Ticks > write.ticks+uint64(r.Election/TickInterval) {
+			quick++
+		}
+	}
+	if quick >= quorum {
+		r.clients.crawlsUntil = r.now + crawlElections*r.Election
+	}
+}
+
+func (r *Replica) quickDisk() bool {
+	longest := r.log.lastSync
+	if write := r.log.writing; write != nil {
+		longest = max(longest, r.now-write.since)
+	}
+	return longest < r.Election/4 && !r.crawling()
 }
 
 // serveClients keeps nobody waiting at a replica that is getting nowhere.

@@ -128,7 +128,9 @@ type Pulse struct {
 	// The shims that the sender hears and is heard by.
 	Shims uint32 `protobuf:"varint,14,opt,name=shims,proto3" json:"shims,omitempty"`
 	// How well the sender is placed to lead.
-	Reach         uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
+	Reach uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
+	// The sender's syncs are quick, and it is not crawling.
+	QuickDisk     bool `protobuf:"varint,16,opt,name=quick_disk,json=quickDisk,proto3" json:"quick_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *Pulse) GetReach() uint32 {
 		return x.Reach
 	}
 	return 0
+}
+
+func (x *Pulse) GetQuickDisk() bool {
+	if x != nil {
+		return x.QuickDisk
+	}
+	return false
 }
 
 type Digest struct {
@@ -725,7 +734,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bfor_life\x18\x02 \x01(\x06R\aforLife\x12\x12\n" +
 	"\x04raft\x18\x03 \x03(\fR\x04raft\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12$\n" +
-	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\"\xaa\x03\n" +
+	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\"\xc9\x03\n" +
 	"\x05Pulse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
@@ -743,7 +752,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x05ticks\x18\f \x01(\x04R\x05ticks\x12\x1b\n" +
 	"\thears_you\x18\r \x01(\bR\bhearsYou\x12\x14\n" +
 	"\x05shims\x18\x0e \x01(\rR\x05shims\x12\x14\n" +
-	"\x05reach\x18\x0f \x01(\rR\x05reach\"4\n" +
+	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x1d\n" +
+	"\n" +
+	"quick_disk\x18\x10 \x01(\bR\tquickDisk\"4\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value\"#\n" +
