@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import logging
 import random
 import secrets
 import time
@@ -17,6 +18,7 @@ TIMEOUTS_S = [15] * 18 + [0.2, 0.002]
 
 
 def flood(deployment, replica, _folder, history, stopping):
+    logging.getLogger("asyncio").setLevel(logging.ERROR)  # It warns of every write to a replica that was killed.
     asyncio.run(_Flood(deployment, replica, history).run(stopping))
 
 

@@ -50,10 +50,13 @@ SCENARIOS = {
                        "move a", "freeze 1", "move b leaders"], init=["--cells", "2"]),
     "peak": Scenario(["crash 1", "crash 2 wipe", "freeze 1", "shim cabinet wipe leader", "restart cabinet",
                       "blackout rollback"], rate=3000),
-    # By the first fault the log has begun to use its files again. A replica that is away for 12 s needs a snapshot.
+    # By the first fault the log has begun to use its files again.
     "aged": Scenario(["crash 5", "freeze 2 leader 11", "crash 2 wipe", "blackout", "crash 1 keep 11",
                       "relapse 2 wipe", "crash 2 rollback", "relapse 5", "blackout wipe"],
                      rate=3000, crowd=[latecomer], calm_s=20),
+    # So little log is kept that a replica which was only paused gets a snapshot, in place of the state that it has.
+    "snapshots": Scenario(["freeze 2 leader 6", "freeze 2 followers 6", "crash 2 keep 2"], rate=3000,
+                          settings={"keep_log_bytes": 1 << 20}, crowd=[latecomer]),
     "flood": Scenario(["crash 1", "freeze 1 leader 5", "crash 2 wipe", "freeze 3 followers 3",
                        "shim cabinet wipe leader", "blackout"],
                       settings={"max_in_flight": 2048}, crowd=[flood, latecomer]),
