@@ -39,6 +39,9 @@ Timers in the code showed all five replicas stalling together once a second: 2 m
 3 to 5 ms while it was written. They still take it together, for the digest, but write it 200 ms apart. The peak's p99
 fell from 21.0, 15.8 and 19.1 ms to 17.2, 14.5 and 16.8. Turning the garbage collector off gained nothing.
 
+**Not explained.** Two runs of the peak on one host stalled for about 200 ms, and six runs with timers on another did not.
+The first suspect is Pebble's flush, which all five replicas make in the same second, twice in such a run, on one shared disk.
+
 ## Damage
 
 **Wrong guess.** We took Pebble to notice any damage. It takes a damaged end of its manifest for a torn write, and
