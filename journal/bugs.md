@@ -238,3 +238,9 @@ now go only to the replicas that were healed, so each of the five tries is a rea
 
 Found in review, a quarter of an hour after ce28215 brought it in. A follower took its disk to crawl if the cell's ticks had
 moved on during one sync, but they do that too when every sync is slow. It now needs three peers that say their disks are quick.
+
+## A full cell failed orders just after a reboot of all five
+
+Found by `outsider/run --seed 933680224`, in `flood`: 75 orders failed as `billing_unavailable`, though nothing had touched billing.
+A cell's own outage closes every epoch for a moment, and a third of its room was waiting for billing, so those were shed at once.
+Orders are now shed only when a system has been out of reach for 30 ticks. The engine's test had demanded that it be at once.

@@ -64,13 +64,26 @@ func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
 		b.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1}}})
 	}
 
+	b.tick(100)
 	for range 18 {
 		if record := b.order(); record.State != pharmacy.Pending {
 			t.Fatalf("with billing merely busy, order %d is %s: %s", b.orders, record.State, record.Reason)
 		}
 	}
 	b.apply(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "billing", Number: 1, Owner: 1}}})
+	b.tick(29)
+	if record := b.order(); record.State != pharmacy.Pending {
+		t.Errorf("with billing closed for under three seconds, the next order is %s: %s", record.State, record.Reason)
+	}
+	b.tick(1)
 	if record := b.order(); record.Reason != "billing_unavailable" {
-		t.Errorf("with billing closed, the next order is %s: %s", record.State, record.Reason)
+		t.Errorf("with billing closed for three seconds, the next order is %s: %s", record.State, record.Reason)
+	}
+}
+
+func (b *backlog) tick(times int) {
+	for range times {
+		b.Begin(&wire.Entry{TickMs: 1})
+		b.End()
 	}
 }

@@ -26,6 +26,13 @@ func (e *Engine) window() int { return max(1, int(e.state.Settings.GetMaxInFligh
 
 func (s *system) outOfReach() bool { return !s.Open || s.Probation && s.awaited > 0 }
 
+// awayTicks is long enough for a shim to open a new epoch once its cell is back.
+const awayTicks = 30
+
+// away reports whether the system has been out of reach for longer than that. A
+// moment of it may be only the cell's own outage, which closes every epoch.
+func (e *Engine) away(s *system) bool { return s.outOfReach() && e.state.Ticks >= s.LostTick+awayTicks }
+
 func (e *Engine) hasRoom(s *system) bool {
 	return !s.outOfReach() && s.awaited < e.window() && len(s.Stream) < e.window()
 }
@@ -49,7 +56,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	e.shut(system, true)
 	system.Epoch = &wire.Epoch{
 		Number: open.Number, Owner: open.Owner, Shim: open.Shim, Open: true,
-		Ordered: open.Ordered, Settle: open.Settle, Probation: open.Probation,
+		Ordered: open.Ordered, Settle: open.Settle, Probation: open.Probation, LostTick: system.LostTick,
 	}
 	for task := range e.tasks.all() {
 		call := &task.calls[system.index]
@@ -89,6 +96,9 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 func (e *Engine) shut(system *system, doubt bool) {
 	if !system.Open {
 		return
+	}
+	if !system.Probation {
+		system.LostTick = e.state.Ticks
 	}
 	system.Open, system.Stream = false, nil
 	for task := range e.tasks.all() {

@@ -41,7 +41,7 @@ func (t *Task) Need(system int, needed bool) {
 	// Those who wait for one system must not fill the cell, or tasks that need
 	// none of it would be refused too. But one that is merely busy, as after a
 	// stall somewhere else, is within reach and fails nobody.
-	if call.system.outOfReach() && call.system.needed > int(t.engine.state.Settings.MaxInFlight)/3 {
+	if t.engine.away(call.system) && call.system.needed > int(t.engine.state.Settings.MaxInFlight)/3 {
 		t.hopeless = call.system
 	}
 }

@@ -291,8 +291,10 @@ type Epoch struct {
 	Settle    bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
 	Probation bool                   `protobuf:"varint,7,opt,name=probation,proto3" json:"probation,omitempty"`
 	// The votes that the shim may still need: stream[0] has number forwarded+1.
-	Forwarded     uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	Stream        []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
+	Forwarded uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Stream    []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
+	// The count of ticks when the system last went out of reach.
+	LostTick      uint64 `protobuf:"varint,10,opt,name=lost_tick,json=lostTick,proto3" json:"lost_tick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *Epoch) GetStream() []*Vote {
 		return x.Stream
 	}
 	return nil
+}
+
+func (x *Epoch) GetLostTick() uint64 {
+	if x != nil {
+		return x.LostTick
+	}
+	return 0
 }
 
 // Vote asks a shim to send a call, or, with no request, to settle it.
@@ -1105,7 +1114,7 @@ const file_state_proto_rawDesc = "" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12&\n" +
 	"\x06epochs\x18\b \x03(\v2\x0e.unidose.EpochR\x06epochs\x12#\n" +
 	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12&\n" +
-	"\x06groups\x18\f \x03(\v2\x0e.unidose.GroupR\x06groups\"\xf2\x01\n" +
+	"\x06groups\x18\f \x03(\v2\x0e.unidose.GroupR\x06groups\"\x8f\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -1115,7 +1124,9 @@ const file_state_proto_rawDesc = "" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
 	"\tprobation\x18\a \x01(\bR\tprobation\x12\x1c\n" +
 	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12%\n" +
-	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\"4\n" +
+	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12\x1b\n" +
+	"\tlost_tick\x18\n" +
+	" \x01(\x04R\blostTick\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xdd\x03\n" +

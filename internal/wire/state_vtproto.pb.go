@@ -193,6 +193,9 @@ func (this *Epoch) EqualVT(that *Epoch) bool {
 			}
 		}
 	}
+	if this.LostTick != that.LostTick {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -731,6 +734,11 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostTick))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Stream) > 0 {
 		for iNdEx := len(m.Stream) - 1; iNdEx >= 0; iNdEx-- {
@@ -1524,6 +1532,9 @@ func (m *Epoch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LostTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostTick))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2511,6 +2522,25 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostTick", wireType)
+			}
+			m.LostTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4827,6 +4857,25 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostTick", wireType)
+			}
+			m.LostTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
