@@ -39,6 +39,10 @@ Timers in the code showed all five replicas stalling together once a second: 2 m
 3 to 5 ms while it was written. They still take it together, for the digest, but write it 200 ms apart. The peak's p99
 fell from 21.0, 15.8 and 19.1 ms to 17.2, 14.5 and 16.8. Turning the garbage collector off gained nothing.
 
+At first every checkpoint waited its turn (3e656db), and two simulator scenarios failed: a quiet cell's disk was up to 0.8 s
+later than they demand. Now one of under 16 writes goes at once. That limit was chosen to keep the scenarios as they were, and
+was not measured. Random seeds still reach the waiting path: a bug planted there failed 10 of 654.
+
 **Not explained.** Two runs of the peak on one host stalled for about 200 ms, and six runs with timers on another did not.
 The first suspect is Pebble's flush, which all five replicas make in the same second, twice in such a run, on one shared disk.
 
