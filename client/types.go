@@ -76,6 +76,8 @@ type Status struct {
 	Role     string `json:"role"` // "leader", "follower" or "recovering"
 	InFlight int    `json:"in_flight"`
 	InDoubt  int    `json:"in_doubt"`
+	// Halt, unless empty, says why the cell serves nobody until its operator acts.
+	Halt string `json:"halt,omitempty"`
 }
 
 // Problem is an error that a replica answered with (RFC 9457).

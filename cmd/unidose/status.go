@@ -20,7 +20,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status DIR",
 		Short: "Show each replica's role and its orders in flight and in doubt",
 		Long: `Status asks every replica for its own view. It exits with 1 unless every cell
-has exactly one leader.`,
+has exactly one leader, and none is halted.`,
 		Example: `  unidose status run
   unidose status run --json | jq -r '.[] | select(.role == "leader").name'
   unidose status /etc/unidose --token-file mine`,
@@ -49,6 +49,11 @@ has exactly one leader.`,
 		for _, cell := range d.Cells {
 			_, err := survey.Leader(reports, cell.Name)
 			errs = append(errs, err)
+		}
+		for _, r := range reports {
+			if r.Status.Halt != "" {
+				errs = append(errs, fmt.Errorf("%s says that cell %s is halted: %s", r.Node.Name, r.Node.Cell, r.Status.Halt))
+			}
 		}
 		return errors.Join(errs...)
 	}

@@ -36,6 +36,7 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 		order:                  {http.MethodPut: a.placeOrder, http.MethodGet: a.getOrder},
 		order + "/resolutions": {http.MethodPost: a.resolve},
 		"/v1/hospitals/{hospital}/patients/{patient}/doses": {http.MethodGet: a.getDoses},
+		"/v1/acts":                     {http.MethodGet: a.listActs, http.MethodPost: a.postAct},
 		"/v1/doubts":                   {http.MethodGet: a.listDoubts},
 		"/v1/moves/{hospital}":         {http.MethodGet: a.getStanding, http.MethodPut: a.putStep},
 		"/v1/moves/{hospital}/records": {http.MethodGet: a.getPage},

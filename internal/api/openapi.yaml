@@ -180,6 +180,38 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/acts:
+    get:
+      operationId: listActs
+      summary: List the latest commands that people have given to this cell, oldest first
+      description: "Role: admin, of every hospital."
+      responses:
+        "200":
+          description: The protobuf JSON of each Act, of internal/wire.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Message"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    post:
+      operationId: act
+      summary: Give this cell a command, which it records with who gave it and why
+      description: "Role: admin, of every hospital. Sending it again with the same id changes nothing more."
+      requestBody:
+        required: true
+        description: The protobuf JSON of an Act, of internal/wire.
+        content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+      responses:
+        "204": {description: The act has taken effect.}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409":
+          description: The cell declined the act, and the detail says why.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/vouch:
     post:
       operationId: vouch
@@ -406,6 +438,7 @@ components:
         zone: {type: string}
         role: {type: string, enum: [leader, follower, recovering]}
         serving: {type: boolean}
+        halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
         trusted: {type: boolean}
         term: {type: integer}
         applied: {type: integer}

@@ -20,12 +20,13 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, _ access.Grant) 
 		Zone     string `json:"zone"`
 		Role     string `json:"role"`
 		Serving  bool   `json:"serving"`
+		Halt     string `json:"halt,omitempty"`
 		Trusted  bool   `json:"trusted"`
 		Term     uint64 `json:"term"`
 		Applied  uint64 `json:"applied"`
 		InFlight int    `json:"in_flight"`
 		InDoubt  int    `json:"in_doubt"`
-	}{a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Trusted, status.Term, status.Applied, inFlight, inDoubt})
+	}{a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, status.Trusted, status.Term, status.Applied, inFlight, inDoubt})
 }
 
 func (a *api) listDoubts(w http.ResponseWriter, r *http.Request, grant access.Grant) error {

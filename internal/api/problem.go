@@ -49,6 +49,12 @@ func explain(err error) problem {
 	if p, ok := errors.AsType[*problem](err); ok {
 		return *p
 	}
+	if halted, ok := errors.AsType[*desk.HaltedError](err); ok {
+		return problem{Status: http.StatusServiceUnavailable, Detail: halted.Error()}
+	}
+	if declined, ok := errors.AsType[*desk.DeclinedError](err); ok {
+		return problem{Status: http.StatusConflict, Detail: declined.Error()}
+	}
 	for known, status := range statuses {
 		if errors.Is(err, known) {
 			return problem{Status: status, Detail: known.Error()}

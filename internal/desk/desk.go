@@ -14,8 +14,8 @@ import (
 	"unidose/internal/wire"
 )
 
-// Besides these, a method may return a *pharmacy.FieldError or an
-// *ElsewhereError.
+// Besides these, a method may return a *pharmacy.FieldError, an *ElsewhereError, a
+// *HaltedError or a *DeclinedError.
 var (
 	ErrForbidden   = errors.New("this token does not allow that")
 	ErrNotFound    = errors.New("there is no such order")
@@ -27,6 +27,15 @@ var (
 	ErrOverloaded  = errors.New("the cell, or this hospital's or this bin's share of it, is full; send it again")
 	ErrUnavailable = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
 )
+
+// HaltedError is an ErrUnavailable that no other replica of the cell can help with.
+type HaltedError struct{ Why string }
+
+func (e *HaltedError) Error() string {
+	return "the cell is halted (" + e.Why + ") and needs its operator; send it again later"
+}
+
+func (e *HaltedError) Unwrap() error { return ErrUnavailable }
 
 // DefaultWait is how long a client waits unless it says otherwise.
 const DefaultWait = 10 * time.Second
@@ -141,11 +150,15 @@ func refusal(answer replica.Answer) error {
 	if answer.Unavailable {
 		return ErrUnavailable
 	}
-	if answer.Refusal == engine.Elsewhere {
+	switch {
+	case answer.Refusal == engine.Elsewhere:
 		return &ElsewhereError{answer.Cell}
-	}
-	if answer.Refusal == engine.Moving && answer.Cell != "" {
+	case answer.Refusal == engine.Moving && answer.Cell != "":
 		return &ArrivingError{answer.Cell}
+	case answer.Refusal == engine.Halted:
+		return &HaltedError{answer.Why}
+	case answer.Refusal == engine.Declined:
+		return &DeclinedError{answer.Why}
 	}
 	return refusals[answer.Refusal]
 }

@@ -3,7 +3,6 @@ package desk
 import (
 	"context"
 	"encoding/json"
-	"strings"
 
 	"unidose/internal/access"
 	"unidose/internal/engine"
@@ -59,8 +58,6 @@ type Resolution struct {
 	Why   string          `json:"why"`
 }
 
-const maxWhyBytes = 1000
-
 // Resolve puts a resolution into the log, in the name of the grant.
 func (d Desk) Resolve(ctx context.Context, grant access.Grant, hospital, orderID string, r Resolution) error {
 	if err := Allow(grant, access.Pharmacist, hospital); err != nil {
@@ -71,8 +68,9 @@ func (d Desk) Resolve(ctx context.Context, grant access.Grant, hospital, orderID
 		return &pharmacy.FieldError{Field: "call", Problem: "is not a call of this order"}
 	case r.Void == (len(r.Reply) > 0):
 		return &pharmacy.FieldError{Field: "reply", Problem: "or void is required, and not both"}
-	case strings.TrimSpace(r.Why) == "" || len(r.Why) > maxWhyBytes:
-		return &pharmacy.FieldError{Field: "why", Problem: "is required, and may be 1000 bytes long"}
+	}
+	if err := checkWhy(r.Why); err != nil {
+		return err
 	}
 	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why}
 	command := &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}

@@ -18,6 +18,8 @@ type Receipt struct {
 	Created bool
 	// Owner is the cell to ask, after Elsewhere.
 	Owner string
+	// Why explains Declined to the person who gave the act.
+	Why string
 	// TimelyUS is when the request will stop being TooNew.
 	TimelyUS int64
 }
@@ -42,6 +44,10 @@ const (
 	Moving
 	// OutOfStep: the move is not at the stage for that step.
 	OutOfStep
+	// Halted: the cell serves nobody for now. Halt says why.
+	Halted
+	// Declined: the act can't be carried out. The receipt says why.
+	Declined
 )
 
 const (

@@ -6,7 +6,7 @@ import "unidose/internal/wire"
 // and now is the time.
 func (e *Engine) trySettle(call *call) {
 	system, binding := call.system, call.Binding
-	if !call.inDoubt() || !system.Open || !system.Settle || len(system.Stream) >= e.window() {
+	if !call.inDoubt() || !system.Open || !system.Settle || len(system.Stream) >= e.window() || e.Halt() != "" {
 		return
 	}
 	if binding.SettleEpoch == system.Number && !e.timeIsUp(binding.SettleTick) {
@@ -37,8 +37,9 @@ func (c *call) canBeOvertaken() bool {
 }
 
 func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
-	if group, _, _ := ParseCall(resolve.GetReply().GetCall()); e.Serves(group) == Elsewhere {
-		return Receipt{Refusal: Elsewhere, Owner: e.Owner(group)}
+	group, _, _ := ParseCall(resolve.GetReply().GetCall())
+	if refusal := e.Serves(group); refusal == Elsewhere || refusal == Halted {
+		return Receipt{Refusal: refusal, Owner: e.Owner(group)}
 	}
 	call := e.boundCall(resolve.GetReply().GetCall())
 	if call == nil || !call.inDoubt() {

@@ -66,8 +66,8 @@ type Ended struct {
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
 	e.stampUS = entry.StampUs
-	if entry.Settings != nil {
-		e.configure(entry.Settings)
+	if e.state.Settings == nil {
+		e.state.Settings = entry.Settings
 	}
 	e.found(entry.Placement)
 	if entry.TickMs != 0 {
@@ -91,6 +91,8 @@ func (e *Engine) Apply(command *wire.Command) Receipt {
 		e.forwarded(kind.Forwarded)
 	case *wire.Command_Resolve:
 		return e.resolve(kind.Resolve)
+	case *wire.Command_Act:
+		return e.act(kind.Act)
 	case *wire.Command_Move:
 		return Receipt{Refusal: e.moveStep(kind.Move)}
 	}
@@ -122,24 +124,16 @@ func (e *Engine) End() []Ended {
 // engine says may be used.
 func (e *Engine) Err() error { return e.table.err }
 
-// configure adopts new settings. The ordering decides which lanes a task joins,
-// so it changes only while there are no tasks.
-func (e *Engine) configure(settings *wire.Settings) {
-	if e.tasks.count > 0 {
-		settings.Total = e.state.Settings.Total
-	}
-	e.state.Settings = settings
-	// Limits may have risen.
-	for task := range e.tasks.all() {
-		e.wake(task)
-	}
-	e.runWoken()
-}
-
 func (e *Engine) wake(task *Task) {
 	if !task.woken {
 		task.woken = true
 		e.woken.Set(task.Position, task)
+	}
+}
+
+func (e *Engine) wakeAll() {
+	for task := range e.tasks.all() {
+		e.wake(task)
 	}
 }
 
@@ -148,7 +142,7 @@ func (e *Engine) wake(task *Task) {
 // saved state alone and not on who was woken why. That is what lets a restored
 // replica number its calls exactly as its peers do.
 func (e *Engine) runWoken() {
-	for {
+	for e.Halt() == "" {
 		_, next, _ := e.woken.Min()
 		var from *system
 		for _, system := range e.systems {

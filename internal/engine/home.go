@@ -62,9 +62,11 @@ func (e *Engine) Owner(group string) string {
 func (e *Engine) Moves(group string) uint64 { return e.group(group).GetHome().GetVersion() }
 
 // Serves returns Accepted if this cell may answer for the group, and otherwise
-// Elsewhere or Moving.
+// Halted, Elsewhere or Moving.
 func (e *Engine) Serves(group string) Refusal {
 	switch {
+	case e.Halt() != "":
+		return Halted
 	case e.Owner(group) == e.cell:
 		return Accepted
 	case e.stage(group) == wire.Move_COPIED:

@@ -14,7 +14,10 @@ func (e *Engine) tick(nowMS int64) {
 	// Failures are all found before time moves or any takes effect. Otherwise a
 	// task could go on past its deadline, and read a store that has been pruned.
 	var failures []failure
-	tasks := e.due(nowMS)
+	var tasks []*Task
+	if e.Halt() == "" {
+		tasks = e.due(nowMS)
+	}
 	for _, task := range tasks {
 		if outcome := e.overdue(task, nowMS); outcome != Waiting {
 			failures = append(failures, failure{task, outcome})

@@ -19,6 +19,8 @@ func replicaUnready(v *vitals.Vitals) string {
 	switch {
 	case v.Serving:
 		return ""
+	case v.Halt != "":
+		return "the cell is halted: " + v.Halt
 	case !v.Trusted:
 		return "suspect: waiting for three trusted peers, or all four, to catch it up"
 	case v.Crawling:
@@ -31,6 +33,7 @@ func replicaUnready(v *vitals.Vitals) string {
 
 func collectReplica(s scrape, v *vitals.Vitals) {
 	s.flag("unidose_replica_serving", "Whether the replica would take an order now.", v.Serving)
+	s.flag("unidose_cell_halted", "Whether the cell serves nobody until its operator acts, and why.", v.Halt != "", "reason", v.Halt)
 	s.flag("unidose_replica_trusted", "Whether the replica's disk is known to be current.", v.Trusted)
 	s.flag("unidose_replica_leading", "Whether the replica claims to lead its cell.", v.Role == replica.Leader)
 	s.gauge("unidose_replica_term", "The Raft term. It rises with each election.", float64(v.Term))

@@ -18,10 +18,10 @@ const (
 	overloadMemory = time.Second
 )
 
-// queue keeps resolutions apart from orders. Doubts are one way that a cell fills
-// up, so what clears them must not be refused for that reason.
+// queue keeps resolutions and acts apart from orders. They are how a person mends a
+// cell that has filled up, so they must not be refused for that reason.
 func (c *clients) queue(request *Request) *fair.Share {
-	if request.Command.GetResolve() != nil {
+	if request.Command.GetResolve() != nil || request.Command.GetAct() != nil {
 		return &c.resolving
 	}
 	return &c.unapplied

@@ -49,11 +49,13 @@ type Answer struct {
 	Created bool
 	// Cell is the one to ask, after engine.Elsewhere.
 	Cell string
+	// Why explains engine.Halted and engine.Declined.
+	Why string
 }
 
 type clients struct {
 	unapplied, waiting fair.Share
-	// resolving is unapplied for resolutions.
+	// resolving is unapplied for resolutions and acts.
 	resolving fair.Share
 	// watching has the requests that wait for the task at each position to end.
 	watching    map[uint64][]*Request
@@ -88,7 +90,9 @@ func (r *Replica) Cancel(request *Request) {
 		return
 	case request.watching:
 		admit := request.Command.GetAdmit()
-		answer = Answer{Request: request, Record: r.engine.Record(admit.Group, admit.Id)}
+		if answer = (Answer{Request: request, Refusal: engine.Halted}); r.engine.Halt() == "" {
+			answer = Answer{Request: request, Record: r.engine.Record(admit.Group, admit.Id)}
+		}
 		if c.watching[request.position] = slices.DeleteFunc(c.watching[request.position], is); len(c.watching[request.position]) == 0 {
 			delete(c.watching, request.position)
 		}
@@ -111,6 +115,9 @@ func (r *Replica) answer(answer Answer) {
 	request := answer.Request
 	if request.watching || request.reading {
 		r.clients.waiting.Release(request.Group)
+	}
+	if answer.Refusal == engine.Halted {
+		answer.Why = r.engine.Halt()
 	}
 	request.answered, answer.Created = true, request.created
 	r.effects.Answers = append(r.effects.Answers, answer)
@@ -141,7 +148,7 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 		// The cell's time lags, as it does after a pause. A refusal would be final.
 		r.answer(Answer{Request: request, Unavailable: true})
 	default:
-		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record, Cell: receipt.Owner})
+		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record, Cell: receipt.Owner, Why: receipt.Why})
 	}
 }
 

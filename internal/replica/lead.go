@@ -63,7 +63,7 @@ func (r *Replica) lead() {
 		if entry.TickMs = r.medianClockMS(); entry.TickMs <= 0 {
 			return // Nothing is admitted by a stale time, or by one clock's word.
 		}
-		if !r.Settings.EqualVT(r.engine.Settings()) {
+		if r.engine.Settings() == nil {
 			entry.Settings = r.Settings
 		}
 		if r.engine.Founding() == nil {

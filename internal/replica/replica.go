@@ -37,9 +37,8 @@ type Config struct {
 	ID    uint64
 	Cell  string
 	Rules engine.Rules
-	// Settings go into the log whenever this replica leads and the cell's differ.
-	Settings *wire.Settings
-	// Placement goes into the log if the cell has none yet.
+	// Settings and Placement go into the log if the cell has none yet.
+	Settings  *wire.Settings
 	Placement *wire.Placement
 	// Life must be random, and new at every start.
 	Life uint64
@@ -199,6 +198,8 @@ type Status struct {
 	Role string
 	// Serving says whether it would take an order now.
 	Serving bool
+	// Halt, unless empty, says why the whole cell serves nobody.
+	Halt string
 	// Crawling says that it would not, because its disk is far slower than its peers'.
 	Crawling      bool
 	Trusted       bool
@@ -210,9 +211,10 @@ type Status struct {
 // Status returns the replica's own view.
 func (r *Replica) Status() Status {
 	status := Status{
-		Role: Follower, Serving: r.serving(), Crawling: r.crawling(), Trusted: r.trust.trusted,
+		Role: Follower, Halt: r.engine.Halt(), Crawling: r.crawling(), Trusted: r.trust.trusted,
 		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead,
 	}
+	status.Serving = r.serving() && status.Halt == ""
 	if !r.trust.trusted || r.behind() {
 		status.Role = Recovering
 	} else if r.leading() {

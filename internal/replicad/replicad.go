@@ -166,7 +166,7 @@ func (n *Node) logChanges() {
 	status := n.core.Status()
 	status.Applied = n.logged.Applied
 	if status != n.logged {
-		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "serving", status.Serving)
+		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "serving", status.Serving, "halt", status.Halt)
 		n.logged = status
 	}
 }

@@ -22,6 +22,8 @@ type Vitals struct {
 	Trusted bool   `json:"trusted"`
 	Term    uint64 `json:"term"`
 	Applied uint64 `json:"applied"`
+	// Halt, unless empty, says why the whole cell serves nobody.
+	Halt string `json:"halt"`
 	// Crawling says that it is not serving because its disk is far slower than its peers'.
 	Crawling bool `json:"crawling"`
 	// Total says that every order waits for all those before it.
@@ -75,7 +77,7 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Vi
 	status, contacts, engine := core.Status(), core.Contacts(), core.Engine()
 	v := &Vitals{
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
-		Role: status.Role, Serving: status.Serving, Crawling: status.Crawling,
+		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Crawling: status.Crawling,
 		Trusted: status.Trusted, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
 		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),

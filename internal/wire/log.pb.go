@@ -28,9 +28,9 @@ type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The leader's own clock. It dates timelines and decides nothing.
 	StampUs int64 `protobuf:"varint,1,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
-	// Settings change results, so they too pass through the log.
-	Settings *Settings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	// Only the first in the log counts.
+	// The settings and the placement that the cell is founded with. Only the first of
+	// each in the log counts. After that, settings change only by an Act.
+	Settings  *Settings  `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Placement *Placement `protobuf:"bytes,12,opt,name=placement,proto3" json:"placement,omitempty"`
 	// Unless zero, a tick: the median of at least three replicas' clocks.
 	TickMs        int64       `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
@@ -276,6 +276,7 @@ type Command struct {
 	//	*Command_CloseEpoch
 	//	*Command_Forwarded
 	//	*Command_Resolve
+	//	*Command_Act
 	//	*Command_Move
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -373,6 +374,15 @@ func (x *Command) GetResolve() *Resolve {
 	return nil
 }
 
+func (x *Command) GetAct() *Act {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Act); ok {
+			return x.Act
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMove() *MoveStep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Move); ok {
@@ -410,6 +420,10 @@ type Command_Resolve struct {
 	Resolve *Resolve `protobuf:"bytes,6,opt,name=resolve,proto3,oneof"`
 }
 
+type Command_Act struct {
+	Act *Act `protobuf:"bytes,7,opt,name=act,proto3,oneof"`
+}
+
 type Command_Move struct {
 	Move *MoveStep `protobuf:"bytes,12,opt,name=move,proto3,oneof"`
 }
@@ -426,7 +440,111 @@ func (*Command_Forwarded) isCommand_Kind() {}
 
 func (*Command_Resolve) isCommand_Kind() {}
 
+func (*Command_Act) isCommand_Kind() {}
+
 func (*Command_Move) isCommand_Kind() {}
+
+// Act is a command that a person gives to a cell. The cell keeps it for good, with
+// who gave it, why and when.
+type Act struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen at random by the sender, so that a resend takes effect only once.
+	Id  uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	By  string `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Why string `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`
+	// Filled in by the engine.
+	AtMs int64 `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Act_ChangeSettings
+	Kind          isAct_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Act) Reset() {
+	*x = Act{}
+	mi := &file_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Act) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Act) ProtoMessage() {}
+
+func (x *Act) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Act.ProtoReflect.Descriptor instead.
+func (*Act) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Act) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Act) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Act) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Act) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Act) GetKind() isAct_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Act) GetChangeSettings() *Settings {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_ChangeSettings); ok {
+			return x.ChangeSettings
+		}
+	}
+	return nil
+}
+
+type isAct_Kind interface {
+	isAct_Kind()
+}
+
+type Act_ChangeSettings struct {
+	ChangeSettings *Settings `protobuf:"bytes,5,opt,name=change_settings,json=changeSettings,proto3,oneof"`
+}
+
+func (*Act_ChangeSettings) isAct_Kind() {}
 
 // Admit asks for a task. Its id is unique within its group.
 type Admit struct {
@@ -440,7 +558,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +570,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +583,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Admit) GetGroup() string {
@@ -500,7 +618,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +630,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +643,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetCall() string {
@@ -559,7 +677,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +689,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +702,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -651,7 +769,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +781,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +794,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -726,7 +844,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +856,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +869,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -789,7 +907,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +919,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +932,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -870,7 +988,7 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xd9\x02\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xfb\x02\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x123\n" +
@@ -879,8 +997,16 @@ const file_log_proto_rawDesc = "" +
 	"\vclose_epoch\x18\x04 \x01(\v2\x13.unidose.CloseEpochH\x00R\n" +
 	"closeEpoch\x122\n" +
 	"\tforwarded\x18\x05 \x01(\v2\x12.unidose.ForwardedH\x00R\tforwarded\x12,\n" +
-	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12'\n" +
+	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12 \n" +
+	"\x03act\x18\a \x01(\v2\f.unidose.ActH\x00R\x03act\x12'\n" +
 	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04moveB\x06\n" +
+	"\x04kind\"\x92\x01\n" +
+	"\x03Act\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\x12\x13\n" +
+	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12<\n" +
+	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettingsB\x06\n" +
 	"\x04kind\"G\n" +
 	"\x05Admit\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x0e\n" +
@@ -928,39 +1054,42 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_log_proto_goTypes = []any{
 	(*Entry)(nil),      // 0: unidose.Entry
 	(*Settings)(nil),   // 1: unidose.Settings
 	(*Proposal)(nil),   // 2: unidose.Proposal
 	(*Command)(nil),    // 3: unidose.Command
-	(*Admit)(nil),      // 4: unidose.Admit
-	(*Reply)(nil),      // 5: unidose.Reply
-	(*OpenEpoch)(nil),  // 6: unidose.OpenEpoch
-	(*CloseEpoch)(nil), // 7: unidose.CloseEpoch
-	(*Forwarded)(nil),  // 8: unidose.Forwarded
-	(*Resolve)(nil),    // 9: unidose.Resolve
-	(*Placement)(nil),  // 10: unidose.Placement
-	(*MoveStep)(nil),   // 11: unidose.MoveStep
+	(*Act)(nil),        // 4: unidose.Act
+	(*Admit)(nil),      // 5: unidose.Admit
+	(*Reply)(nil),      // 6: unidose.Reply
+	(*OpenEpoch)(nil),  // 7: unidose.OpenEpoch
+	(*CloseEpoch)(nil), // 8: unidose.CloseEpoch
+	(*Forwarded)(nil),  // 9: unidose.Forwarded
+	(*Resolve)(nil),    // 10: unidose.Resolve
+	(*Placement)(nil),  // 11: unidose.Placement
+	(*MoveStep)(nil),   // 12: unidose.MoveStep
 }
 var file_log_proto_depIdxs = []int32{
 	1,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	10, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	11, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
 	3,  // 3: unidose.Proposal.commands:type_name -> unidose.Command
-	4,  // 4: unidose.Command.admit:type_name -> unidose.Admit
-	5,  // 5: unidose.Command.reply:type_name -> unidose.Reply
-	6,  // 6: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	7,  // 7: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	8,  // 8: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	9,  // 9: unidose.Command.resolve:type_name -> unidose.Resolve
-	11, // 10: unidose.Command.move:type_name -> unidose.MoveStep
-	5,  // 11: unidose.Resolve.reply:type_name -> unidose.Reply
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 4: unidose.Command.admit:type_name -> unidose.Admit
+	6,  // 5: unidose.Command.reply:type_name -> unidose.Reply
+	7,  // 6: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	8,  // 7: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	9,  // 8: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	10, // 9: unidose.Command.resolve:type_name -> unidose.Resolve
+	4,  // 10: unidose.Command.act:type_name -> unidose.Act
+	12, // 11: unidose.Command.move:type_name -> unidose.MoveStep
+	1,  // 12: unidose.Act.change_settings:type_name -> unidose.Settings
+	6,  // 13: unidose.Resolve.reply:type_name -> unidose.Reply
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -976,16 +1105,20 @@ func file_log_proto_init() {
 		(*Command_CloseEpoch)(nil),
 		(*Command_Forwarded)(nil),
 		(*Command_Resolve)(nil),
+		(*Command_Act)(nil),
 		(*Command_Move)(nil),
 	}
-	file_log_proto_msgTypes[7].OneofWrappers = []any{}
+	file_log_proto_msgTypes[4].OneofWrappers = []any{
+		(*Act_ChangeSettings)(nil),
+	}
+	file_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -176,7 +176,11 @@ type EngineState struct {
 	// In position order.
 	Tasks []*Task `protobuf:"bytes,9,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// The groups that have been part of a move, in order of name.
-	Groups        []*Group `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*Group `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The number of acts that have taken effect.
+	Acts uint64 `protobuf:"varint,10,opt,name=acts,proto3" json:"acts,omitempty"`
+	// Why the cell is halted, oldest reason first.
+	Halts         []string `protobuf:"bytes,11,rep,name=halts,proto3" json:"halts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +281,20 @@ func (x *EngineState) GetTasks() []*Task {
 func (x *EngineState) GetGroups() []*Group {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *EngineState) GetActs() uint64 {
+	if x != nil {
+		return x.Acts
+	}
+	return 0
+}
+
+func (x *EngineState) GetHalts() []string {
+	if x != nil {
+		return x.Halts
 	}
 	return nil
 }
@@ -1103,7 +1121,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
-	"\x06engine\x18\x05 \x01(\fR\x06engine\"\xe6\x02\n" +
+	"\x06engine\x18\x05 \x01(\fR\x06engine\"\x90\x03\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12\x14\n" +
@@ -1114,7 +1132,10 @@ const file_state_proto_rawDesc = "" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12&\n" +
 	"\x06epochs\x18\b \x03(\v2\x0e.unidose.EpochR\x06epochs\x12#\n" +
 	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12&\n" +
-	"\x06groups\x18\f \x03(\v2\x0e.unidose.GroupR\x06groups\"\x8f\x02\n" +
+	"\x06groups\x18\f \x03(\v2\x0e.unidose.GroupR\x06groups\x12\x12\n" +
+	"\x04acts\x18\n" +
+	" \x01(\x04R\x04acts\x12\x14\n" +
+	"\x05halts\x18\v \x03(\tR\x05halts\"\x8f\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +

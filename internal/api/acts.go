@@ -1,0 +1,47 @@
+package api
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"unidose/internal/access"
+	"unidose/internal/desk"
+	"unidose/internal/wire"
+)
+
+func (a *api) postAct(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if !grant.Operates() {
+		return desk.ErrForbidden
+	}
+	body, err := readJSON(w, r)
+	if err != nil {
+		return err
+	}
+	act := &wire.Act{}
+	if protojson.Unmarshal(body, act) != nil {
+		return &problem{Status: http.StatusBadRequest, Detail: "the body must be one act"}
+	}
+	if err := a.desk.Act(r.Context(), grant, act); err != nil {
+		return err
+	}
+	slog.Warn("an operator acted", "by", grant.Name, "act", wire.KindOfAct(act))
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) listActs(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	acts, err := a.desk.Acts(r.Context(), grant)
+	if err != nil {
+		return err
+	}
+	listed := make([]json.RawMessage, len(acts))
+	for i, act := range acts {
+		if listed[i], err = protojson.Marshal(act); err != nil {
+			return err
+		}
+	}
+	return writeJSON(w, http.StatusOK, listed)
+}

@@ -1,0 +1,74 @@
+package desk
+
+import (
+	"context"
+	"strings"
+
+	"unidose/internal/access"
+	"unidose/internal/engine"
+	"unidose/internal/pharmacy"
+	"unidose/internal/replica"
+	"unidose/internal/wire"
+)
+
+const (
+	// operating is the share of the replica that operators take. It is no hospital's name.
+	operating     = "/operator"
+	maxListedActs = 1000
+	maxWhyBytes   = 1000
+)
+
+// DeclinedError says why the cell would not carry out an act.
+type DeclinedError struct{ Why string }
+
+func (e *DeclinedError) Error() string { return e.Why }
+
+// Act puts an operator's act into the log, in the name of the grant.
+func (d Desk) Act(ctx context.Context, grant access.Grant, act *wire.Act) error {
+	if !grant.Operates() {
+		return ErrForbidden
+	}
+	if act.Id == 0 {
+		return &pharmacy.FieldError{Field: "id", Problem: "is required: a random number, the same in every resend"}
+	}
+	if err := checkWhy(act.Why); err != nil {
+		return err
+	}
+	act.By = grant.Name
+	command := &wire.Command{Kind: &wire.Command_Act{Act: act}}
+	return refusal(d.Replica.Do(ctx, &replica.Request{Group: operating, Command: command}, DefaultWait))
+}
+
+func checkWhy(why string) error {
+	if strings.TrimSpace(why) == "" || len(why) > maxWhyBytes {
+		return &pharmacy.FieldError{Field: "why", Problem: "is required, and may be 1000 bytes long"}
+	}
+	return nil
+}
+
+// Acts returns the cell's latest acts, oldest first.
+func (d Desk) Acts(ctx context.Context, grant access.Grant) ([]*wire.Act, error) {
+	var encoded [][]byte
+	if err := d.inspect(ctx, grant, func(e *engine.Engine) { encoded = e.Acts(maxListedActs) }); err != nil {
+		return nil, err
+	}
+	acts := make([]*wire.Act, len(encoded))
+	for i := range acts {
+		acts[i] = &wire.Act{}
+		if err := acts[i].UnmarshalVT(encoded[i]); err != nil {
+			return nil, err
+		}
+	}
+	return acts, nil
+}
+
+// inspect is an operator's read of the cell itself. It works while the cell is halted.
+func (d Desk) inspect(ctx context.Context, grant access.Grant, read func(*engine.Engine)) error {
+	if !grant.Operates() {
+		return ErrForbidden
+	}
+	return refusal(d.Replica.Do(ctx, &replica.Request{Group: operating, Read: func(e *engine.Engine, _ uint64) bool {
+		read(e)
+		return true
+	}}, DefaultWait))
+}

@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"unidose/internal/wire"
+)
+
+// An act is a command that a person gives to the cell. It passes through the log
+// like any other, and works while the cell is halted, since it is how a halt is ended.
+
+func actKey(number uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a#"), number)) }
+
+func actIDKey(id uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a="), id)) }
+
+// act carries an act out and records it. One that is declined changes nothing.
+func (e *Engine) act(act *wire.Act) Receipt {
+	if e.table.get(actIDKey(act.Id)) != nil {
+		return Receipt{} // It is a resend.
+	}
+	if err := e.carryOut(act); err != nil {
+		return Receipt{Refusal: Declined, Why: err.Error()}
+	}
+	act.AtMs = e.state.NowMs
+	e.state.Acts++
+	e.table.set(actKey(e.state.Acts), wire.Marshal(act))
+	e.table.set(actIDKey(act.Id), []byte(actKey(e.state.Acts)))
+	return Receipt{}
+}
+
+func (e *Engine) carryOut(act *wire.Act) error {
+	switch kind := act.Kind.(type) {
+	case *wire.Act_ChangeSettings:
+		return e.changeSettings(kind.ChangeSettings)
+	}
+	return errors.New("this build knows no such act")
+}
+
+// Acts returns up to limit of the latest acts, oldest first, each an encoded wire.Act.
+func (e *Engine) Acts(limit uint64) (acts [][]byte) {
+	for number := e.state.Acts - min(limit, e.state.Acts) + 1; number <= e.state.Acts; number++ {
+		acts = append(acts, e.table.get(actKey(number)))
+	}
+	return acts
+}
