@@ -13,7 +13,8 @@ import (
 	"unidose/internal/config"
 )
 
-func TestALateBodyIsToBeSentAgainOnEveryRouteThatTakesOne(t *testing.T) {
+// newDoor returns a door with no replica behind it, and a token that allows everything.
+func newDoor(t *testing.T) (door http.Handler, token string) {
 	dir := t.TempDir()
 	if err := access.Init(dir); err != nil {
 		t.Fatal(err)
@@ -26,7 +27,11 @@ func TestALateBodyIsToBeSentAgainOnEveryRouteThatTakesOne(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	door := New("a", config.Replica{}, nil, keeper)
+	return New("a", config.Replica{}, nil, keeper), token
+}
+
+func TestALateBodyIsToBeSentAgainOnEveryRouteThatTakesOne(t *testing.T) {
+	door, token := newDoor(t)
 	for path, method := range map[string]string{
 		"/v1/hospitals/h1/orders/o1":             http.MethodPut,
 		"/v1/hospitals/h1/orders/o1/resolutions": http.MethodPost,

@@ -332,8 +332,12 @@ components:
     Message: {type: object, description: "A message between unidose's own parts, which may change with the version."}
     Order:
       type: object
+      description: Any other member is refused, and so is one that is given twice or is null.
       required: [patient, cabinet, drug, quantity, ordered_at]
+      additionalProperties: false
       properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
         patient: {$ref: "#/components/schemas/ID"}
         cabinet: {$ref: "#/components/schemas/ID"}
         drug: {$ref: "#/components/schemas/ID"}
@@ -351,6 +355,7 @@ components:
         drug: {$ref: "#/components/schemas/ID"}
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
+        namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         cell: {type: string}
         position: {type: integer, description: Its place in the serial order of the cell.}
         moves: {type: integer, description: "Counts the moves of its hospital between cells, and is absent if 0. A hospital's serial order is by this, and then by position."}

@@ -14,10 +14,16 @@ import (
 	"unidose/internal/pharmacy"
 )
 
+// maxEchoedName is how much of an unknown field's name an error repeats.
+const maxEchoedName = 64
+
 func (a *api) placeOrder(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	hospital := r.PathValue("hospital")
 	if err := desk.Allow(grant, access.Ordering, hospital); err != nil {
 		return err
+	}
+	if r.URL.RawQuery != "" {
+		return errQuery
 	}
 	body, err := readJSON(w, r)
 	if err != nil {
@@ -54,7 +60,7 @@ func decodeOrder(hospital, orderID string, body []byte) (pharmacy.Order, error) 
 		}
 		if !t.IsKey {
 			if problem := setField(&order, name, t); problem != "" {
-				return order, &pharmacy.FieldError{Field: name, Problem: problem}
+				return order, &pharmacy.FieldError{Field: name[:min(len(name), maxEchoedName)], Problem: problem}
 			}
 			continue
 		}
@@ -88,7 +94,8 @@ func setField(order *pharmacy.Order, name string, t *json.Tokenizer) (problem st
 	case "ordered_at":
 		text = &order.OrderedAt
 	default:
-		return ""
+		// It might say "unit": "mg" or "hold": true, and the dose would leave all the same.
+		return "is not a field of an order"
 	}
 	if t.Delim != 0 || !t.Value.String() {
 		return "must be a string"

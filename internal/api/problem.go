@@ -25,6 +25,7 @@ func (p *problem) Error() string { return p.Detail }
 var (
 	errUncleanPath  = &problem{Status: http.StatusBadRequest, Detail: "hospital, order_id and patient must not be empty or dots alone"}
 	errNotObject    = &problem{Status: http.StatusBadRequest, Detail: "the body must be one JSON object"}
+	errQuery        = &problem{Status: http.StatusBadRequest, Detail: "an order takes no query parameters"}
 	errUnauthorized = &problem{Status: http.StatusUnauthorized, Detail: "Authorization must be Bearer and a valid token"}
 	errNoRoute      = &problem{Status: http.StatusNotFound, Detail: "there is no such route"}
 	errMethod       = &problem{Status: http.StatusMethodNotAllowed, Detail: "this route does not take that method"}

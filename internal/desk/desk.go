@@ -22,6 +22,8 @@ var (
 	ErrTaken       = errors.New("order_id is taken by a different order")
 	ErrTooOld      = errors.New("ordered_at is too long ago for a new order")
 	ErrTooNew      = errors.New("ordered_at is too far ahead")
+	ErrNotDue      = errors.New("the dose is not due yet; send the order when it is")
+	ErrExpired     = errors.New("the time for this dose has passed")
 	ErrNotInDoubt  = errors.New("that call is not in doubt")
 	ErrOutOfStep   = errors.New("the move is not at the stage for that")
 	ErrOverloaded  = errors.New("the cell, or this hospital's or this bin's share of it, is full; send it again")
@@ -140,6 +142,8 @@ var refusals = map[engine.Refusal]error{
 	engine.Taken:      ErrTaken,
 	engine.TooOld:     ErrTooOld,
 	engine.TooNew:     ErrTooNew,
+	engine.NotDue:     ErrNotDue,
+	engine.Expired:    ErrExpired,
 	engine.Overloaded: ErrOverloaded,
 	engine.NotInDoubt: ErrNotInDoubt,
 	engine.Moving:     ErrUnavailable,

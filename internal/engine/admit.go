@@ -21,6 +21,7 @@ type Receipt struct {
 	// Why explains Declined to the person who gave the act.
 	Why string
 	// TimelyUS is when the request will stop being TooNew.
+	// TimelyUS is when the request will stop being TooNew or NotDue.
 	TimelyUS int64
 }
 
@@ -48,6 +49,9 @@ const (
 	Halted
 	// Declined: the act can't be carried out. The receipt says why.
 	Declined
+	// NotDue and Expired: the cell's time is before, or after, the request's Validity.
+	NotDue
+	Expired
 )
 
 const (
@@ -81,6 +85,9 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	plan := program.Plan()
 	if refusal := e.checkDate(admit.Group, plan.DatedNS); refusal != Accepted {
 		return Receipt{Refusal: refusal, TimelyUS: plan.DatedNS/1000 - e.state.Settings.GetAheadMs()*1000}
+	}
+	if receipt := e.checkValidity(plan.Validity); receipt.Refusal != Accepted {
+		return receipt
 	}
 	if !e.share.Room(admit.Group, int(e.state.Settings.GetMaxInFlight())) || e.anyLaneFull(admit.Group, plan) {
 		return Receipt{Refusal: Overloaded}

@@ -43,6 +43,8 @@ type Program interface {
 type Plan struct {
 	// DatedNS is when the request says that it was made.
 	DatedNS int64
+	// Validity is when the request may be admitted.
+	Validity Validity
 	// Subject names the lane of the tasks that touch the same stored state, and
 	// Tag the part of that state which this task may change.
 	Subject, Tag string

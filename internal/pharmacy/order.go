@@ -20,6 +20,8 @@ type Order struct {
 	Drug      string `json:"drug"`
 	Quantity  int64  `json:"quantity"`
 	OrderedAt string `json:"ordered_at"`
+	Origin
+	Validity engine.Validity `json:"-"`
 }
 
 const (
@@ -62,10 +64,15 @@ func (o Order) Admit() (*wire.Admit, error) {
 	if err != nil || len(o.OrderedAt) > maxNameLength {
 		return nil, &FieldError{"ordered_at", "must be an RFC 3339 time, such as 2027-01-04T08:30:00Z"}
 	}
+	if err := o.Origin.check(); err != nil {
+		return nil, err
+	}
 	request := &wire.Order{
 		Patient: o.Patient, Cabinet: o.Cabinet, Drug: o.Drug, Quantity: o.Quantity,
 		// Sub saturates where UnixNano would wrap a far-off year round to today.
 		OrderedAt: o.OrderedAt, OrderedAtNs: int64(orderedAt.Sub(time.Unix(0, 0))),
+		Door: o.Door, Sender: o.Sender, Namespace: o.Namespace, Occurrence: o.Occurrence,
+		NotBeforeNs: o.Validity.NotBeforeNS, NotAfterNs: o.Validity.NotAfterNS,
 	}
 	return &wire.Admit{Group: o.Hospital, Id: o.OrderID, Request: wire.Marshal(request)}, nil
 }
@@ -98,7 +105,7 @@ type order struct {
 func (o *order) Same(other engine.Program) bool {
 	p := other.(*order)
 	return o.Patient == p.Patient && o.Cabinet == p.Cabinet && o.Drug == p.Drug &&
-		o.Quantity == p.Quantity && o.OrderedAtNs == p.OrderedAtNs
+		o.Quantity == p.Quantity && o.OrderedAtNs == p.OrderedAtNs && o.sameOrigin(p)
 }
 
 // maxPriceCents keeps every amount within an int64.

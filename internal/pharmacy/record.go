@@ -6,6 +6,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
+	"unidose/internal/engine"
 	"unidose/internal/wire"
 )
 
@@ -62,8 +63,13 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 		return nil, fmt.Errorf("a record has %d calls", len(task.Calls))
 	}
 	record := &Record{
-		Order: Order{task.Group, task.Id, order.Patient, order.Cabinet, order.Drug, order.Quantity, order.OrderedAt},
-		Cell:  task.Cell, Position: task.Position, Moves: task.Moves, State: Pending, DailyTotal: task.Memo,
+		Order: Order{
+			Hospital: task.Group, OrderID: task.Id, Patient: order.Patient, Cabinet: order.Cabinet, Drug: order.Drug,
+			Quantity: order.Quantity, OrderedAt: order.OrderedAt,
+			Origin:   Origin{Door: order.Door, Namespace: order.Namespace, Sender: order.Sender, Occurrence: order.Occurrence},
+			Validity: engine.Validity{NotBeforeNS: order.NotBeforeNs, NotAfterNS: order.NotAfterNs},
+		},
+		Cell: task.Cell, Position: task.Position, Moves: task.Moves, State: Pending, DailyTotal: task.Memo,
 		Replies: Replies{task.Calls[formulary].Reply, task.Calls[cabinet].Reply, task.Calls[billing].Reply, task.Calls[register].Reply},
 	}
 	for _, call := range task.Calls {

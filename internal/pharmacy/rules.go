@@ -79,10 +79,11 @@ func (o *order) Run(task *engine.Task) engine.Outcome {
 // at the register. Its other calls commute with everyone's.
 func (o *order) Plan() engine.Plan {
 	return engine.Plan{
-		DatedNS: o.OrderedAtNs,
-		Subject: o.Patient,
-		Tag:     o.Drug,
-		Place:   o.Cabinet + "/" + o.Drug,
+		DatedNS:  o.OrderedAtNs,
+		Validity: engine.Validity{NotBeforeNS: o.NotBeforeNs, NotAfterNS: o.NotAfterNs},
+		Subject:  o.Patient,
+		Tag:      o.Drug,
+		Place:    o.Cabinet + "/" + o.Drug,
 	}
 }
 

@@ -31,8 +31,16 @@ type Order struct {
 	Drug     string                 `protobuf:"bytes,3,opt,name=drug,proto3" json:"drug,omitempty"`
 	Quantity int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	// As the client wrote it, and as an instant.
-	OrderedAt     string `protobuf:"bytes,5,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
-	OrderedAtNs   int64  `protobuf:"varint,6,opt,name=ordered_at_ns,json=orderedAtNs,proto3" json:"ordered_at_ns,omitempty"`
+	OrderedAt   string `protobuf:"bytes,5,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
+	OrderedAtNs int64  `protobuf:"varint,6,opt,name=ordered_at_ns,json=orderedAtNs,proto3" json:"ordered_at_ns,omitempty"`
+	// pharmacy.Origin explains these four.
+	Door       string `protobuf:"bytes,10,opt,name=door,proto3" json:"door,omitempty"`
+	Sender     string `protobuf:"bytes,11,opt,name=sender,proto3" json:"sender,omitempty"`
+	Namespace  string `protobuf:"bytes,12,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Occurrence string `protobuf:"bytes,13,opt,name=occurrence,proto3" json:"occurrence,omitempty"`
+	// When the order may be admitted. Zero is no bound.
+	NotBeforeNs   int64 `protobuf:"varint,14,opt,name=not_before_ns,json=notBeforeNs,proto3" json:"not_before_ns,omitempty"`
+	NotAfterNs    int64 `protobuf:"varint,15,opt,name=not_after_ns,json=notAfterNs,proto3" json:"not_after_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +113,48 @@ func (x *Order) GetOrderedAt() string {
 func (x *Order) GetOrderedAtNs() int64 {
 	if x != nil {
 		return x.OrderedAtNs
+	}
+	return 0
+}
+
+func (x *Order) GetDoor() string {
+	if x != nil {
+		return x.Door
+	}
+	return ""
+}
+
+func (x *Order) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *Order) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Order) GetOccurrence() string {
+	if x != nil {
+		return x.Occurrence
+	}
+	return ""
+}
+
+func (x *Order) GetNotBeforeNs() int64 {
+	if x != nil {
+		return x.NotBeforeNs
+	}
+	return 0
+}
+
+func (x *Order) GetNotAfterNs() int64 {
+	if x != nil {
+		return x.NotAfterNs
 	}
 	return 0
 }
@@ -242,7 +292,7 @@ var File_pharmacy_proto protoreflect.FileDescriptor
 
 const file_pharmacy_proto_rawDesc = "" +
 	"\n" +
-	"\x0epharmacy.proto\x12\aunidose\"\xae\x01\n" +
+	"\x0epharmacy.proto\x12\aunidose\"\xde\x02\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -250,7 +300,17 @@ const file_pharmacy_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +
 	"ordered_at\x18\x05 \x01(\tR\torderedAt\x12\"\n" +
-	"\rordered_at_ns\x18\x06 \x01(\x03R\vorderedAtNs\",\n" +
+	"\rordered_at_ns\x18\x06 \x01(\x03R\vorderedAtNs\x12\x12\n" +
+	"\x04door\x18\n" +
+	" \x01(\tR\x04door\x12\x16\n" +
+	"\x06sender\x18\v \x01(\tR\x06sender\x12\x1c\n" +
+	"\tnamespace\x18\f \x01(\tR\tnamespace\x12\x1e\n" +
+	"\n" +
+	"occurrence\x18\r \x01(\tR\n" +
+	"occurrence\x12\"\n" +
+	"\rnot_before_ns\x18\x0e \x01(\x03R\vnotBeforeNs\x12 \n" +
+	"\fnot_after_ns\x18\x0f \x01(\x03R\n" +
+	"notAfterNs\",\n" +
 	"\x05Chart\x12#\n" +
 	"\x05doses\x18\x01 \x03(\v2\r.unidose.DoseR\x05doses\"\xb0\x01\n" +
 	"\x04Dose\x12\x1a\n" +

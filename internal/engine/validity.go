@@ -1,0 +1,24 @@
+package engine
+
+import "time"
+
+// Validity is the period in which a request may be admitted, in Unix nanoseconds.
+// Zero is no bound.
+type Validity struct{ NotBeforeNS, NotAfterNS int64 }
+
+// checkValidity belongs to admission, and not to a front door, for two reasons. A
+// resend has been answered before it gets here, so it gets its record even after the
+// period is over. And the time is the cell's, so one replica's fast clock cannot
+// release what is due tomorrow. A sender's clock may be ahead of ours by as much
+// here as in the date of its request.
+func (e *Engine) checkValidity(v Validity) Receipt {
+	const nsPerMS = int64(time.Millisecond)
+	nowMS, aheadMS := e.state.NowMs, e.state.Settings.GetAheadMs()
+	switch {
+	case v.NotAfterNS != 0 && v.NotAfterNS < nowMS*nsPerMS:
+		return Receipt{Refusal: Expired}
+	case v.NotBeforeNS > (nowMS+aheadMS)*nsPerMS:
+		return Receipt{Refusal: NotDue, TimelyUS: v.NotBeforeNS/1000 - aheadMS*1000}
+	}
+	return Receipt{}
+}
