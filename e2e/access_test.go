@@ -52,6 +52,7 @@ var rules = map[string]rule{
 	"GET /v1/export":                   {anyHospital, access.Reading, true},
 	"GET /v1/placement":                {scope: anyToken},
 	"GET /v1/status":                   {scope: anyToken},
+	"GET /v1/settings":                 {everyHospital, access.Admin, false},
 	"GET /v1/acts":                     {everyHospital, access.Admin, false},
 	"POST /v1/acts":                    {everyHospital, access.Admin, false},
 	"POST /v1/vouch":                   {everyHospital, access.Admin, false},

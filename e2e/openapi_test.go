@@ -13,10 +13,12 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/proving/history"
+	"unidose/internal/replicad"
 )
 
 // A description holds a cell's answers against the /openapi.yaml that it serves.
@@ -122,6 +124,8 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	c.restart("standin-cabinet")
 	d.check(put, 200, c.caller.place("a1", held))
 	d.ask("POST /v1/vouch", order, "", 204)
+	d.ask("POST /v1/acts", order, `{"id":1,"why":"it is of no kind"}`, 409)
+	d.ask("POST /v1/acts", order, `{"id":1,"why":"more room","changeSettings":`+protojson.Format(replicad.Settings(c.deployment))+`}`, 204)
 
 	for _, route := range routesInSource(t) {
 		if !strings.Contains(route, " /v1/") {

@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		newReconcileCommand(),
 		newReplicaCommand(),
 		newResolveCommand(),
+		newSettingsCommand(),
 		newShimCommand(),
 		newSimCommand(),
 		newStandinCommand(),

@@ -45,3 +45,11 @@ func (a *api) listActs(w http.ResponseWriter, r *http.Request, grant access.Gran
 	}
 	return writeJSON(w, http.StatusOK, listed)
 }
+
+func (a *api) getSettings(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	settings, err := a.desk.Settings(r.Context(), grant)
+	if err != nil {
+		return err
+	}
+	return writeMessage(w, settings)
+}

@@ -42,6 +42,7 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 		"/v1/moves/{hospital}/records": {http.MethodGet: a.getPage},
 		"/v1/export":                   {http.MethodGet: a.export},
 		"/v1/placement":                {http.MethodGet: a.getPlacement},
+		"/v1/settings":                 {http.MethodGet: a.getSettings},
 		"/v1/status":                   {http.MethodGet: a.getStatus},
 		"/v1/vouch":                    {http.MethodPost: a.vouch},
 		"/":                            nil,

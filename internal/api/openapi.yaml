@@ -212,6 +212,20 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/settings:
+    get:
+      operationId: getSettings
+      summary: Read the settings that this cell goes by
+      description: "Role: admin, of every hospital."
+      responses:
+        "200":
+          description: The protobuf JSON of the Settings, of internal/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/vouch:
     post:
       operationId: vouch

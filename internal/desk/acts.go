@@ -62,6 +62,15 @@ func (d Desk) Acts(ctx context.Context, grant access.Grant) ([]*wire.Act, error)
 	return acts, nil
 }
 
+// Settings returns those that the cell goes by.
+func (d Desk) Settings(ctx context.Context, grant access.Grant) (*wire.Settings, error) {
+	var settings *wire.Settings // The engine replaces its settings, and never edits them.
+	if err := d.inspect(ctx, grant, func(e *engine.Engine) { settings = e.Settings() }); err != nil {
+		return nil, err
+	}
+	return settings, nil
+}
+
 // inspect is an operator's read of the cell itself. It works while the cell is halted.
 func (d Desk) inspect(ctx context.Context, grant access.Grant, read func(*engine.Engine)) error {
 	if !grant.Operates() {

@@ -88,9 +88,9 @@ func (r *Replica) lead() {
 	}
 }
 
-// allowingForLag makes the deadline a lower bound on a real clock. It lengthens
+// AllowingForLag makes the deadline a lower bound on a real clock. It lengthens
 // it only as far as retention still covers every dose that an order can count.
-func allowingForLag(s *wire.Settings) *wire.Settings {
+func AllowingForLag(s *wire.Settings) *wire.Settings {
 	spareMS := s.GetRetentionMs() - (2*s.GetWindowMs() + s.GetAheadMs() + s.GetDeadlineMs())
 	if spareMS <= 0 {
 		return s

@@ -97,7 +97,6 @@ type Replica struct {
 // New starts a replica from its disk.
 func New(config Config, saved Saved) (*Replica, error) {
 	r := &Replica{Config: config, disk: saved.Disk, random: rand.New(rand.NewPCG(config.Life, config.ID))}
-	r.Settings = allowingForLag(config.Settings)
 	var err error
 	if r.log, err = openLog(saved); err != nil {
 		return nil, err

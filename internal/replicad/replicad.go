@@ -21,7 +21,6 @@ import (
 	"unidose/internal/replica"
 	"unidose/internal/store"
 	"unidose/internal/transport"
-	"unidose/internal/wire"
 )
 
 // Node is a running replica.
@@ -118,13 +117,7 @@ func (n *Node) openCore() error {
 	}
 	d := n.deployment
 	n.core, err = replica.New(replica.Config{
-		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Placement: founding, Life: rand.Uint64(),
-		Settings: &wire.Settings{
-			Total:    d.Ordering == config.OrderingTotal,
-			WindowMs: d.Orders.Window.Milliseconds(), AheadMs: d.Orders.Ahead.Milliseconds(),
-			DeadlineMs: d.Orders.Deadline.Milliseconds(), RetentionMs: d.Orders.Retention.Milliseconds(),
-			MaxInFlight: uint32(d.Orders.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
-		},
+		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Settings: Settings(d), Placement: founding, Life: rand.Uint64(),
 		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
 	}, saved)
@@ -167,6 +160,9 @@ func (n *Node) logChanges() {
 	status.Applied = n.logged.Applied
 	if status != n.logged {
 		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "serving", status.Serving, "halt", status.Halt)
+		if status.Serving && !n.logged.Serving && !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
+			slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
+		}
 		n.logged = status
 	}
 }

@@ -113,9 +113,9 @@ func (s *setup) shortenMemory(window time.Duration) {
 }
 
 func (s *setup) settings() *wire.Settings {
-	return &wire.Settings{
+	return replica.AllowingForLag(&wire.Settings{
 		Total: s.total, WindowMs: s.window.Milliseconds(), AheadMs: s.ahead.Milliseconds(),
 		DeadlineMs: s.deadline.Milliseconds(), RetentionMs: s.retention.Milliseconds(),
 		MaxInFlight: uint32(s.maxInFlight), CallTicks: uint32(s.call / replica.TickInterval),
-	}
+	})
 }
