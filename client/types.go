@@ -78,6 +78,8 @@ type Status struct {
 	InDoubt  int    `json:"in_doubt"`
 	// Halt, unless empty, says why the cell serves nobody until its operator acts.
 	Halt string `json:"halt,omitempty"`
+	// DiskLoss is "set_aside", "blank" or "rolled_back" until a replica that has lost its disk has caught up.
+	DiskLoss string `json:"disk_loss,omitempty"`
 }
 
 // Problem is an error that a replica answered with (RFC 9457).

@@ -43,6 +43,13 @@ groups:
           summary: "{{ $labels.node }} is running but takes no orders; its /readyz says why"
           runbook: a-lost-machine
 
+      - alert: UnidoseDiskSetAside
+        expr: unidose_replica_disk_lost{how="set_aside"} == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} found its disk damaged, and has not caught up yet"
+          runbook: a-diverged-or-damaged-replica
+
       - alert: UnidoseSystemOutOfReach
         expr: max by (cell, system) ((unidose_system_open - unidose_system_on_probation) and on (cell, node) unidose_replica_serving == 1) < 1
         for: 15s

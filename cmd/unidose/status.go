@@ -79,8 +79,15 @@ func printStatusTable(w io.Writer, reports []survey.Report) error {
 		if r.Err != nil {
 			fmt.Fprintf(table, "%s\t-\t-  (%v)\n", unreachable, r.Err)
 		} else {
-			fmt.Fprintf(table, "%s\t%d\t%d\n", r.Status.Role, r.Status.InFlight, r.Status.InDoubt)
+			fmt.Fprintf(table, "%s\t%d\t%d%s\n", r.Status.Role, r.Status.InFlight, r.Status.InDoubt, diskNote(r.Status.DiskLoss))
 		}
 	}
 	return table.Flush()
+}
+
+func diskNote(loss string) string {
+	if loss == "" {
+		return ""
+	}
+	return "  (disk " + loss + ": nobody can vouch for it until it has caught up)"
 }

@@ -19,6 +19,8 @@ func newVouchCommand() *cobra.Command {
 		Short: "Attest that replicas' disks are current, so that a cell can restart without all five",
 		Long: `Attest that these replicas' disks are current: not emptied, restored or swapped
 since they last ran. Vouching for an old disk can lose acknowledged orders.
+A replica refuses if it knows better: its disk was set aside as damaged, was blank,
+or is older than its marker, and it has not caught up since.
 
 A running replica is told at once. For a stopped one, run this on its machine.`,
 		Example: "  unidose vouch run a1 a2 a3",

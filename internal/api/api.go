@@ -15,7 +15,7 @@ import (
 type Node interface {
 	httpdoor.Node
 	Status() (status replica.Status, inFlight, inDoubt int)
-	Vouch()
+	Vouch() error
 }
 
 type api struct {

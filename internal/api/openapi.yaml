@@ -235,6 +235,10 @@ paths:
         "204": {description: The replica has been told.}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "409":
+          description: The disk was set aside, or is blank or rolled back, and the replica has not caught up yet.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "503": {$ref: "#/components/responses/Again"}
 
   /v1/moves/{hospital}:
     parameters:
@@ -459,6 +463,10 @@ components:
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
         trusted: {type: boolean}
+        disk_loss:
+          type: string
+          enum: [set_aside, blank, rolled_back]
+          description: Present until a replica that is known to have lost its disk has caught up. Nobody can vouch for it.
         term: {type: integer}
         applied: {type: integer}
         in_flight: {type: integer}

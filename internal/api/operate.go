@@ -2,11 +2,13 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 
 	"unidose/internal/access"
 	"unidose/internal/desk"
+	"unidose/internal/replica"
 )
 
 func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, _ access.Grant) error {
@@ -22,11 +24,12 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, _ access.Grant) 
 		Serving  bool   `json:"serving"`
 		Halt     string `json:"halt,omitempty"`
 		Trusted  bool   `json:"trusted"`
+		DiskLoss string `json:"disk_loss,omitempty"`
 		Term     uint64 `json:"term"`
 		Applied  uint64 `json:"applied"`
 		InFlight int    `json:"in_flight"`
 		InDoubt  int    `json:"in_doubt"`
-	}{a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, status.Trusted, status.Term, status.Applied, inFlight, inDoubt})
+	}{a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, status.Trusted, status.DiskLoss, status.Term, status.Applied, inFlight, inDoubt})
 }
 
 func (a *api) listDoubts(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
@@ -57,8 +60,13 @@ func (a *api) vouch(w http.ResponseWriter, _ *http.Request, grant access.Grant) 
 	if !grant.Operates() {
 		return desk.ErrForbidden
 	}
+	err := a.node.Vouch()
+	if lost, ok := errors.AsType[*replica.LostDiskError](err); ok {
+		return &problem{Status: http.StatusConflict, Detail: lost.Error()}
+	} else if err != nil {
+		return desk.ErrUnavailable
+	}
 	slog.Warn("an operator vouched for this replica's disk", "by", grant.Name)
-	a.node.Vouch()
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

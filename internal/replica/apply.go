@@ -61,7 +61,7 @@ func (r *Replica) apply() {
 func (r *Replica) applyEntry(committed *raftpb.Entry) {
 	entry, err := r.applier.decoder.Decode(committed.Data)
 	if err != nil {
-		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrDamaged, committed.GetIndex(), err)
+		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrUndecodable, committed.GetIndex(), err)
 		return
 	}
 	r.engine.Begin(entry)

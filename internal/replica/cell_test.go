@@ -24,6 +24,8 @@ type cell struct {
 	stopped [replica.Size + 1]error
 	// stuck says whose disk finishes no write, and writing who waits for one.
 	stuck, writing [replica.Size + 1]bool
+	// garble, unless nil, changes a message on its way.
+	garble func(from uint64, message *wire.PeerMessage)
 }
 
 func newCell(t *testing.T) *cell {
@@ -64,6 +66,9 @@ func (c *cell) step(id uint64) []replica.Answer {
 		message := &wire.PeerMessage{}
 		if err := message.UnmarshalVT(wire.Marshal(out.Message)); err != nil {
 			c.t.Fatal(err)
+		}
+		if c.garble != nil {
+			c.garble(id, message)
 		}
 		if c.stopped[out.To] == nil {
 			c.replicas[out.To].FromPeer(id, message)

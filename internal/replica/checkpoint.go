@@ -85,7 +85,7 @@ func (r *Replica) CheckpointWritten() {
 func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	restored, err := engine.Restore(r.Cell, r.Rules, r.disk, checkpoint.GetEngine())
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+		return fmt.Errorf("restoring the checkpoint: %w", err) // It is ErrDamaged only if the disk said so.
 	}
 	r.engine = restored
 	a := &r.applier

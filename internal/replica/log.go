@@ -184,7 +184,7 @@ func (r *Replica) writeLog() {
 	r.effects.Log = &LogWrite{
 		Head: &wire.LogHead{
 			Term: l.term, Vote: l.vote, BaseIndex: base.index, BaseTerm: base.term, LastIndex: last.index,
-			Marker: marker, Inherited: r.trust.inherited,
+			Marker: marker, Inherited: r.trust.inherited, Loss: r.trust.loss,
 		},
 		Entries: l.slice(max(l.dirtyFrom, base.index+1), last.index),
 	}

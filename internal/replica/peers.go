@@ -20,6 +20,8 @@ type peer struct {
 	// pulse is its latest, or nil.
 	pulse   *wire.Pulse
 	pulseAt time.Duration
+	// shunnedUntil follows an entry of its that could not be decoded.
+	shunnedUntil time.Duration
 
 	// acked is the term and index of the last acknowledgment that it was sent.
 	acked   entryID
@@ -66,7 +68,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	forThisLife := message.ForLife == r.Life
 	for _, encoded := range message.Raft {
 		m := &raftpb.Message{}
-		if proto.Unmarshal(encoded, m) == nil && m.GetFrom() == id && m.GetTo() == r.ID && m.GetTerm() != 0 && plausible(m.GetTerm()) {
+		if proto.Unmarshal(encoded, m) == nil && m.GetFrom() == id && m.GetTo() == r.ID && m.GetTerm() != 0 && plausible(m.GetTerm()) && !r.shuns(peer, m) {
 			r.stepPeer(m, forThisLife)
 		}
 	}

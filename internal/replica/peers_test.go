@@ -20,11 +20,13 @@ func TestAVoteGoesOnlyToTheLifeThatAskedForIt(t *testing.T) {
 		voter, err := New(Config{
 			ID: 1, Rules: pharmacy.Rules{}, Life: 1, Election: time.Second,
 			Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
-		}, Saved{})
+		}, Saved{Head: &wire.LogHead{}})
 		if err != nil {
 			t.Fatal(err)
 		}
-		voter.Vouch()
+		if err := voter.Vouch(); err != nil {
+			t.Fatal(err)
+		}
 		ask := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(uint64(candidate)), To: &voter.ID, Term: new(uint64(1))}
 		voter.FromPeer(candidate, &wire.PeerMessage{Life: askingLife, Raft: [][]byte{encodeRaft(ask)}})
 		voter.Flush()

@@ -59,6 +59,8 @@ type Saved struct {
 	Disk engine.Disk
 	// Marker is the one kept outside the disk, if there is one.
 	Marker *wire.Marker
+	// SetAside says that a damaged disk is kept beside this one.
+	SetAside bool
 }
 
 // Replica is not safe for concurrent use.
@@ -88,6 +90,9 @@ type Replica struct {
 	applier  applier
 	clients  clients
 	shims    []*shimLink
+
+	// inspector decodes entries as they arrive.
+	inspector wire.EntryDecoder
 
 	effects Effects
 	// announced says that the last Flush put off applying.
@@ -200,8 +205,10 @@ type Status struct {
 	// Halt, unless empty, says why the whole cell serves nobody.
 	Halt string
 	// Crawling says that it would not, because its disk is far slower than its peers'.
-	Crawling      bool
-	Trusted       bool
+	Crawling bool
+	Trusted  bool
+	// DiskLoss, unless empty, says why nobody can vouch for it: SetAside, Blank or RolledBack.
+	DiskLoss      string
 	Term, Applied uint64
 	// Leader is the id of the leader, or zero.
 	Leader uint64
@@ -210,7 +217,7 @@ type Status struct {
 // Status returns the replica's own view.
 func (r *Replica) Status() Status {
 	status := Status{
-		Role: Follower, Halt: r.engine.Halt(), Crawling: r.crawling(), Trusted: r.trust.trusted,
+		Role: Follower, Halt: r.engine.Halt(), Crawling: r.crawling(), Trusted: r.trust.trusted, DiskLoss: r.trust.loss,
 		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead,
 	}
 	status.Serving = r.serving() && status.Halt == ""

@@ -23,6 +23,8 @@ type trust struct {
 	trusted   bool
 	inherited *wire.Marker
 	rejoinAt  time.Duration
+	// loss is empty unless the disk is known not to be current.
+	loss string
 
 	// round numbers the probes. It is zero once trusted.
 	round            uint64
@@ -46,20 +48,11 @@ func (f floor) join(other floor) floor {
 }
 
 func newTrust(saved Saved) trust {
-	marker, onDisk := saved.Marker, saved.Head.GetMarker()
-	if marker == nil || onDisk == nil {
-		return trust{round: 1}
+	if saved.matchesMarker() {
+		return trust{trusted: true, inherited: saved.Marker}
 	}
-	// The disk may be one sync ahead of the marker, and that sync may have been
-	// the first of a new life. No message that rested on it has left.
-	if onDisk.Life == marker.Life && onDisk.Syncs >= marker.Syncs || marker.EqualVT(saved.Head.Inherited) {
-		return trust{trusted: true, inherited: marker}
-	}
-	return trust{round: 1}
+	return trust{round: 1, loss: saved.Loss()}
 }
-
-// Vouch is the operator's word that this replica's disk is current.
-func (r *Replica) Vouch() { r.becomeTrusted() }
 
 func (r *Replica) becomeTrusted() {
 	if !r.trust.trusted {

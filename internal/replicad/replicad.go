@@ -159,7 +159,7 @@ func (n *Node) logChanges() {
 	status := n.core.Status()
 	status.Applied = n.logged.Applied
 	if status != n.logged {
-		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "serving", status.Serving, "halt", status.Halt)
+		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "disk_loss", status.DiskLoss, "serving", status.Serving, "halt", status.Halt)
 		if status.Serving && !n.logged.Serving && !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
 			slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
 		}

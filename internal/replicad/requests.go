@@ -57,7 +57,11 @@ func (n *Node) Status() (status replica.Status, inFlight, inDoubt int) {
 }
 
 // Vouch passes on the operator's word that this replica's disk is current.
-func (n *Node) Vouch() { n.loop.Call(n.core.Vouch) }
+func (n *Node) Vouch() error {
+	err := errStopped
+	n.loop.Call(func() { err = n.core.Vouch() })
+	return err
+}
 
 // Look runs a function that reads the core and changes nothing, and waits for it.
 // Every order waits too, so it must be brief. Look reports false if the node has stopped.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"unidose/internal/replica"
 	"unidose/internal/wire"
 )
 
@@ -84,8 +85,8 @@ func Vouch(options Options) error {
 		return err
 	}
 	switch {
-	case saved.Head == nil:
-		err = errors.New("its disk is blank; start the replica, and vouch for it while it runs")
+	case saved.Loss() != "":
+		err = &replica.LostDiskError{Loss: saved.Loss()}
 	case s.marker.boot == nil:
 		err = errors.New("no marker can be kept here; start the replica, and vouch for it while it runs")
 	default:

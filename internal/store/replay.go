@@ -56,7 +56,7 @@ func (l *log) replay(s segment, saved *replica.Saved) error {
 	for body, end := range s.frames(contents) {
 		frame := &wire.LogFrame{}
 		if err := frame.UnmarshalVT(body); err != nil {
-			return fmt.Errorf("%s: %w", s.name(), err)
+			return fmt.Errorf("%w: %s: %w", replica.ErrUndecodable, s.name(), err)
 		}
 		if frame.Serial != l.serial+1 {
 			saved.Entries = nil // The writes that are lost may have replaced any of them.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -65,7 +66,7 @@ func readCheckpoint(state *pebble.DB) (*wire.Checkpoint, error) {
 	}
 	checkpoint := &wire.Checkpoint{}
 	if err := checkpoint.UnmarshalVT(encoded); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: the checkpoint: %w", replica.ErrUndecodable, err)
 	}
 	return checkpoint, checkLinks(state, checkpoint.Index)
 }

@@ -12,13 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -80,7 +77,7 @@ func Open(options Options) (*Store, replica.Saved, error) {
 	saved, err := s.load()
 	if errors.Is(err, replica.ErrDamaged) {
 		slog.Error("setting the disk aside, to catch up from the peers", "error", err, "kept_in", s.path(damagedFolder))
-		if err = errors.Join(s.closeFiles(), s.setAside()); err == nil {
+		if err = errors.Join(s.closeFiles(), s.setAside(err)); err == nil {
 			saved, err = s.load()
 		}
 	}
@@ -110,7 +107,7 @@ func (s *Store) load() (saved replica.Saved, err error) {
 	if err := s.loadFiles(&saved); err != nil {
 		return saved, blame(err)
 	}
-	saved.Disk, saved.Marker = s, s.marker.read()
+	saved.Disk, saved.Marker, saved.SetAside = s, s.marker.read(), s.exists(damagedFolder)
 	return saved, nil
 }
 
@@ -129,44 +126,6 @@ func (s *Store) loadFiles(saved *replica.Saved) (err error) {
 	saved.Checkpoint, err = readCheckpoint(s.state)
 	s.linked = saved.Checkpoint.GetIndex()
 	return err
-}
-
-// blame takes an error for damage, unless it is the machine's: a full disk or a
-// wrong permission is no reason to throw data away.
-func blame(err error) error {
-	if _, ok := errors.AsType[syscall.Errno](err); err == nil || ok && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", replica.ErrDamaged, err)
-}
-
-// setAside moves everything into one folder, in place of the last damaged disk.
-// The note of the damage goes last, so that a crash half way only starts it over.
-func (s *Store) setAside() error {
-	if err := s.Condemn(replica.ErrDamaged); err != nil {
-		return err
-	}
-	if err := errors.Join(s.marker.write(nil), os.RemoveAll(s.path(damagedFolder)), os.Mkdir(s.path(damagedFolder), 0o700)); err != nil {
-		return err
-	}
-	for _, name := range []string{logFolder, stateFolder, replacedFolder, labelFile, damagedFile} {
-		if err := os.Rename(s.path(name), s.path(damagedFolder, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return durable.SyncFolder(s.Dir)
-}
-
-// Condemn makes sure that a disk which proved damaged or diverged is not used
-// again. It does nothing for any other reason to stop.
-func (s *Store) Condemn(why error) error {
-	switch {
-	case errors.Is(why, replica.ErrDiverged):
-		return durable.Replace(s.path(divergedFile), strings.NewReader(why.Error()))
-	case errors.Is(why, replica.ErrDamaged):
-		return durable.Replace(s.path(damagedFile), strings.NewReader(why.Error()))
-	}
-	return nil
 }
 
 // Close releases the disk, once nothing is using it.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -159,5 +160,31 @@ func TestADamagedDiskIsSetAsideAndADivergedOneRefused(t *testing.T) {
 	must(t, d.Condemn(replica.ErrDiverged))
 	if d.open() == nil {
 		t.Error("a diverged disk was opened")
+	}
+}
+
+func TestADiskThatIsSetAsideDoesNotDestroyTheOneBefore(t *testing.T) {
+	d := newDisk(t)
+	d.writeLog(1, 0, 1, 1)
+	for range 3 {
+		must(t, d.Condemn(replica.ErrDamaged))
+		d.reopen()
+	}
+	d.close()
+	d.options.Dir = filepath.Join(d.options.Dir, "damaged.1")
+	must(t, os.Remove(filepath.Join(d.options.Dir, "DAMAGED")))
+	d.reopen()
+	d.wantLog("1@1")
+}
+
+func TestACheckpointThatIsIntactButUndecodableLeavesTheDiskInPlace(t *testing.T) {
+	d := newDisk(t)
+	d.writeLog(1, 0, 1, 1)
+	d.checkpoint(1, engine.Write{Key: "\x00checkpoint", Value: []byte{0xff}})
+	if err := d.open(); err == nil || errors.Is(err, replica.ErrDamaged) {
+		t.Errorf("it opened with the error %v", err)
+	}
+	if _, err := os.Stat(filepath.Join(d.options.Dir, "damaged")); err == nil {
+		t.Error("it was set aside")
 	}
 }

@@ -851,7 +851,9 @@ type LogHead struct {
 	LastIndex uint64  `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Marker    *Marker `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
 	// The marker on whose word this life was trusted from its start.
-	Inherited     *Marker `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited *Marker `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// Unless empty, how the disk lost something that the replica has not yet caught up on.
+	Loss          string `protobuf:"bytes,50,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +935,13 @@ func (x *LogHead) GetInherited() *Marker {
 		return x.Inherited
 	}
 	return nil
+}
+
+func (x *LogHead) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
 }
 
 // LogFrame is one write of the log, as it lies on the disk.
@@ -1197,7 +1206,7 @@ const file_state_proto_rawDesc = "" +
 	"doubt_tick\x18\x05 \x01(\x04R\tdoubtTick\x12!\n" +
 	"\fsettle_epoch\x18\x06 \x01(\x04R\vsettleEpoch\x12\x1f\n" +
 	"\vsettle_tick\x18\a \x01(\x04R\n" +
-	"settleTick\"\xe4\x01\n" +
+	"settleTick\"\xf8\x01\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -1207,7 +1216,8 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12'\n" +
 	"\x06marker\x18\x06 \x01(\v2\x0f.unidose.MarkerR\x06marker\x12-\n" +
-	"\tinherited\x18\a \x01(\v2\x0f.unidose.MarkerR\tinherited\"\xc2\x01\n" +
+	"\tinherited\x18\a \x01(\v2\x0f.unidose.MarkerR\tinherited\x12\x12\n" +
+	"\x04loss\x182 \x01(\tR\x04loss\"\xc2\x01\n" +
 	"\bLogFrame\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
 	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +

@@ -16,18 +16,21 @@ type disk struct {
 	entries    []*raftpb.Entry
 	checkpoint *wire.Checkpoint
 	stored     map[string][]byte
+	// beganBlank lasts until its replica writes to it as a trusted one.
+	beganBlank bool
 }
 
-func blankDisk() *disk { return &disk{stored: map[string][]byte{}} }
+func blankDisk() *disk { return &disk{stored: map[string][]byte{}, beganBlank: true} }
 
 func (d *disk) clone() *disk {
-	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored)}
+	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored), d.beganBlank}
 }
 
 // Get implements engine.Disk.
 func (d *disk) Get(key string) ([]byte, error) { return d.stored[key], nil }
 
 func (d *disk) writeLog(write *replica.LogWrite) {
+	d.beganBlank = d.beganBlank && write.Marker == nil
 	keepThrough := write.Head.LastIndex
 	if len(write.Entries) > 0 {
 		keepThrough = write.Entries[0].GetIndex() - 1

@@ -113,13 +113,19 @@ func (r *replicaNode) swapDisk(other *disk) {
 	}
 }
 
-// vouch is an honest operator's: it is never given for a lost disk.
+// vouch is an honest operator's, but a careless one's: it is never given for an old
+// disk, and always for one that the replica itself should know to be blank.
 func (r *replicaNode) vouch() {
 	r.do(func() {
-		if !r.diskLost && !r.core.Status().Trusted {
+		switch {
+		case r.core.Status().Trusted, r.diskLost && !r.disk.beganBlank:
+		case r.core.Vouch() != nil:
+			r.w.reached["vouch refused"]++
+		case r.diskLost:
+			r.w.fail("%s took an operator's word for a disk that has not caught up", r)
+		default:
 			r.w.logf("%s is vouched for", r)
 			r.w.reached["replica trusted by a vouch"]++
-			r.core.Vouch()
 		}
 	})
 }

@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"unidose/internal/transport"
+	"unidose/internal/wire"
+)
+
+// outputOf returns all that a command prints, its complaints too.
+func (c *cell) outputOf(name string, args ...string) (string, error) {
+	output, err := exec.Command(c.binary(), append([]string{name, c.deployment.Dir}, args...)...).CombinedOutput()
+	return string(output), err
+}
+
+// awaitStatus waits until `unidose status` prints the phrase.
+func (c *cell) awaitStatus(phrase string) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		if output, err := c.outputOf("status"); !strings.Contains(output, phrase) {
+			return fmt.Errorf("the status lacks %q:\n%s%v", phrase, output, err)
+		}
+		return nil
+	})
+}
+
+func TestNobodyCanVouchForADiskThatWasSetAside(t *testing.T) {
+	c := startCell(t)
+	c.play().finish()
+	c.cutPower()
+	flip(t, filepath.Join(c.member("a1").Data, "label"), middle)
+	wantRefusal := func(when string) {
+		if output, err := c.outputOf("vouch", "a1"); err == nil || !strings.Contains(output, "set_aside") {
+			t.Fatalf("vouching for it %s gave %q (%v)", when, output, err)
+		}
+	}
+	wantRefusal("before it has started")
+
+	// It takes the log from two peers, who are too few to prove that it has caught up.
+	c.restart("a1", "a2", "a3")
+	c.vouch("a2", "a3")
+	c.awaitStatus("disk set_aside")
+	wantRefusal("while it runs")
+	c.kill("a1")
+	wantRefusal("once it has stopped")
+	c.restart("a1")
+	c.awaitStatus("disk set_aside")
+	wantRefusal("after a restart")
+
+	c.restart("a4", "a5")
+	c.awaitServing()
+	c.vouch("a1")
+	c.proveWhole("a1")
+}
+
+func TestAnUndecodableEntryFromAPeerCostsNoDisk(t *testing.T) {
+	c := startCell(t)
+	c.play().finish()
+	c.kill("a5")
+	c.awaitServing()
+	// The impostor claims a higher term, and that its entry is committed. It doesn't know
+	// just where the log ends, so it tries each place that is near.
+	output, _ := c.command("status", "--json")
+	var statuses []struct{ Term, Applied uint64 }
+	must(t, json.NewDecoder(strings.NewReader(output)).Decode(&statuses))
+	term, applied := statuses[0].Term, statuses[0].Applied
+	for i, name := range replicas[:4] {
+		message := &wire.PeerMessage{}
+		for last := applied + 100; last >= applied; last-- {
+			encoded, err := proto.Marshal(&raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), From: new(uint64(5)), To: new(uint64(i + 1)), Term: new(term + 1),
+				LogTerm: &term, Index: &last, Commit: new(last + 1),
+				Entries: []*raftpb.Entry{{Term: new(term + 1), Index: new(last + 1), Data: []byte{0xff}}},
+			})
+			must(t, err)
+			message.Raft = append(message.Raft, encoded)
+		}
+		pour(c.dialAs(c.deployment.Dir, "a5", name, transport.Messages), frame(wire.Marshal(message)))
+	}
+
+	c.restart("a5")
+	c.play().finish()
+	for _, name := range replicas {
+		if _, err := os.Stat(filepath.Join(c.member(name).Data, "damaged")); err == nil {
+			t.Errorf("%s set its disk aside", name)
+		}
+	}
+	c.proveWhole("a1")
+}
