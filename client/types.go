@@ -43,10 +43,13 @@ type Record struct {
 	Position uint64 `json:"position"`
 	// Moves counts the hospital's moves between cells before this order. Its orders
 	// are in serial order by this, and then by Position.
-	Moves      uint64 `json:"moves,omitempty"`
-	State      State  `json:"state"`
-	Reason     string `json:"reason,omitempty"`
-	DailyTotal int    `json:"daily_total,omitempty"`
+	Moves uint64 `json:"moves,omitempty"`
+	// AdmittedAt is the cell's time when it admitted the order. Its dose counts toward
+	// the patient's limits for 24 hours from then.
+	AdmittedAt time.Time `json:"admitted_at"`
+	State      State     `json:"state"`
+	Reason     string    `json:"reason,omitempty"`
+	DailyTotal int       `json:"daily_total,omitempty"`
 	// Replies holds each outside system's reply, as the system gave it.
 	Replies map[string]json.RawMessage `json:"replies"`
 	// Resolutions holds what people said of this order's calls in doubt.
@@ -67,6 +70,8 @@ type Dose struct {
 	Drug      string    `json:"drug"`
 	Quantity  int       `json:"quantity"`
 	OrderedAt time.Time `json:"ordered_at"`
+	// AdmittedAt is when the dose began to count.
+	AdmittedAt time.Time `json:"admitted_at"`
 }
 
 // Status is one replica's own view.

@@ -12,9 +12,8 @@ with one ORC-2 in a message are refused, or the second would pass for a resend.
 **The hospital** is MSH-4, or what a site's table says. The token is checked against the hospital after mapping.
 
 **`ordered_at`** is part of an order, so a resend must repeat it, and MSH-7 changes. We take ORC-9, then ORC-15. With
-neither, the first sending's MSH-7 stands in, and when the id is taken `desk.PlaceUndated` reads the stored time and places
-the order again with it, so the engine compares the other fields. Two first sendings that race end the same way. Our own clock was
-rejected as the fallback: a message replayed after the 7 days of retention would look new. One hole remains, an undated order
+neither, the cell dates the order when it admits it, and the engine compares only the other fields of a resend. MSH-7 still
+decides whether such an order is too old, or a message replayed after the 7 days of retention would look new. One hole remains, an undated order
 resent that late with a fresh MSH-7. A changed ORC-9 is refused as `taken`: it could be tomorrow's dose under an old id, and AA would drop it.
 
 **Time zones.** A time's own offset, then the site's zone, then MSH-7's offset, then UTC. The site's zone comes before

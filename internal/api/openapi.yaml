@@ -364,7 +364,7 @@ components:
     Record:
       type: object
       description: Once final it never changes, and is kept for 7 days by default.
-      required: [hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, position, state, replies]
+      required: [hospital, order_id, patient, cabinet, drug, quantity, ordered_at, admitted_at, cell, position, state, replies]
       properties:
         hospital: {$ref: "#/components/schemas/ID"}
         order_id: {$ref: "#/components/schemas/ID"}
@@ -374,6 +374,7 @@ components:
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
+        admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
         cell: {type: string}
         position: {type: integer, description: Its place in the serial order of the cell.}
         moves: {type: integer, description: "Counts the moves of its hospital between cells, and is absent if 0. A hospital's serial order is by this, and then by position."}
@@ -414,12 +415,13 @@ components:
           type: array
           items:
             type: object
-            required: [order_id, drug, quantity, ordered_at]
+            required: [order_id, drug, quantity, ordered_at, admitted_at]
             properties:
               order_id: {$ref: "#/components/schemas/ID"}
               drug: {$ref: "#/components/schemas/ID"}
               quantity: {$ref: "#/components/schemas/Quantity"}
               ordered_at: {$ref: "#/components/schemas/Time"}
+              admitted_at: {$ref: "#/components/schemas/Time"}
     Doubt:
       type: object
       required: [call, system, hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, position, behind]

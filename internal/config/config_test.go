@@ -104,7 +104,7 @@ func TestBadSettingsAreRefusedByName(t *testing.T) {
 	for want, text := range map[string]string{
 		"unknown setting orders.dedline":  minimal + "[orders]\ndedline = '1s'",
 		"deadline = 'soon'":               minimal + "[orders]\ndeadline = 'soon'",
-		"orders.retention":                minimal + "[orders]\nretention = '48h5m29s'",
+		"orders.retention":                minimal + "[orders]\nretention = '24h5m29s'",
 		"orders.window":                   minimal + "[orders]\nwindow = '2000000h'",
 		"orders.max_in_flight":            minimal + "[orders]\nmax_in_flight = 0",
 		"timing.election":                 minimal + "[timing]\nelection = '1ms'",
@@ -130,7 +130,7 @@ func TestBadSettingsAreRefusedByName(t *testing.T) {
 			t.Errorf("got the error %v, want one that says %q", err, want)
 		}
 	}
-	mustLoad(t, minimal+"[orders]\nretention = '48h5m30s'")
+	mustLoad(t, minimal+"[orders]\nretention = '24h5m30s'")
 }
 
 func TestLookUps(t *testing.T) {

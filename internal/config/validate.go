@@ -101,10 +101,11 @@ func (v *validator) orders(o Orders) {
 	v.between("orders.ahead", o.Ahead, 0, year)
 	v.between("orders.deadline", o.Deadline, 100*time.Millisecond, year)
 	v.between("orders.retention", o.Retention, time.Second, 100*year)
-	// The oldest admissible order looks a further window back for doses.
-	least := 2*o.Window.Duration + o.Ahead.Duration + o.Deadline.Duration
+	// A resend is let in for window + ahead after its order's admission, and an order that
+	// waits out its deadline counts doses that are window + deadline old.
+	least := o.Window.Duration + o.Ahead.Duration + o.Deadline.Duration
 	v.require(o.Retention.Duration >= least,
-		"orders.retention: %v is below 2*window + ahead + deadline = %v, so a dose could be forgotten while it still counts",
+		"orders.retention: %v is below window + ahead + deadline = %v, so a dose could be forgotten while it still counts",
 		o.Retention, least)
 	v.require(1 <= o.MaxInFlight && o.MaxInFlight <= maxInFlightLimit,
 		"orders.max_in_flight: %d is not between 1 and %d", o.MaxInFlight, maxInFlightLimit)

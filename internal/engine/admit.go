@@ -82,6 +82,12 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.stage(admit.Group) == wire.Move_FROZEN {
 		return Receipt{Refusal: Moving}
 	}
+	if dated := program.Date(e.state.NowMs); dated != nil {
+		request = dated
+		if program, err = e.rules.Start(request); err != nil {
+			return Receipt{Refusal: Malformed}
+		}
+	}
 	plan := program.Plan()
 	if refusal := e.checkDate(admit.Group, plan.DatedNS); refusal != Accepted {
 		return Receipt{Refusal: refusal, TimelyUS: plan.DatedNS/1000 - e.state.Settings.GetAheadMs()*1000}

@@ -10,6 +10,9 @@ func (e *Engine) Cell() string { return e.cell }
 // Settings returns nil until an entry has brought some.
 func (e *Engine) Settings() *wire.Settings { return e.state.Settings }
 
+// NowMS is the cell's time, in Unix milliseconds.
+func (e *Engine) NowMS() int64 { return e.state.NowMs }
+
 // Ticks counts the ticks so far.
 func (e *Engine) Ticks() uint64 { return e.state.Ticks }
 

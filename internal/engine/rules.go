@@ -23,6 +23,9 @@ type System struct {
 
 // Program is the rules at work on one request.
 type Program interface {
+	// Date returns the request with the cell's time as its date, or nil if it has a
+	// date already. The dated request is the one that is admitted.
+	Date(nowMS int64) (request []byte)
 	Plan() Plan
 	// Same reports whether another request under the same id is a resend.
 	Same(other Program) bool

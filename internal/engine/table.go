@@ -1,9 +1,6 @@
 package engine
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // Disk is the stored state as of the last checkpoint that was written.
 type Disk interface {
@@ -108,15 +105,9 @@ func (s Store) Damaged(err error) { s.engine.table.fail(err) }
 
 func (s Store) key(key string) []byte { return s.engine.scratchKey('s', s.group, key) }
 
-// NowNS is the cell's time.
-func (s Store) NowNS() int64 { return s.engine.state.NowMs * int64(time.Millisecond) }
+// WindowStartMS is where the window that ends at that time begins.
+func (s Store) WindowStartMS(endMS int64) int64 { return endMS - s.engine.state.Settings.GetWindowMs() }
 
-// WindowNS is how old a new request may be.
-func (s Store) WindowNS() int64 {
-	return s.engine.state.Settings.GetWindowMs() * int64(time.Millisecond)
-}
-
-// OldestDateNS bounds the date of every task, now or later, that can still fail.
-func (s Store) OldestDateNS() int64 {
-	return s.NowNS() - s.WindowNS() - s.engine.state.Settings.GetDeadlineMs()*int64(time.Millisecond)
-}
+// LateMS is earlier than the admission of every task, now or later, that can both run
+// and still fail.
+func (s Store) LateMS() int64 { return s.engine.state.NowMs - s.engine.state.Settings.GetDeadlineMs() }

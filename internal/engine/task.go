@@ -134,6 +134,13 @@ func (t *Task) run() {
 	if t.Result != "" {
 		return
 	}
+	// A tick fails every late task that can fail. This one could not then: its cell was
+	// halted, or its call was out and has since been proven void. Another attempt might
+	// release a dose a day after its admission, when it would count toward no limit.
+	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() {
+		t.decide(Outcome{Failed, "deadline"})
+		return
+	}
 	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
 	if outcome := t.program.Run(t); outcome != Waiting {
 		t.decide(outcome)

@@ -83,3 +83,13 @@ func TestARecordExpiresWithItsDoseAndAResendIsThenRefused(t *testing.T) {
 	}
 	c.WantSent("formulary")
 }
+
+func TestAVoidFailsAnOrderThatIsPastItsDeadline(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	c.WantSent("cabinet", "o1")
+	c.Tick(24 * time.Hour)
+	c.Reply("cabinet", "o1", "")
+	c.Want("o1", "failed deadline")
+	c.WantSent("cabinet")
+}

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
@@ -26,11 +25,8 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err != nil {
 		return err
 	}
-	place := d.desk.Place
-	if order.OrderedAt == "" {
-		place, order.OrderedAt = d.desk.PlaceUndated, time.Now().UTC().Format(time.RFC3339)
-	}
-	record, err := place(r.Context(), grant, order, httpdoor.PreferredWait(r))
+	order.Undated = order.OrderedAt == ""
+	record, err := d.desk.Place(r.Context(), grant, order, httpdoor.PreferredWait(r))
 	if err != nil {
 		return err
 	}

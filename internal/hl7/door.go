@@ -40,7 +40,6 @@ const (
 // Desk is what the door needs of desk.Desk.
 type Desk interface {
 	Place(ctx context.Context, grant access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
-	PlaceUndated(ctx context.Context, grant access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
 }
 
 // Door is safe for concurrent use.

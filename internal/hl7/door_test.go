@@ -61,7 +61,7 @@ func FuzzMessage(f *testing.F) {
 	f.Add(edit(message("d1"), "RDE^O11", "OMP^O09", "RXE||d1^name^L", "RXO|d1||", "083000", "083000.12-0500"))
 	door := newFixture(f)
 	f.Fuzz(func(t *testing.T, text string) {
-		door.placed, door.undated = nil, nil
+		door.placed = nil
 		code, _, _ := strings.Cut(door.exchange(t, text), " ")
 		for _, order := range door.placed {
 			if _, err := order.Admit(); err != nil || order.Hospital != "h1" || !strings.Contains(text, "TOKEN") {

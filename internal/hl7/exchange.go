@@ -38,7 +38,6 @@ type order struct {
 	pharmacy.Order
 	// sequence counts the message's ORC segments from 1.
 	sequence int
-	undated  bool
 	// problem is why it has not dispensed. It is also nil until it is placed.
 	problem *problem
 }
@@ -141,11 +140,7 @@ func (x *exchange) await(ctx context.Context, wait time.Duration) {
 }
 
 func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
-	place := x.desk.Place
-	if o.undated {
-		place = x.desk.PlaceUndated
-	}
-	if record, err := place(ctx, x.grant, o.Order, wait); err != nil {
+	if record, err := x.desk.Place(ctx, x.grant, o.Order, wait); err != nil {
 		o.problem = explainError(err)
 	} else {
 		o.problem = explainRecord(record)

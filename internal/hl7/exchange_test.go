@@ -32,7 +32,7 @@ func TestEverySpellingIsTheSameOrder(t *testing.T) {
 		"MSH-7's offset":      edit(usual, "083000", "033000", "083100", "033100-0500"),
 	} {
 		f := newFixture(t)
-		if got := f.exchange(t, text); got != "AA" || !slices.Equal(f.placed, []pharmacy.Order{usualOrder}) || f.undated != nil {
+		if got := f.exchange(t, text); got != "AA" || !slices.Equal(f.placed, []pharmacy.Order{usualOrder}) {
 			t.Errorf("%s: got %s, and placed %v", name, got, f.placed)
 		}
 	}
@@ -41,8 +41,10 @@ func TestEverySpellingIsTheSameOrder(t *testing.T) {
 func TestAnOrderWithNoTimeIsPlacedAsUndated(t *testing.T) {
 	f := newFixture(t)
 	f.exchange(t, edit(message("d1"), "20270104083000", "", "083100", "083000"))
-	if !slices.Equal(f.placed, []pharmacy.Order{usualOrder}) || len(f.undated) != 1 {
-		t.Errorf("placed %v, and %v undated", f.placed, f.undated)
+	undated := usualOrder
+	undated.Undated = true
+	if !slices.Equal(f.placed, []pharmacy.Order{undated}) {
+		t.Errorf("placed %v", f.placed)
 	}
 }
 

@@ -20,8 +20,6 @@ import (
 type fakeDesk struct {
 	mu     sync.Mutex
 	placed []pharmacy.Order
-	// undated has the ids that came by PlaceUndated.
-	undated []string
 }
 
 func (d *fakeDesk) Place(_ context.Context, _ access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
@@ -48,11 +46,6 @@ func (d *fakeDesk) Place(_ context.Context, _ access.Grant, order pharmacy.Order
 	}
 	d.placed = append(d.placed, order)
 	return record, nil
-}
-
-func (d *fakeDesk) PlaceUndated(ctx context.Context, grant access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
-	d.undated = append(d.undated, order.OrderID)
-	return d.Place(ctx, grant, order, wait)
 }
 
 type fixture struct {

@@ -110,15 +110,15 @@ func (s *site) fill(o *order, scope er7.Message) (p *problem) {
 	return s.date(o, scope)
 }
 
-// date falls back on MSH-7 and never on the clock, so that a message that is
-// replayed after its record was forgotten is too old to be admitted again.
+// date leaves an order with no time for the cell to date. It passes on MSH-7, so that a
+// message that is replayed after its record was forgotten is too old to be admitted.
 func (s *site) date(o *order, scope er7.Message) *problem {
 	from, sent := s.sources["ordered_at"], scope.Header().Field(7)
 	text, p := from.find(scope)
 	if p != nil {
 		return p
 	}
-	if o.undated = text == ""; o.undated {
+	if o.Undated = text == ""; o.Undated {
 		text, from.name = sent, "MSH-7, for want of "+from.name+","
 	}
 	zone := s.zone

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"unidose/internal/engine"
 	"unidose/internal/wire"
@@ -26,7 +27,7 @@ func eachDose(store engine.Store, chart []byte, visit func(dose dose, alone []by
 			store.Damaged(fmt.Errorf("decoding a chart: %w", err))
 			return
 		}
-		d := dose{Dose{decoded.OrderId, decoded.Drug, decoded.Quantity, decoded.OrderedAt}, decoded.Position, decoded.OrderedAtNs}
+		d := dose{decoded.OrderId, decoded.Drug, decoded.OrderedAt, decoded.Quantity, decoded.AdmittedMs, decoded.Position}
 		if !visit(d, field.Whole) {
 			return
 		}
@@ -36,20 +37,20 @@ func eachDose(store engine.Store, chart []byte, visit func(dose dose, alone []by
 
 // A dose is a line of a chart.
 type dose struct {
-	Dose
-	position    uint64
-	orderedAtNS int64
+	orderID, drug, orderedAt string
+	quantity, admittedMS     int64
+	position                 uint64
 }
 
-// outlived reports whether no order can find a dose of that date recent any more.
-func outlived(store engine.Store, orderedAtNS int64) bool {
-	return orderedAtNS <= store.OldestDateNS()-store.WindowNS()
+// outlived reports whether no order can find a dose of that time recent any more.
+func outlived(store engine.Store, admittedMS int64) bool {
+	return admittedMS <= store.WindowStartMS(store.LateMS())
 }
 
 // appendLiving copies the doses of a chart that are not outlived.
 func appendLiving(living []byte, store engine.Store, chart []byte) []byte {
 	eachDose(store, chart, func(dose dose, alone []byte) bool {
-		if !outlived(store, dose.orderedAtNS) {
+		if !outlived(store, dose.admittedMS) {
 			living = append(living, alone...)
 		}
 		return true
@@ -57,30 +58,29 @@ func appendLiving(living []byte, store engine.Store, chart []byte) []byte {
 	return living
 }
 
-// dosesSince yields the doses that orders up to the position released and that
-// are dated after sinceNS. The chart can hold later ones, since orders for
-// unrelated drugs pass each other.
-func dosesSince(store engine.Store, patient string, position uint64, sinceNS int64) iter.Seq[dose] {
+// recentDoses yields the doses that orders up to the position released, and that
+// were admitted within the window before atMS. The chart can hold later ones, since
+// orders for unrelated drugs pass each other.
+//
+// A dose counts from its admission and not from ordered_at, which is only the
+// sender's word and may be a day before the drawer opens.
+func recentDoses(store engine.Store, patient string, position uint64, atMS int64) iter.Seq[dose] {
 	return func(yield func(dose) bool) {
+		sinceMS := store.WindowStartMS(atMS)
 		eachDose(store, store.Get(patient), func(dose dose, _ []byte) bool {
-			return dose.position > position || dose.orderedAtNS <= sinceNS || yield(dose)
+			return dose.position > position || dose.admittedMS <= sinceMS || yield(dose)
 		})
 	}
 }
 
-func (o *order) recentDoses(task *engine.Task) iter.Seq[dose] {
-	store := task.Store()
-	return dosesSince(store, o.Patient, task.Position, o.OrderedAtNs-store.WindowNS())
-}
-
-func (o *order) chartDose(store engine.Store, orderID string, position uint64) {
+func (o *order) chartDose(store engine.Store, record *wire.Task, position uint64) {
 	const usualDoseBytes = 96
 	before := store.Get(o.Patient)
 	chart := appendLiving(make([]byte, 0, len(before)+usualDoseBytes), store, before)
-	if !outlived(store, o.OrderedAtNs) {
+	if !outlived(store, record.AdmittedMs) {
 		chart = wire.AppendField(chart, wire.ChartDoses, &wire.Dose{
-			Position: position, OrderId: orderID, Drug: o.Drug, Quantity: o.Quantity,
-			OrderedAt: o.OrderedAt, OrderedAtNs: o.OrderedAtNs,
+			Position: position, OrderId: record.Id, Drug: o.Drug, Quantity: o.Quantity,
+			OrderedAt: o.OrderedAt, AdmittedMs: record.AdmittedMs,
 		})
 	}
 	store.Set(o.Patient, chart)
@@ -90,7 +90,7 @@ func (o *order) chartDose(store engine.Store, orderID string, position uint64) {
 // dispensed, so a hospital's charts follow from its records.
 func (o *order) Adopt(record *wire.Task, position uint64, store engine.Store) {
 	if record.Result == Dispensed {
-		o.chartDose(store, record.Id, position)
+		o.chartDose(store, record, position)
 	}
 }
 
@@ -116,6 +116,8 @@ type Dose struct {
 	Drug      string `json:"drug"`
 	Quantity  int64  `json:"quantity"`
 	OrderedAt string `json:"ordered_at"`
+	// AdmittedAt is when the dose began to count.
+	AdmittedAt time.Time `json:"admitted_at"`
 }
 
 // ReadDoses returns nil while an order up to the position may still release a
@@ -126,11 +128,11 @@ func ReadDoses(e *engine.Engine, hospital, patient string, position uint64) *Dos
 		return nil
 	}
 	store := e.Store(hospital)
-	doses := slices.Collect(dosesSince(store, patient, position, store.NowNS()-store.WindowNS()))
+	doses := slices.Collect(recentDoses(store, patient, position, e.NowMS()))
 	slices.SortStableFunc(doses, func(a, b dose) int { return cmp.Compare(a.position, b.position) })
 	answer := &Doses{Cell: e.Cell(), Position: position, Moves: e.Moves(hospital), Doses: make([]Dose, len(doses))}
 	for i, dose := range doses {
-		answer.Doses[i] = dose.Dose
+		answer.Doses[i] = Dose{dose.orderID, dose.drug, dose.quantity, dose.orderedAt, time.UnixMilli(dose.admittedMS).UTC()}
 	}
 	return answer
 }

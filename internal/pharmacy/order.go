@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"unidose/internal/engine"
 	"unidose/internal/wire"
@@ -20,6 +19,9 @@ type Order struct {
 	Drug      string `json:"drug"`
 	Quantity  int64  `json:"quantity"`
 	OrderedAt string `json:"ordered_at"`
+	// Undated says that the sender gave the order no time, so the cell gives it its own.
+	// OrderedAt is then empty, or is when the message was sent, which a resend may change.
+	Undated bool `json:"-"`
 	Origin
 	Validity engine.Validity `json:"-"`
 }
@@ -60,19 +62,16 @@ func (o Order) Admit() (*wire.Admit, error) {
 	if o.Quantity < 1 || o.Quantity > maxQuantity {
 		return nil, &FieldError{"quantity", fmt.Sprintf("must be a whole number from 1 to %d", maxQuantity)}
 	}
-	orderedAt, err := time.Parse(time.RFC3339, strings.ToUpper(o.OrderedAt))
-	if err != nil || len(o.OrderedAt) > maxNameLength {
-		return nil, &FieldError{"ordered_at", "must be an RFC 3339 time, such as 2027-01-04T08:30:00Z"}
-	}
 	if err := o.Origin.check(); err != nil {
 		return nil, err
 	}
 	request := &wire.Order{
 		Patient: o.Patient, Cabinet: o.Cabinet, Drug: o.Drug, Quantity: o.Quantity,
-		// Sub saturates where UnixNano would wrap a far-off year round to today.
-		OrderedAt: o.OrderedAt, OrderedAtNs: int64(orderedAt.Sub(time.Unix(0, 0))),
 		Door: o.Door, Sender: o.Sender, Namespace: o.Namespace, Occurrence: o.Occurrence,
 		NotBeforeNs: o.Validity.NotBeforeNS, NotAfterNs: o.Validity.NotAfterNS,
+	}
+	if err := o.encodeDate(request); err != nil {
+		return nil, err
 	}
 	return &wire.Admit{Group: o.Hospital, Id: o.OrderID, Request: wire.Marshal(request)}, nil
 }
@@ -101,11 +100,11 @@ type order struct {
 	bin  release
 }
 
-// Same takes two spellings of one instant for the same time.
+// Same implements engine.Program.
 func (o *order) Same(other engine.Program) bool {
 	p := other.(*order)
 	return o.Patient == p.Patient && o.Cabinet == p.Cabinet && o.Drug == p.Drug &&
-		o.Quantity == p.Quantity && o.OrderedAtNs == p.OrderedAtNs && o.sameOrigin(p)
+		o.Quantity == p.Quantity && o.sameDate(p) && o.sameOrigin(p)
 }
 
 // maxPriceCents keeps every amount within an int64.

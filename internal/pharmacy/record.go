@@ -22,6 +22,7 @@ type Record struct {
 	Cell        string       `json:"cell"`
 	Position    uint64       `json:"position"`
 	Moves       uint64       `json:"moves,omitempty"`
+	AdmittedAt  time.Time    `json:"admitted_at"`
 	State       string       `json:"state"`
 	Reason      string       `json:"reason,omitempty"`
 	DailyTotal  int64        `json:"daily_total,omitempty"`
@@ -70,7 +71,8 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 			Validity: engine.Validity{NotBeforeNS: order.NotBeforeNs, NotAfterNS: order.NotAfterNs},
 		},
 		Cell: task.Cell, Position: task.Position, Moves: task.Moves, State: Pending, DailyTotal: task.Memo,
-		Replies: Replies{task.Calls[formulary].Reply, task.Calls[cabinet].Reply, task.Calls[billing].Reply, task.Calls[register].Reply},
+		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(),
+		Replies:    Replies{task.Calls[formulary].Reply, task.Calls[cabinet].Reply, task.Calls[billing].Reply, task.Calls[register].Reply},
 	}
 	for _, call := range task.Calls {
 		if call.Binding.GetInDoubt() {

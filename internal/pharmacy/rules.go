@@ -35,13 +35,13 @@ func (o *order) Run(task *engine.Task) engine.Outcome {
 			return engine.Waiting
 		}
 		dailyTotal := o.Quantity
-		for dose := range o.recentDoses(task) {
+		for dose := range recentDoses(task.Store(), o.Patient, task.Position, task.AdmittedMs) {
 			// 2. Does it interact with a recent dose?
-			if slices.Contains(drug.interacts, dose.Drug) {
+			if slices.Contains(drug.interacts, dose.drug) {
 				return rejected("interaction")
 			}
-			if dose.Drug == o.Drug {
-				dailyTotal += dose.Quantity
+			if dose.drug == o.Drug {
+				dailyTotal += dose.quantity
 			}
 		}
 		// 3. Is it within the daily limit?
@@ -60,7 +60,7 @@ func (o *order) Run(task *engine.Task) engine.Outcome {
 		return rejected("out_of_stock")
 	}
 	if task.HoldsSubject {
-		o.chartDose(task.Store(), task.Id, task.Position)
+		o.chartDose(task.Store(), &task.Task, task.Position)
 		task.LeaveSubject()
 	}
 
@@ -79,7 +79,7 @@ func (o *order) Run(task *engine.Task) engine.Outcome {
 // at the register. Its other calls commute with everyone's.
 func (o *order) Plan() engine.Plan {
 	return engine.Plan{
-		DatedNS:  o.OrderedAtNs,
+		DatedNS:  o.datedNS(),
 		Validity: engine.Validity{NotBeforeNS: o.NotBeforeNs, NotAfterNS: o.NotAfterNs},
 		Subject:  o.Patient,
 		Tag:      o.Drug,

@@ -2,7 +2,6 @@ package pharmacy_test
 
 import (
 	"testing"
-	"time"
 
 	et "unidose/internal/engine/enginetest"
 	"unidose/internal/pharmacy"
@@ -80,25 +79,6 @@ func TestTheDailyLimitMayBeReachedButNotPassed(t *testing.T) {
 	if rejected, reached := c.Lookup("o2").DailyTotal, c.Lookup("o3").DailyTotal; rejected != 0 || reached != 4 {
 		t.Errorf("the daily totals are %d and %d, want none and 4", rejected, reached)
 	}
-}
-
-func TestADoseIsRecentForJustUnder24HoursByTheOrdersOwnDates(t *testing.T) {
-	c := et.New(t)
-	c.Dispense(c.Order("o1", "ann", "aspirin"))
-	c.Tick(24*time.Hour - time.Millisecond)
-	backdated := c.Order("o4", "ann", "warfarin")
-	c.Place(c.Order("o2", "ann", "warfarin"), et.Clashing)
-	c.Want("o2", "rejected interaction")
-
-	c.Tick(time.Millisecond)
-	c.Place(c.Order("o3", "ann", "warfarin"), et.Clashing)
-	c.WantSent("cabinet", "o3")
-	c.Reply("cabinet", "o3", et.Released)
-
-	c.Tick(23 * time.Hour)
-	c.Dispense(c.Order("prunes-the-chart", "ann", "saline"))
-	c.Place(backdated, et.Clashing)
-	c.Want("o4", "rejected interaction")
 }
 
 func TestAnEmptyBinRejectsTheOrderAndLeavesThePatientUnchanged(t *testing.T) {

@@ -91,7 +91,7 @@ func (r *Replica) lead() {
 // AllowingForLag makes the deadline a lower bound on a real clock. It lengthens
 // it only as far as retention still covers every dose that an order can count.
 func AllowingForLag(s *wire.Settings) *wire.Settings {
-	spareMS := s.GetRetentionMs() - (2*s.GetWindowMs() + s.GetAheadMs() + s.GetDeadlineMs())
+	spareMS := s.GetRetentionMs() - (s.GetWindowMs() + s.GetAheadMs() + s.GetDeadlineMs())
 	if spareMS <= 0 {
 		return s
 	}

@@ -30,9 +30,12 @@ type Order struct {
 	Cabinet  string                 `protobuf:"bytes,2,opt,name=cabinet,proto3" json:"cabinet,omitempty"`
 	Drug     string                 `protobuf:"bytes,3,opt,name=drug,proto3" json:"drug,omitempty"`
 	Quantity int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	// As the client wrote it, and as an instant.
+	// As the client wrote it, and as an instant. An undated order has neither until
+	// the cell admits it.
 	OrderedAt   string `protobuf:"bytes,5,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
 	OrderedAtNs int64  `protobuf:"varint,6,opt,name=ordered_at_ns,json=orderedAtNs,proto3" json:"ordered_at_ns,omitempty"`
+	// When the message of an undated order says that it was sent, if it says.
+	SentAtNs *int64 `protobuf:"varint,40,opt,name=sent_at_ns,json=sentAtNs,proto3,oneof" json:"sent_at_ns,omitempty"`
 	// pharmacy.Origin explains these four.
 	Door       string `protobuf:"bytes,10,opt,name=door,proto3" json:"door,omitempty"`
 	Sender     string `protobuf:"bytes,11,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -113,6 +116,13 @@ func (x *Order) GetOrderedAt() string {
 func (x *Order) GetOrderedAtNs() int64 {
 	if x != nil {
 		return x.OrderedAtNs
+	}
+	return 0
+}
+
+func (x *Order) GetSentAtNs() int64 {
+	if x != nil && x.SentAtNs != nil {
+		return *x.SentAtNs
 	}
 	return 0
 }
@@ -211,7 +221,7 @@ type Dose struct {
 	Drug          string                 `protobuf:"bytes,3,opt,name=drug,proto3" json:"drug,omitempty"`
 	Quantity      int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	OrderedAt     string                 `protobuf:"bytes,5,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
-	OrderedAtNs   int64                  `protobuf:"varint,6,opt,name=ordered_at_ns,json=orderedAtNs,proto3" json:"ordered_at_ns,omitempty"`
+	AdmittedMs    int64                  `protobuf:"varint,6,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,9 +291,9 @@ func (x *Dose) GetOrderedAt() string {
 	return ""
 }
 
-func (x *Dose) GetOrderedAtNs() int64 {
+func (x *Dose) GetAdmittedMs() int64 {
 	if x != nil {
-		return x.OrderedAtNs
+		return x.AdmittedMs
 	}
 	return 0
 }
@@ -292,7 +302,7 @@ var File_pharmacy_proto protoreflect.FileDescriptor
 
 const file_pharmacy_proto_rawDesc = "" +
 	"\n" +
-	"\x0epharmacy.proto\x12\aunidose\"\xde\x02\n" +
+	"\x0epharmacy.proto\x12\aunidose\"\x90\x03\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -300,7 +310,9 @@ const file_pharmacy_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +
 	"ordered_at\x18\x05 \x01(\tR\torderedAt\x12\"\n" +
-	"\rordered_at_ns\x18\x06 \x01(\x03R\vorderedAtNs\x12\x12\n" +
+	"\rordered_at_ns\x18\x06 \x01(\x03R\vorderedAtNs\x12!\n" +
+	"\n" +
+	"sent_at_ns\x18( \x01(\x03H\x00R\bsentAtNs\x88\x01\x01\x12\x12\n" +
 	"\x04door\x18\n" +
 	" \x01(\tR\x04door\x12\x16\n" +
 	"\x06sender\x18\v \x01(\tR\x06sender\x12\x1c\n" +
@@ -310,17 +322,19 @@ const file_pharmacy_proto_rawDesc = "" +
 	"occurrence\x12\"\n" +
 	"\rnot_before_ns\x18\x0e \x01(\x03R\vnotBeforeNs\x12 \n" +
 	"\fnot_after_ns\x18\x0f \x01(\x03R\n" +
-	"notAfterNs\",\n" +
+	"notAfterNsB\r\n" +
+	"\v_sent_at_ns\",\n" +
 	"\x05Chart\x12#\n" +
-	"\x05doses\x18\x01 \x03(\v2\r.unidose.DoseR\x05doses\"\xb0\x01\n" +
+	"\x05doses\x18\x01 \x03(\v2\r.unidose.DoseR\x05doses\"\xad\x01\n" +
 	"\x04Dose\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\tR\aorderId\x12\x12\n" +
 	"\x04drug\x18\x03 \x01(\tR\x04drug\x12\x1a\n" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +
-	"ordered_at\x18\x05 \x01(\tR\torderedAt\x12\"\n" +
-	"\rordered_at_ns\x18\x06 \x01(\x03R\vorderedAtNsB\x17Z\x15unidose/internal/wireb\x06proto3"
+	"ordered_at\x18\x05 \x01(\tR\torderedAt\x12\x1f\n" +
+	"\vadmitted_ms\x18\x06 \x01(\x03R\n" +
+	"admittedMsB\x17Z\x15unidose/internal/wireb\x06proto3"
 
 var (
 	file_pharmacy_proto_rawDescOnce sync.Once
@@ -354,6 +368,7 @@ func file_pharmacy_proto_init() {
 	if File_pharmacy_proto != nil {
 		return
 	}
+	file_pharmacy_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -62,6 +62,9 @@ func (this *Order) EqualVT(that *Order) bool {
 	if this.NotAfterNs != that.NotAfterNs {
 		return false
 	}
+	if p, q := this.SentAtNs, that.SentAtNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -126,7 +129,7 @@ func (this *Dose) EqualVT(that *Dose) bool {
 	if this.OrderedAt != that.OrderedAt {
 		return false
 	}
-	if this.OrderedAtNs != that.OrderedAtNs {
+	if this.AdmittedMs != that.AdmittedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -168,6 +171,13 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SentAtNs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SentAtNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.NotAfterNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotAfterNs))
@@ -323,8 +333,8 @@ func (m *Dose) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OrderedAtNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrderedAtNs))
+	if m.AdmittedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmittedMs))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -412,6 +422,9 @@ func (m *Order) SizeVT() (n int) {
 	if m.NotAfterNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NotAfterNs))
 	}
+	if m.SentAtNs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SentAtNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -456,8 +469,8 @@ func (m *Dose) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.OrderedAtNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OrderedAtNs))
+	if m.AdmittedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmittedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -824,6 +837,26 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SentAtNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1096,9 +1129,9 @@ func (m *Dose) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OrderedAtNs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedMs", wireType)
 			}
-			m.OrderedAtNs = 0
+			m.AdmittedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1108,7 +1141,7 @@ func (m *Dose) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OrderedAtNs |= int64(b&0x7F) << shift
+				m.AdmittedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1528,6 +1561,26 @@ func (m *Order) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SentAtNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1812,9 +1865,9 @@ func (m *Dose) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OrderedAtNs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedMs", wireType)
 			}
-			m.OrderedAtNs = 0
+			m.AdmittedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1824,7 +1877,7 @@ func (m *Dose) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OrderedAtNs |= int64(b&0x7F) << shift
+				m.AdmittedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,6 +13,7 @@ RULES = {
     "refusals": answers.refusals,
     "finishes": answers.finishes,
     "serial": serial.replay,
+    "admitted-at": serial.admission,
     "real-time": serial.real_time,
     "log-order": serial.log_order,
     "fresh-records": reads.fresh_records,

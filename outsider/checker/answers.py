@@ -3,7 +3,7 @@
 from .claims import ADMITTED, FINAL
 from .evidence import DAY_US, instant_us
 
-FIXED_AT_ADMISSION = ("patient", "cabinet", "drug", "quantity", "ordered_at", "cell", "position")
+FIXED_AT_ADMISSION = ("patient", "cabinet", "drug", "quantity", "ordered_at", "admitted_at", "cell", "position")
 
 
 def durable(evidence):

@@ -8,6 +8,8 @@ from functools import cached_property
 from .claims import ADMITTED, FINAL, claim_of
 
 DAY_US = 24 * 3600 * 10**6
+# How far a cell's time may be from the clients'.
+CLOCK_US = 5 * 10**6
 
 
 def instant_us(rfc3339):
@@ -54,6 +56,11 @@ class Order:
     @cached_property
     def ordered_us(self):
         return instant_us(self.record["ordered_at"])
+
+    @cached_property
+    def counts_from_us(self):
+        """The cell's own word for when it admitted the order. admitted_us is when a client first heard so."""
+        return instant_us(self.record["admitted_at"])
 
     @property
     def patient(self):

@@ -116,6 +116,12 @@ def dose_not_counted(_, evidence):
     _rewrite(order, daily_total=order.record["quantity"])
 
 
+@breaks("admitted-at")
+def admitted_on_the_senders_word(_, evidence):
+    order = next(o for o in evidence.ended if o.ordered_us < o.sent_us - 10**8)
+    _rewrite(order, admitted_at=order.record["ordered_at"])
+
+
 @breaks("real-time")
 def last_order_placed_first(_, evidence):
     # An order answered only over HL7 or FHIR has no record in the history to rewrite.
@@ -152,7 +158,7 @@ def doses_left_out(_, evidence):
 
 @breaks("fresh-doses")
 def search_finds_nothing(record, evidence):
-    order = next(o for o in evidence.ended if o.record["state"] == "dispensed" and o.ordered_us > o.sent_us - 10**7)
+    order = next(o for o in evidence.ended if o.record["state"] == "dispensed")
     _later(record, order, op="doses", door="fhir", http=200, body={})
 
 

@@ -3,11 +3,8 @@
 from collections import defaultdict
 
 from .claims import ADMITTED
-from .evidence import DAY_US, instant_us, rank
+from .evidence import CLOCK_US, DAY_US, instant_us, rank
 from .serial import Frontier
-
-# A dose that turns a day old within this of a read may be listed or not: the cell has its own clock.
-CLOCK_US = 30 * 10**6
 
 
 def fresh_records(evidence):
@@ -47,16 +44,17 @@ def fresh_doses(evidence):
     for read in evidence.dose_reads:
         chart = charts[read["request"]["hospital"], read["request"]["patient"]]
         listed, due = _fhir_search(read, chart, evidence.skew_us) if read.get("door") == "fhir" else _json(read, chart)
-        may = {order.key[1] for order in due if order.ordered_us > read["start_us"] - DAY_US - CLOCK_US}
-        must = {order.key[1] for order in due if order.ordered_us > read["end_us"] - DAY_US + CLOCK_US}
+        may = {order.key[1] for order in due if order.counts_from_us > read["start_us"] - DAY_US - CLOCK_US}
+        must = {order.key[1] for order in due if order.counts_from_us > read["end_us"] - DAY_US + CLOCK_US}
         if len(set(listed)) < len(listed) or not must <= set(listed) <= may:
             yield f"should list {sorted(must)}: {read}"
 
 
 def _json(read, chart):
     """Returns the ids that a read lists, with None for a dose that is not as ordered, and the orders it should."""
-    true = {(o.key[1], o.record["drug"], o.record["quantity"], o.ordered_us) for o in chart}
-    doses = [(d["order_id"], d["drug"], d["quantity"], instant_us(d["ordered_at"])) for d in read["body"]["doses"]]
+    true = {(o.key[1], o.record["drug"], o.record["quantity"], o.ordered_us, o.counts_from_us) for o in chart}
+    doses = [(d["order_id"], d["drug"], d["quantity"], instant_us(d["ordered_at"]), instant_us(d["admitted_at"]))
+             for d in read["body"]["doses"]]
     return [dose[0] if dose in true else None for dose in doses], [o for o in chart if rank(o.record) <= rank(read["body"])]
 
 

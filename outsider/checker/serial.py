@@ -4,7 +4,7 @@ import bisect
 import itertools
 from collections import Counter, defaultdict
 
-from .evidence import DAY_US, rank
+from .evidence import CLOCK_US, DAY_US, rank
 
 
 class OneMachine:
@@ -20,7 +20,7 @@ class OneMachine:
         drug, quantity = order.record["drug"], order.record["quantity"]
         if not listing.get("listed"):
             return {"state": "rejected", "reason": "not_on_formulary"}
-        recent = [dose.record for dose in self._doses[order.patient] if dose.ordered_us > order.ordered_us - DAY_US]
+        recent = [dose.record for dose in self._doses[order.patient] if dose.counts_from_us > order.counts_from_us - DAY_US]
         if any(dose["drug"] in listing["interacts"] for dose in recent):
             return {"state": "rejected", "reason": "interaction"}
         total = quantity + sum(dose["quantity"] for dose in recent if dose["drug"] == drug)
@@ -49,6 +49,15 @@ def replay(evidence):
             told = order.record | replies.get("cabinet", {}) | replies.get("register", {})
             if any(told.get(name) != value for name, value in due.items()):
                 yield f"{order}: one machine gives {due}, but the record is {order.record}"
+
+
+def admission(evidence):
+    """Doses count from admitted_at, so it must lie between the order's sending and the first sign of it."""
+    slack_us = CLOCK_US + evidence.skew_us
+    for order in evidence.ended:
+        heard_us = min([order.admitted_us] + [line["at_us"] for lines in order.actions.values() for line in lines])
+        if not order.sent_us - slack_us <= order.counts_from_us <= heard_us + slack_us:
+            yield f"{order}: sent at {order.sent_us} and first heard of at {heard_us}, but the record is {order.record}"
 
 
 class Frontier:

@@ -14,7 +14,7 @@ from .record import Journal, now_us
 HOSPITALS = ["h001", "h002", "h003", "h004"]
 # Free with a low limit, controlled, two that interact, plain, and unlisted.
 DRUGS = ["d0000", "d0003", "d0003", "d0003", "d0010", "d0011", "d0004", "d0004", "d0099"]
-# The last two lie over a day apart, so that one is not recent for the other.
+# The last two lie over a day apart. Doses count from admitted_at, so each is still recent for the other.
 AGES_S = [0] * 8 + [24 * 3600 - 180, -240]
 CLIENTS = 160
 PATIENCE_S = 90

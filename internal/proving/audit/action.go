@@ -28,6 +28,7 @@ func (s system) String() string { return Systems[s] }
 // action is a call that an outside system performed.
 type action struct {
 	call    string
+	atUS    int64 // 0 if the log does not say
 	request request
 	reply   reply
 	order   *order
@@ -71,7 +72,7 @@ func parseLogs(lines map[string][]history.Action, found *findings) (logs [system
 		performed := func(i int) bool { return !log[i].Void && !log[i].Ignored }
 		inParallel(len(log), len(log), func(i int) {
 			if a := &actions[i]; performed(i) {
-				a.call, a.reply.text = log[i].Call, log[i].Reply
+				a.call, a.atUS, a.reply.text = log[i].Call, log[i].AtUS, log[i].Reply
 				flaws[i] = errors.Join(decode(log[i].Request, &a.request), decode(log[i].Reply, &a.reply))
 			}
 		})

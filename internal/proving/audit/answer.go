@@ -34,19 +34,25 @@ type answer struct {
 // record is an order's record, or the answer to a doses read.
 type record struct {
 	history.Request
-	Cell       string `json:"cell"`
-	Position   int64  `json:"position"`
-	Moves      int64  `json:"moves"` // 0 if absent
-	State      string `json:"state"`
-	Reason     string `json:"reason"`
-	DailyTotal int    `json:"daily_total"` // 0 if absent
+	Cell       string    `json:"cell"`
+	Position   int64     `json:"position"`
+	Moves      int64     `json:"moves"` // 0 if absent
+	AdmittedAt time.Time `json:"admitted_at"`
+	State      string    `json:"state"`
+	Reason     string    `json:"reason"`
+	DailyTotal int       `json:"daily_total"` // 0 if absent
 	Replies    struct {
 		Formulary json.RawMessage `json:"formulary"`
 		Cabinet   json.RawMessage `json:"cabinet"`
 		Billing   json.RawMessage `json:"billing"`
 		Register  json.RawMessage `json:"register"`
 	} `json:"replies"`
-	Doses []history.Request `json:"doses"`
+	Doses []listedDose `json:"doses"`
+}
+
+type listedDose struct {
+	history.Request
+	AdmittedAt time.Time `json:"admitted_at"`
 }
 
 func (r *record) final() bool { return r.acknowledged() || r.State == failed }
@@ -133,6 +139,8 @@ func checkShape(a *history.Attempt, r *record) error {
 		return fmt.Errorf("state %q", r.State)
 	case r.Hospital != a.Request.Hospital, r.OrderID != a.Request.OrderID:
 		return fmt.Errorf("the record of %s/%s", r.Hospital, r.OrderID)
+	case r.AdmittedAt.IsZero():
+		return errors.New("a record without admitted_at")
 	case r.State == failed && !slices.Contains(failureReasons, r.Reason):
 		return fmt.Errorf("failed for reason %q", r.Reason)
 	}

@@ -27,8 +27,7 @@ type Evidence struct {
 	Window time.Duration
 	// Retention is how long a record must be kept: 7 days.
 	Retention time.Duration
-	// ClockSlack is how far a cell's time may be from the history's when a
-	// dose or a record expires: 5 seconds.
+	// ClockSlack is how far a cell's time may be from the history's: 5 seconds.
 	ClockSlack time.Duration
 	// Total says that the run used total ordering.
 	Total bool

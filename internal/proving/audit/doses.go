@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 	"sort"
-	"time"
 
 	"unidose/internal/proving/history"
 )
@@ -22,14 +21,14 @@ func (h *hospital) checkDoses(read *answer) {
 			wrong(fmt.Sprintf("lists %q, which released nothing for this patient", dose.OrderID), o)
 		case listed[o]:
 			wrong("lists a dose twice", o)
-		case !sameOrder(doseOf(dose), doseOf(o.fields)):
+		case !sameOrder(doseOf(dose.Request), doseOf(o.fields)), !o.admitted.holds(dose.AdmittedAt.UnixMicro()):
 			wrong(fmt.Sprintf("lists the dose as %+v", dose), o)
 		}
 		listed[o] = true
 	}
 	precedesRead := h.placeRead(read)
 	for _, o := range h.doses[patient] {
-		switch due := min(precedesRead(o), h.recent(o, read)); {
+		switch due := min(precedesRead(o), h.recent(o, h.during(read))); {
 		case due == yes && !listed[o]:
 			wrong("lacks a dose", o)
 		case due == no && listed[o]:
@@ -66,16 +65,4 @@ func (h *hospital) placeRead(read *answer) func(*order) certainty {
 		}
 		return maybe
 	}
-}
-
-// recent says whether a dose was inside the window when the read was served.
-func (h *hospital) recent(o *order, read *answer) certainty {
-	expiry := o.orderedAt.Add(h.Window)
-	switch {
-	case expiry.After(time.UnixMicro(read.EndUS).Add(h.ClockSlack)):
-		return yes
-	case expiry.Before(time.UnixMicro(read.StartUS).Add(-h.ClockSlack)):
-		return no
-	}
-	return maybe
 }

@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 	"math"
-	"time"
 
 	"unidose/internal/proving/history"
 )
@@ -38,8 +37,9 @@ type order struct {
 	placed       bool             // some attempt tried to place it
 
 	// fields is the order that was admitted, or may have been.
-	fields    history.Request
-	orderedAt time.Time
+	fields history.Request
+	// admitted holds its admitted_at, and nothing else if there is a record.
+	admitted period
 	// record is the first final one seen, else the newest, else nil.
 	record *record
 	// agreed is each reply as the cell knows it, else as the log has it.
@@ -97,6 +97,7 @@ func (h *hospital) check() {
 	h.fileActions()
 	for _, o := range h.orders {
 		o.summarize()
+		h.dateAdmission(o)
 		h.checkRecords(o)
 		h.checkCalls(o)
 		if o.released() {

@@ -28,7 +28,6 @@ func (o *order) summarize() {
 	} else {
 		o.inferFields()
 	}
-	o.orderedAt = parseTime(o.fields.OrderedAt)
 	for _, a := range o.answers {
 		if a.Op == opOrder && !a.refused() && sameOrder(a.Request, o.fields) {
 			o.sentUS = min(o.sentUS, a.StartUS)
@@ -117,6 +116,8 @@ func (h *hospital) checkRecord(o *order, a *answer, repliedUS [systems]int64) {
 		h.found.add(NoGuess, "wrong_order", fmt.Sprintf("sent %+v, and got the record of %+v", a.Request, got.Request), o)
 	case !sameOrder(got.Request, want.Request):
 		h.found.add(Durable, "record_changed", fmt.Sprintf("both %+v and %+v were admitted", want.Request, got.Request), o)
+	case !got.AdmittedAt.Equal(want.AdmittedAt):
+		h.found.add(Durable, "record_changed", fmt.Sprintf("admitted both at %v and at %v", want.AdmittedAt, got.AdmittedAt), o)
 	case got.Cell != want.Cell, got.Position != want.Position, got.Moves != want.Moves:
 		h.found.add(Durable, "position_changed", fmt.Sprintf("both %s:%d and %s:%d", want.Cell, want.Position, got.Cell, got.Position), o)
 	case got.final() && !sameOutcome(got, want):

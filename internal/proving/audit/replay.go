@@ -22,24 +22,23 @@ type past struct {
 
 func (h *hospital) pastOf(o *order, drug *reply) past {
 	p := past{least: o.fields.Quantity, most: o.fields.Quantity}
-	since := o.orderedAt.Add(-h.Window)
 	for _, dose := range h.doses[o.fields.Patient] {
 		same, clashes := dose.fields.Drug == o.fields.Drug, slices.Contains(drug.Interacts, dose.fields.Drug)
-		if dose == o || !same && !clashes || !dose.orderedAt.After(since) {
+		if dose == o || !same && !clashes {
 			continue
 		}
-		earlier := precedes(dose, o)
-		if earlier == no {
+		counts := min(precedes(dose, o), h.recent(dose, o.admitted))
+		if counts == no {
 			continue
 		}
 		p.orders = append(p.orders, dose)
 		if clashes {
-			p.interacts = max(p.interacts, earlier)
+			p.interacts = max(p.interacts, counts)
 		}
 		if same {
 			p.most += dose.fields.Quantity
 		}
-		if same && earlier == yes {
+		if same && counts == yes {
 			p.least += dose.fields.Quantity
 		}
 	}

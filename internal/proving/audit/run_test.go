@@ -92,7 +92,7 @@ func (r *run) place(id, patient, drug string, quantity int) {
 		OrderedAt: time.UnixMicro(r.nowUS).UTC().Format(time.RFC3339Nano)}
 	r.position++
 	replies := object{}
-	record := object{"cell": r.cell, "position": r.position, "state": "dispensed", "replies": replies}
+	record := object{"cell": r.cell, "position": r.position, "admitted_at": o.OrderedAt, "state": "dispensed", "replies": replies}
 	if reason := r.serve(o, record, replies); reason != "" {
 		record["state"], record["reason"] = "rejected", reason
 	}
@@ -104,7 +104,7 @@ func (r *run) serve(o history.Request, record, replies object) (reason string) {
 		request["hospital"], request["order_id"], request["drug"] = o.Hospital, o.OrderID, o.Drug
 		reply["ref"] = fmt.Sprint(system, r.nowUS)
 		replies[system] = reply
-		r.Actions[system] = append(r.Actions[system], history.Action{Call: o.OrderID, Request: encode(request), Reply: encode(reply)})
+		r.Actions[system] = append(r.Actions[system], history.Action{Call: o.OrderID, Request: encode(request), Reply: encode(reply), AtUS: r.nowUS})
 	}
 	drug := drugs[o.Drug]
 	call("formulary", object{}, maps.Clone(drug))
@@ -156,7 +156,12 @@ func (r *run) recent(patient string) []history.Request {
 
 // read lists the patient's recent doses, but for those named.
 func (r *run) read(patient string, except ...string) *history.Attempt {
-	doses := slices.DeleteFunc(r.recent(patient), func(dose history.Request) bool { return slices.Contains(except, dose.OrderID) })
+	var doses []json.RawMessage
+	for _, dose := range r.recent(patient) {
+		if !slices.Contains(except, dose.OrderID) {
+			doses = append(doses, with(encode(dose), object{"admitted_at": dose.OrderedAt}))
+		}
+	}
 	r.attempt("doses", history.Request{Hospital: r.hospital, Patient: patient}, 200,
 		encode(object{"cell": r.cell, "position": r.position, "doses": doses}))
 	return &r.Attempts[len(r.Attempts)-1]

@@ -84,7 +84,7 @@ func (h *hospital) dosesOperations(doses []*order, reads []*answer) []porcupine.
 		for i, o := range doses {
 			if listed[o.id] {
 				reading.follows = append(reading.follows, i)
-			} else if h.recent(o, read) == yes {
+			} else if h.recent(o, h.during(read)) == yes {
 				postpone(&operations[i], reading, read.StartUS)
 			}
 		}

@@ -48,6 +48,7 @@ func TestLostRecordsAreCaught(t *testing.T) {
 		{"expired early", "record_lost", "first", func(r *run) { r.wait(6 * 24 * time.Hour); r.again("order", "first", 422, nil) }},
 		{"pending again", "record_regressed", "first", func(r *run) { r.again("order", "first", 202, object{"state": "pending"}) }},
 		{"admitted again", "position_changed", "first", func(r *run) { r.again("order", "first", 200, object{"position": 99}) }},
+		{"another time", "record_changed", "first", func(r *run) { r.again("get", "first", 200, object{"admitted_at": "2027-01-04T08:00:01Z"}) }},
 		{"another reason", "record_changed", "over", func(r *run) { r.again("get", "over", 200, object{"reason": "interaction"}) }},
 		{"another order", "record_changed", "first", func(r *run) { r.again("get", "first", 200, object{"patient": "bob"}) }},
 		{"a reply not stored", "reply_lost", "first", func(r *run) { r.tellReply("first", "billing", nil) }},
@@ -62,6 +63,17 @@ func TestSerialViolationsAreCaught(t *testing.T) {
 		{"an unanswered order's dose ignored", "unsafe_call", "race", func(r *run) { r.tell("gratis", 0, nil); forget(r); r.place("race", "cy", "free", 1) }},
 		{"an unanswered order beats an interaction", "unsafe_call", "race", func(r *run) { forget(r); r.place("race", "bob", "sedative", 1); r.tell("race", 0, nil) }},
 		{"the past left in the old cell", "wrong_result", "race", func(r *run) { r.cell, r.position = "b", 0; forget(r); r.place("race", "bob", "sedative", 1) }},
+		{"a dose counted from its order's date", "unsafe_call", "race", func(r *run) {
+			r.place("old", "dee", "sedative", 8)
+			r.first("old").Request.OrderedAt = "2027-01-03T08:00:01Z"
+			r.tell("old", 200, object{"ordered_at": "2027-01-03T08:00:01Z"})
+			r.wait(time.Minute)
+			forget(r)
+			r.place("race", "dee", "sedative", 1)
+		}},
+		{"admitted before it was sent", "wrong_admitted_at", "first", func(r *run) { r.tell("first", 200, object{"admitted_at": "2027-01-04T07:59:00Z"}) }},
+		{"admitted after it was answered", "wrong_admitted_at", "first", func(r *run) { r.tell("first", 200, object{"admitted_at": "2027-01-04T08:01:00Z"}) }},
+		{"a read gives a dose another time", "wrong_doses", "first", func(r *run) { r.tell("first", 200, object{"admitted_at": "2027-01-04T08:00:01Z"}) }},
 		{"a wrong daily total", "wrong_result", "first", func(r *run) { r.tell("first", 200, object{"daily_total": 4}) }},
 		{"a wrong rejection", "wrong_result", "over", func(r *run) { r.tell("over", 200, object{"reason": "interaction"}) }},
 		{"a bin out of order", "bin_order", "first", func(r *run) { r.swapLines("cabinet", "first", "second") }},

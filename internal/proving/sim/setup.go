@@ -109,7 +109,7 @@ func drawSetup(seed uint64) setup {
 // shortenMemory makes records expire as soon as the configuration would allow.
 func (s *setup) shortenMemory(window time.Duration) {
 	s.window, s.ahead, s.deadline = window, window/4, window
-	s.retention = 2*s.window + s.ahead + s.deadline
+	s.retention = s.window + s.ahead + s.deadline
 }
 
 func (s *setup) settings() *wire.Settings {
