@@ -54,6 +54,7 @@ var rules = map[string]rule{
 	"GET /v1/status":                   {scope: anyToken},
 	"GET /v1/settings":                 {everyHospital, access.Admin, false},
 	"GET /v1/acts":                     {everyHospital, access.Admin, false},
+	"GET /v1/keys":                     {everyHospital, access.Admin, false},
 	"POST /v1/acts":                    {everyHospital, access.Admin, false},
 	"POST /v1/vouch":                   {everyHospital, access.Admin, false},
 	"GET /v1/moves/{hospital}":         {everyHospital, access.Admin, false},

@@ -126,6 +126,7 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	d.ask("POST /v1/vouch", order, "", 204)
 	d.ask("POST /v1/acts", order, `{"id":1,"why":"it is of no kind"}`, 409)
 	d.ask("POST /v1/acts", order, `{"id":1,"why":"more room","changeSettings":`+protojson.Format(replicad.Settings(c.deployment))+`}`, 204)
+	d.ask("GET /v1/keys", order, "", 200)
 
 	for _, route := range routesInSource(t) {
 		if !strings.Contains(route, " /v1/") {

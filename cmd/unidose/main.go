@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newActsCommand(),
 		newAuditCommand(),
+		newAuthorityCommand(),
 		newBenchCommand(),
 		newBundleCommand(),
 		newChaosCommand(),
@@ -51,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		newReconcileCommand(),
 		newReplicaCommand(),
 		newResolveCommand(),
+		newRevokeCommand(),
 		newSettingsCommand(),
 		newShimCommand(),
 		newSimCommand(),

@@ -9,6 +9,7 @@ import (
 	"unidose/internal/desk"
 	"unidose/internal/httpdoor"
 	"unidose/internal/replica"
+	"unidose/internal/wire"
 )
 
 // Node is the replica that serves the API.
@@ -16,6 +17,7 @@ type Node interface {
 	httpdoor.Node
 	Status() (status replica.Status, inFlight, inDoubt int)
 	Vouch() error
+	Holdings() *wire.Holdings
 }
 
 type api struct {
@@ -41,6 +43,7 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 		"/v1/moves/{hospital}":         {http.MethodGet: a.getStanding, http.MethodPut: a.putStep},
 		"/v1/moves/{hospital}/records": {http.MethodGet: a.getPage},
 		"/v1/export":                   {http.MethodGet: a.export},
+		"/v1/keys":                     {http.MethodGet: a.listKeys},
 		"/v1/placement":                {http.MethodGet: a.getPlacement},
 		"/v1/settings":                 {http.MethodGet: a.getSettings},
 		"/v1/status":                   {http.MethodGet: a.getStatus},

@@ -226,6 +226,18 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/keys:
+    get:
+      operationId: listKeys
+      summary: List the key that this replica holds, and those that its shims hold, for `unidose revoke` and `unidose authority`
+      description: "Role: admin, of every hospital. It is this replica's own view, and needs no majority."
+      responses:
+        "200":
+          description: The protobuf JSON of a Holdings, of internal/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
   /v1/vouch:
     post:
       operationId: vouch

@@ -33,9 +33,14 @@ func (e *Engine) carryOut(act *wire.Act) error {
 	switch kind := act.Kind.(type) {
 	case *wire.Act_ChangeSettings:
 		return e.changeSettings(kind.ChangeSettings)
+	case *wire.Act_RevokeKeys:
+		return nil // Its record is all the state that it needs. Each replica's shell reads that.
 	}
 	return errors.New("this build knows no such act")
 }
+
+// ActCount returns how many acts have taken effect.
+func (e *Engine) ActCount() uint64 { return e.state.Acts }
 
 // Acts returns up to limit of the latest acts, oldest first, each an encoded wire.Act.
 func (e *Engine) Acts(limit uint64) (acts [][]byte) {

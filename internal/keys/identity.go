@@ -3,18 +3,20 @@
 // node is known only by the name in its certificate.
 //
 // Under DIR/keys, ca.pem is the authority's certificate, which everyone needs;
-// ca.key is its key, which only issuing needs; and nodes/NAME.pem holds one
-// node's certificate and key.
+// ca.key is its key, which only issuing and revoking need; nodes/NAME.pem holds one
+// node's certificate and key; and revoked.json says which keys are no longer good.
+// While the authority is being rotated, ca.pem and ca.key each hold two.
 package keys
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"unidose/internal/wire"
 )
 
 // CAFile returns the path of the PEM certificate that clients must trust.
@@ -25,27 +27,35 @@ func caKeyFile(dir string) string { return filepath.Join(dir, "keys", "ca.key") 
 // NodeFile returns the path of the named node's certificate and key.
 func NodeFile(dir, name string) string { return filepath.Join(dir, "keys", "nodes", name+".pem") }
 
-// Identity is one node's certificate and the authority that it trusts. It follows
-// their files, so new connections use a new certificate with no restart, and
-// open ones are left alone. Each method returns a fresh configuration, which the
-// caller may change before its first use.
+// RevokedFile returns the path of the deployment's revocations. It need not exist.
+func RevokedFile(dir string) string { return filepath.Join(dir, "keys", "revoked.json") }
+
+// Identity is one node's certificate, and its knowledge of whom to trust. It follows
+// its files, so new connections use a new certificate with no restart. Each method
+// that returns a configuration returns a fresh one, which the caller may change
+// before its first use.
 type Identity struct {
 	dir, name string
 
-	mu     sync.Mutex
-	latest credentials
-	readAt time.Time
+	// changing is held to replace the view, and never while the disk is read.
+	changing sync.Mutex
+	view     atomic.Pointer[View]
+
+	reading sync.Mutex
+	readAt  time.Time
 	// problem is why the last reading failed, if it did.
 	problem string
 }
 
 // Load reads the identity of the named node of the deployment in dir.
 func Load(dir, name string) (*Identity, error) {
-	latest, err := readCredentials(dir, name)
+	view, err := readView(dir, name, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{dir: dir, name: name, latest: latest, readAt: time.Now()}, nil
+	id := &Identity{dir: dir, name: name, readAt: time.Now()}
+	id.view.Store(view)
+	return id, nil
 }
 
 // Accepting configures an internal port: it accepts only nodes of this
@@ -56,6 +66,7 @@ func (id *Identity) Accepting() *tls.Config {
 		ClientAuth: tls.RequireAndVerifyClientCert,
 		// No dialer resumes a session, so tickets would only be unread bytes.
 		SessionTicketsDisabled: true,
+		VerifyConnection:       func(state tls.ConnectionState) error { return id.View().Check(state) },
 	})
 }
 
@@ -64,7 +75,7 @@ func (id *Identity) listening(base *tls.Config) *tls.Config {
 	base.Certificates = id.current().certificates
 	base.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		config, current := base.Clone(), id.current()
-		config.Certificates, config.ClientCAs = current.certificates, current.roots
+		config.Certificates, config.ClientCAs = current.certificates, current.roots.pool()
 		return config, nil
 	}
 	return base
@@ -77,7 +88,7 @@ func (id *Identity) Dialing(peerName string) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: current.certificates,
-		RootCAs:      current.roots,
+		RootCAs:      current.roots.pool(),
 		ServerName:   peerName,
 		// ServerName alone would also accept a replica whose host is called
 		// peerName.
@@ -85,7 +96,7 @@ func (id *Identity) Dialing(peerName string) *tls.Config {
 			if got := PeerName(state); got != peerName {
 				return fmt.Errorf("dialed %s but reached %s", peerName, got)
 			}
-			return nil
+			return id.View().Check(state)
 		},
 	}
 }
@@ -105,23 +116,15 @@ func PeerName(state tls.ConnectionState) string {
 	return state.VerifiedChains[0][0].Subject.CommonName
 }
 
-// Trusting configures a client of the API of the deployment in dir.
-func Trusting(dir string) (*tls.Config, error) {
-	roots, err := loadRoots(dir)
+// Trusting configures a client of the API of the deployment in dir. It refuses a
+// key that dir has as revoked, or that one of the further revocations ends.
+func Trusting(dir string, further ...*wire.Revocation) (*tls.Config, error) {
+	trust, err := readTrust(dir, nil)
+	if err == nil {
+		trust, _, err = trust.with(further)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}, nil
-}
-
-func loadRoots(dir string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(CAFile(dir))
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no certificate", CAFile(dir))
-	}
-	return roots, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: trust.roots.pool(), VerifyConnection: trust.Check}, nil
 }

@@ -77,7 +77,7 @@ func TestInternalPortRefusesStrangers(t *testing.T) {
 	_, ids := deploy(t)
 	_, strangers := deploy(t)
 	for who, certificates := range map[string][]tls.Certificate{
-		"a client with no certificate": nil, "another deployment's shim": {strangers["shim"].latest.certificates[0]},
+		"a client with no certificate": nil, "another deployment's shim": {strangers["shim"].View().certificates[0]},
 	} {
 		client := ids["shim"].Dialing("a1")
 		client.Certificates = certificates

@@ -28,6 +28,9 @@ func WriteBundles(d *config.Deployment) (int, error) {
 		}
 		if files[node.Host] == nil {
 			files[node.Host] = []string{keys.CAFile(d.Dir), PlacementFile(d.Dir)}
+			if _, err := os.Stat(keys.RevokedFile(d.Dir)); !errors.Is(err, fs.ErrNotExist) {
+				files[node.Host] = append(files[node.Host], keys.RevokedFile(d.Dir))
+			}
 		}
 		key := keys.NodeFile(d.Dir, node.Name)
 		if _, err := os.Stat(key); node.Role != config.RoleStandin || !errors.Is(err, fs.ErrNotExist) {

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"cmp"
+	"fmt"
 	"net"
 	"slices"
 
@@ -10,46 +11,63 @@ import (
 	"unidose/internal/keys"
 )
 
-// IssueKeys gives every replica and shim a new key and certificate from the
-// deployment's authority, for the hosts now in its configuration. Earlier
-// certificates stay valid, so nodes can take up the new ones at any time.
-func IssueKeys(d *config.Deployment) error {
-	authority, err := issueReplicaKeys(d.Dir, d.Cells...)
+// KeyHolders returns the names of the nodes that have a key: every replica and shim,
+// and each stand-in that speaks TLS.
+func KeyHolders(d *config.Deployment) (names []string) {
+	for _, node := range d.Nodes("") {
+		if system, err := d.Standin(node.Name); err != nil || system.TLS != nil {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// IssueKeys gives each named node, or with no names every node, a new key and
+// certificate for the hosts now in the configuration. Earlier certificates stay good
+// until they expire or are revoked, so nodes can take up the new ones at any time.
+func IssueKeys(d *config.Deployment, names ...string) error {
+	holders := KeyHolders(d)
+	for _, name := range names {
+		if !slices.Contains(holders, name) {
+			return fmt.Errorf("%s has no replica or shim named %q", config.File(d.Dir), name)
+		}
+	}
+	if len(names) == 0 {
+		names = holders
+	}
+	authority, err := keys.LoadAuthority(d.Dir)
 	if err != nil {
 		return err
 	}
-	for _, system := range d.Systems {
-		for _, shim := range system.Shims {
-			if err := authority.Issue(shim.Name); err != nil {
-				return err
-			}
+	if err := authority.Note(access.ActNow().By); err != nil {
+		return err
+	}
+	for _, name := range names {
+		var reachedAt []string
+		if cell, id, err := d.Replica(name); err == nil {
+			reachedAt = hosts(cell.Replicas[id-1])
 		}
-		if system.Standin != nil && system.TLS != nil {
-			if err := authority.Issue(system.Standin.Name); err != nil {
-				return err
-			}
+		if err := authority.Issue(name, reachedAt...); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// issueReplicaKeys notes who is issuing, and returns the authority for any other nodes.
-func issueReplicaKeys(dir string, cells ...config.Cell) (*keys.Authority, error) {
-	authority, err := keys.LoadAuthority(dir)
+// SwitchAuthority makes the newer of two authorities the one that issues, and has it
+// sign all that the older one did: the placement, and every node's certificate.
+func SwitchAuthority(d *config.Deployment, authority *keys.Authority) error {
+	founding, err := ReadPlacement(d)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := authority.Note(access.ActNow().By); err != nil {
-		return nil, err
+	if err := authority.Switch(); err != nil {
+		return err
 	}
-	for _, cell := range cells {
-		for _, replica := range cell.Replicas {
-			if err := authority.Issue(replica.Name, hosts(replica)...); err != nil {
-				return nil, err
-			}
-		}
+	if err := writePlacement(d, authority, founding); err != nil {
+		return err
 	}
-	return authority, nil
+	return IssueKeys(d)
 }
 
 func hosts(replica config.Replica) []string {

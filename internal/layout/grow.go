@@ -40,7 +40,11 @@ func Grow(d *config.Deployment, g Growth) (*config.Cell, error) {
 	if err := d.Validate(); err != nil {
 		return nil, err
 	}
-	if _, err := issueReplicaKeys(d.Dir, cell); err != nil {
+	var names []string
+	for _, replica := range cell.Replicas {
+		names = append(names, replica.Name)
+	}
+	if err := IssueKeys(d, names...); err != nil {
 		return nil, err
 	}
 	// The file comes after the keys, so that an interrupted Grow can be run again.

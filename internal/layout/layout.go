@@ -18,6 +18,7 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/keys"
+	"unidose/internal/placement"
 )
 
 const (
@@ -86,7 +87,7 @@ func Init(dir string, options Options) (*config.Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := writePlacement(d, authority, options.Weights); err != nil {
+	if err := writePlacement(d, authority, placement.Balance(d.CellNames(), options.Weights)); err != nil {
 		return nil, err
 	}
 	if err := IssueKeys(d); err != nil {

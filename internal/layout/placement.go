@@ -11,7 +11,6 @@ import (
 	"unidose/internal/config"
 	"unidose/internal/durable"
 	"unidose/internal/keys"
-	"unidose/internal/placement"
 	"unidose/internal/wire"
 )
 
@@ -29,8 +28,8 @@ func (s signedPlacement) statement(d *config.Deployment) []byte {
 	return append([]byte("unidose placement\x00"+d.ID+"\x00"), wire.Marshal(s.Placement)...)
 }
 
-func writePlacement(d *config.Deployment, authority *keys.Authority, weights map[string]float64) (err error) {
-	signed := signedPlacement{Placement: placement.Balance(d.CellNames(), weights)}
+func writePlacement(d *config.Deployment, authority *keys.Authority, founding *wire.Placement) (err error) {
+	signed := signedPlacement{Placement: founding}
 	if signed.Signature, err = authority.Sign(signed.statement(d)); err != nil {
 		return err
 	}

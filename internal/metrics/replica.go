@@ -10,9 +10,9 @@ import (
 )
 
 // ForReplica returns the handler of a replica's Paths. It is ready while it would take an order.
-func ForReplica(cell, name, zone string, watch *vitals.Watch[vitals.Vitals], answers *Answers) http.Handler {
+func ForReplica(cell, name, zone string, watch *vitals.Watch[vitals.Vitals], answers *Answers, more ...prometheus.Collector) http.Handler {
 	m := monitor[vitals.Vitals]{watch, collectReplica, replicaUnready}
-	return m.handler(prometheus.Labels{"cell": cell, "node": name, "zone": zone}, answers.counts, answers.waits)
+	return m.handler(prometheus.Labels{"cell": cell, "node": name, "zone": zone}, append(more, answers.counts, answers.waits)...)
 }
 
 func replicaUnready(v *vitals.Vitals) string {

@@ -20,8 +20,8 @@ type Shim struct {
 
 // ForShim returns the handler of a shim's Paths. It is ready while it could
 // forward every cell's calls, so a standby is ready too.
-func ForShim(system, name string, watch *vitals.Watch[Shim]) http.Handler {
-	return monitor[Shim]{watch, collectShim, shimUnready}.handler(prometheus.Labels{"system": system, "node": name})
+func ForShim(system, name string, watch *vitals.Watch[Shim], more ...prometheus.Collector) http.Handler {
+	return monitor[Shim]{watch, collectShim, shimUnready}.handler(prometheus.Labels{"system": system, "node": name}, more...)
 }
 
 func shimUnready(reading *Shim) string {

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"crypto/tls"
+
 	"unidose/client"
 	"unidose/internal/config"
 	"unidose/internal/keys"
@@ -13,6 +15,10 @@ func Connect(deployment *config.Deployment, token string, connections int) (*cli
 	if err != nil {
 		return nil, err
 	}
+	return connect(deployment, token, connections, trust)
+}
+
+func connect(deployment *config.Deployment, token string, connections int, trust *tls.Config) (*client.Client, error) {
 	options := client.Options{Token: token, TLS: trust, Connections: connections}
 	for _, cell := range deployment.Cells {
 		options.Cells = append(options.Cells, cell.URLs())

@@ -26,10 +26,17 @@ func (n *Node) attend(conn *transport.Conn) {
 
 	switch {
 	case isPeer && conn.Protocol == transport.Snapshot:
-		n.receiveSnapshot(id, conn)
+		var briefed bool
+		if n.loop.Call(func() { briefed = n.briefing.Done() }) && briefed {
+			n.receiveSnapshot(id, conn)
+		}
 	case isPeer:
 		transport.Attend(n.loop, n.links, conn,
-			func(message *wire.PeerMessage) { n.core.FromPeer(id, message) },
+			func(message *wire.PeerMessage) {
+				if n.briefing.Hear(conn) {
+					n.core.FromPeer(id, message)
+				}
+			},
 			func() { n.core.PeerLost(id) })
 	case isShim && conn.Protocol == transport.Messages:
 		transport.Attend(n.loop, n.links, conn,

@@ -47,9 +47,12 @@ type Node struct {
 	unseen atomic.Int32
 
 	// The rest belongs to the loop.
-	loop  *loop.Loop
-	core  *replica.Replica
-	links transport.Links
+	loop     *loop.Loop
+	core     *replica.Replica
+	links    transport.Links
+	briefing transport.Briefing
+	// actsRead counts the acts that have been searched for revocations.
+	actsRead uint64
 	// logged is the last status that was written to the log.
 	logged replica.Status
 }
@@ -84,6 +87,9 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 		listener.Close()
 		return nil, err
 	}
+
+	n.readRevocations()
+	go identity.Watch(n.ctx)
 
 	started := time.Now()
 	advance := func() {
@@ -130,6 +136,7 @@ func (n *Node) openCore() error {
 // flush carries out the core's effects, and waits for none of them.
 func (n *Node) flush() (more bool, err error) {
 	effects := n.core.Flush()
+	n.readRevocations()
 	if effects.Log != nil {
 		n.logWrites <- effects.Log
 	}

@@ -42,7 +42,11 @@ func (n *node) dial(identity *keys.Identity, cell config.Cell) {
 		id := uint64(i + 1)
 		go transport.Keep(n.ctx, identity, member.Name, member.Peer, func(conn *transport.Conn) {
 			transport.Attend(n.loop, n.links, conn,
-				func(message *wire.ToShim) { n.core.FromReplica(index, id, message) },
+				func(message *wire.ToShim) {
+					if n.briefing.Hear(conn) {
+						n.core.FromReplica(index, id, message)
+					}
+				},
 				func() { n.core.ReplicaLost(index, id) })
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"unidose/internal/config"
+	"unidose/internal/keys"
 	"unidose/internal/metrics"
 	"unidose/internal/vitals"
 )
@@ -18,7 +19,7 @@ const maxMonitorConnections = 64
 
 // serveMonitor serves metrics and health until the shim stops. A port that is
 // taken is no reason to keep doses from a ward, so it is only reported.
-func (n *node) serveMonitor(member *config.Shim) {
+func (n *node) serveMonitor(member *config.Shim, identity *keys.Identity) {
 	if member.Monitor == "" {
 		return
 	}
@@ -28,7 +29,7 @@ func (n *node) serveMonitor(member *config.Shim) {
 		return
 	}
 	server := &http.Server{
-		Handler:     metrics.ForShim(n.system.Name, member.Name, vitals.NewWatch(n.read)),
+		Handler:     metrics.ForShim(n.system.Name, member.Name, vitals.NewWatch(n.read), metrics.ForKeys(identity)),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
 	context.AfterFunc(n.ctx, func() { server.Close() })

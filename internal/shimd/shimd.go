@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"unidose/internal/config"
@@ -34,6 +35,7 @@ type node struct {
 	core        *shim.Shim
 	cells       []config.Cell
 	links       transport.Links
+	briefing    transport.Briefing
 	connections map[uint64]connector.Connection
 	// unreachable keeps a system that is down from filling the log.
 	unreachable bool
@@ -74,8 +76,10 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	}
 	started := time.Now()
 	n.loop = loop.New(func() { n.core.Advance(time.Since(started)) }, n.flush)
+	defer identity.Remember(filepath.Join(member.Data, "revoked.json"))()
+	go identity.Watch(running)
 	n.connect(identity, name)
-	n.serveMonitor(member)
+	n.serveMonitor(member, identity)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.leave) })()
 
 	if err := n.loop.Run(running); err != errDrained {

@@ -38,6 +38,7 @@ type Conn struct {
 
 	conn   *tls.Conn
 	socket *socket
+	keys   keyState
 	// received has been read from TLS, and taken up to that many bytes.
 	received, sending []byte
 	taken             int
@@ -71,27 +72,30 @@ func (s *socket) Write(p []byte) (int, error) {
 	return s.Conn.Write(p)
 }
 
-func newConn(conn *tls.Conn) *Conn {
+func newConn(conn *tls.Conn, identity *keys.Identity) *Conn {
 	state := conn.ConnectionState()
 	c := &Conn{Name: keys.PeerName(state), Protocol: Protocol(state.NegotiatedProtocol), conn: conn, socket: conn.NetConn().(*socket)}
-	c.socket.idle = c.Protocol.idle()
+	c.socket.idle, c.keys.identity = c.Protocol.idle(), identity
 	return c
 }
 
 // Send is for one goroutine at a time. If it fails, so will the next Receive.
 func (c *Conn) Send(message Message) {
-	frame := appendFrame(c.sending[:0], message)
-	if len(frame) <= maxKeptBytes {
-		c.sending = frame
+	c.sendFrames(appendFrame(c.appendKeyNews(c.sending[:0]), message, 0))
+}
+
+func (c *Conn) sendFrames(frames []byte) {
+	if len(frames) <= maxKeptBytes {
+		c.sending = frames
 	}
-	if _, err := c.Write(frame); err != nil {
+	if _, err := c.Write(frames); err != nil {
 		c.Close()
 	}
 }
 
-func appendFrame(buffer []byte, message Message) []byte {
+func appendFrame(buffer []byte, message Message, flags uint32) []byte {
 	size := message.SizeVT()
-	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, headerBytes+size), uint32(size))
+	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, headerBytes+size), uint32(size)|flags)
 	start := len(buffer)
 	buffer = buffer[:start+size]
 	if _, err := message.MarshalToSizedBufferVT(buffer[start:]); err != nil {
@@ -109,25 +113,38 @@ func (c *Conn) Receive(message Message) error {
 	return message.UnmarshalVT(frame)
 }
 
-// nextFrame keeps what it has read when it fails, so that it can be tried again.
+// nextFrame returns the next message's bytes, having dealt with any news of keys
+// before it. It keeps what it has read when it fails, so that it can be tried again.
 func (c *Conn) nextFrame() ([]byte, error) {
-	if err := c.fill(headerBytes); err != nil {
-		return nil, err
+	for {
+		if err := c.fill(headerBytes); err != nil {
+			return nil, err
+		}
+		header := binary.BigEndian.Uint32(c.received[c.taken:])
+		size := int(header &^ keyNewsFlag)
+		if size > maxFrameBytes {
+			return nil, fmt.Errorf("a frame of %d bytes is too large", size)
+		}
+		if err := c.fill(headerBytes + size); err != nil {
+			return nil, err
+		}
+		c.taken += headerBytes + size
+		frame := c.received[c.taken-size : c.taken]
+		if header&keyNewsFlag == 0 {
+			return frame, nil
+		}
+		if err := c.takeKeyNews(frame); err != nil {
+			return nil, err
+		}
 	}
-	size := int(binary.BigEndian.Uint32(c.received[c.taken:]))
-	if size > maxFrameBytes {
-		return nil, fmt.Errorf("a frame of %d bytes is too large", size)
-	}
-	if err := c.fill(headerBytes + size); err != nil {
-		return nil, err
-	}
-	c.taken += headerBytes + size
-	return c.received[c.taken-size : c.taken], nil
 }
 
-// fill reads until that many bytes wait to be taken.
+// fill reads until that many bytes wait to be taken, unless their sender has been revoked.
 func (c *Conn) fill(bytes int) error {
-	for len(c.received)-c.taken < bytes {
+	for {
+		if err := c.checkKey(); err != nil || len(c.received)-c.taken >= bytes {
+			return err
+		}
 		if c.taken > 0 {
 			buffer := c.received[:0]
 			if cap(buffer) > maxKeptBytes {
@@ -142,7 +159,6 @@ func (c *Conn) fill(bytes int) error {
 			return err
 		}
 	}
-	return nil
 }
 
 // Read reads raw bytes, for bulk data.
@@ -156,7 +172,12 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 // Write writes raw bytes, for bulk data.
-func (c *Conn) Write(p []byte) (int, error) { return c.conn.Write(p) }
+func (c *Conn) Write(p []byte) (int, error) {
+	if err := c.checkKey(); err != nil {
+		return 0, err
+	}
+	return c.conn.Write(p)
+}
 
 // Close ends a connection that no loop has, and may be called more than once.
 func (c *Conn) Close() { c.socket.Close() }

@@ -50,7 +50,7 @@ func Dial(ctx context.Context, identity *keys.Identity, name, address string, pr
 	if err != nil {
 		return nil, err
 	}
-	return handshake(ctx, tls.Client(&socket{Conn: raw}, config))
+	return handshake(ctx, tls.Client(&socket{Conn: raw}, config), identity)
 }
 
 // Keep calls handle with one connection to a node after another, until ctx ends.
@@ -85,7 +85,7 @@ func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, 
 		}
 		handshakes <- struct{}{}
 		go func() {
-			conn, err := handshake(ctx, tls.Server(&socket{Conn: raw}, config))
+			conn, err := handshake(ctx, tls.Server(&socket{Conn: raw}, config), identity)
 			<-handshakes
 			if err == nil {
 				conn.use(ctx, handle)
@@ -94,7 +94,7 @@ func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, 
 	}
 }
 
-func handshake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
+func handshake(ctx context.Context, conn *tls.Conn, identity *keys.Identity) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	err := conn.HandshakeContext(ctx)
@@ -105,7 +105,7 @@ func handshake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
 		conn.NetConn().Close()
 		return nil, err
 	}
-	return newConn(conn), nil
+	return newConn(conn, identity), nil
 }
 
 func (c *Conn) use(ctx context.Context, handle func(*Conn)) {

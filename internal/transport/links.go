@@ -58,6 +58,7 @@ func Attend[M any, P interface {
 			old.end()
 		}
 		links[conn.Name] = &link{conn, end}
+		conn.sendFrames(conn.appendKeyNews(nil))
 		read() // The handshake may have read beyond its end.
 	})
 	select {

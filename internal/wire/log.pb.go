@@ -457,6 +457,7 @@ type Act struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Act_ChangeSettings
+	//	*Act_RevokeKeys
 	Kind          isAct_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -536,6 +537,15 @@ func (x *Act) GetChangeSettings() *Settings {
 	return nil
 }
 
+func (x *Act) GetRevokeKeys() *Revocations {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_RevokeKeys); ok {
+			return x.RevokeKeys
+		}
+	}
+	return nil
+}
+
 type isAct_Kind interface {
 	isAct_Kind()
 }
@@ -544,7 +554,13 @@ type Act_ChangeSettings struct {
 	ChangeSettings *Settings `protobuf:"bytes,5,opt,name=change_settings,json=changeSettings,proto3,oneof"`
 }
 
+type Act_RevokeKeys struct {
+	RevokeKeys *Revocations `protobuf:"bytes,80,opt,name=revoke_keys,json=revokeKeys,proto3,oneof"`
+}
+
 func (*Act_ChangeSettings) isAct_Kind() {}
+
+func (*Act_RevokeKeys) isAct_Kind() {}
 
 // Admit asks for a task. Its id is unique within its group.
 type Admit struct {
@@ -967,7 +983,8 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\aunidose\x1a\x0fplacement.proto\"\xcd\x01\n" +
+	"\tlog.proto\x12\aunidose\x1a\n" +
+	"keys.proto\x1a\x0fplacement.proto\"\xcd\x01\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
@@ -1000,13 +1017,15 @@ const file_log_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12 \n" +
 	"\x03act\x18\a \x01(\v2\f.unidose.ActH\x00R\x03act\x12'\n" +
 	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04moveB\x06\n" +
-	"\x04kind\"\x92\x01\n" +
+	"\x04kind\"\xcb\x01\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12<\n" +
-	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettingsB\x06\n" +
+	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettings\x127\n" +
+	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
+	"revokeKeysB\x06\n" +
 	"\x04kind\"G\n" +
 	"\x05Admit\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x0e\n" +
@@ -1056,19 +1075,20 @@ func file_log_proto_rawDescGZIP() []byte {
 
 var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_log_proto_goTypes = []any{
-	(*Entry)(nil),      // 0: unidose.Entry
-	(*Settings)(nil),   // 1: unidose.Settings
-	(*Proposal)(nil),   // 2: unidose.Proposal
-	(*Command)(nil),    // 3: unidose.Command
-	(*Act)(nil),        // 4: unidose.Act
-	(*Admit)(nil),      // 5: unidose.Admit
-	(*Reply)(nil),      // 6: unidose.Reply
-	(*OpenEpoch)(nil),  // 7: unidose.OpenEpoch
-	(*CloseEpoch)(nil), // 8: unidose.CloseEpoch
-	(*Forwarded)(nil),  // 9: unidose.Forwarded
-	(*Resolve)(nil),    // 10: unidose.Resolve
-	(*Placement)(nil),  // 11: unidose.Placement
-	(*MoveStep)(nil),   // 12: unidose.MoveStep
+	(*Entry)(nil),       // 0: unidose.Entry
+	(*Settings)(nil),    // 1: unidose.Settings
+	(*Proposal)(nil),    // 2: unidose.Proposal
+	(*Command)(nil),     // 3: unidose.Command
+	(*Act)(nil),         // 4: unidose.Act
+	(*Admit)(nil),       // 5: unidose.Admit
+	(*Reply)(nil),       // 6: unidose.Reply
+	(*OpenEpoch)(nil),   // 7: unidose.OpenEpoch
+	(*CloseEpoch)(nil),  // 8: unidose.CloseEpoch
+	(*Forwarded)(nil),   // 9: unidose.Forwarded
+	(*Resolve)(nil),     // 10: unidose.Resolve
+	(*Placement)(nil),   // 11: unidose.Placement
+	(*MoveStep)(nil),    // 12: unidose.MoveStep
+	(*Revocations)(nil), // 13: unidose.Revocations
 }
 var file_log_proto_depIdxs = []int32{
 	1,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -1084,12 +1104,13 @@ var file_log_proto_depIdxs = []int32{
 	4,  // 10: unidose.Command.act:type_name -> unidose.Act
 	12, // 11: unidose.Command.move:type_name -> unidose.MoveStep
 	1,  // 12: unidose.Act.change_settings:type_name -> unidose.Settings
-	6,  // 13: unidose.Resolve.reply:type_name -> unidose.Reply
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 13: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	6,  // 14: unidose.Resolve.reply:type_name -> unidose.Reply
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1097,6 +1118,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_keys_proto_init()
 	file_placement_proto_init()
 	file_log_proto_msgTypes[3].OneofWrappers = []any{
 		(*Command_Admit)(nil),
@@ -1110,6 +1132,7 @@ func file_log_proto_init() {
 	}
 	file_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
+		(*Act_RevokeKeys)(nil),
 	}
 	file_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
