@@ -54,7 +54,7 @@ func (c *cell) dialAs(dir, name, replica string, protocol transport.Protocol) (c
 	config := identity.Dialing(replica)
 	trust, err := keys.Trusting(c.deployment.Dir)
 	must(c.t, err)
-	config.RootCAs, config.NextProtos = trust.RootCAs, []string{string(protocol)}
+	config.RootCAs, config.VerifyConnection, config.NextProtos = trust.RootCAs, trust.VerifyConnection, []string{string(protocol)}
 	// Left to itself, Go would withhold a certificate that the server won't accept.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &config.Certificates[0], nil }
 	conn, err = tls.Dial("tcp", c.member(replica).Peer, config)
