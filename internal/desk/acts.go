@@ -48,16 +48,22 @@ func checkWhy(why string) error {
 
 // Acts returns the cell's latest acts, oldest first.
 func (d Desk) Acts(ctx context.Context, grant access.Grant) ([]*wire.Act, error) {
-	var encoded [][]byte
-	if err := d.inspect(ctx, grant, func(e *engine.Engine) { encoded = e.Acts(maxListedActs) }); err != nil {
-		return nil, err
+	if !grant.Operates() {
+		return nil, ErrForbidden
 	}
-	acts := make([]*wire.Act, len(encoded))
-	for i := range acts {
-		acts[i] = &wire.Act{}
-		if err := acts[i].UnmarshalVT(encoded[i]); err != nil {
-			return nil, err
+	acts := []*wire.Act{}
+	err := d.scan(ctx, grant, "", nil, func(view *engine.View) error {
+		for _, encoded := range view.Acts(maxListedActs) {
+			act := &wire.Act{}
+			if err := act.UnmarshalVT(encoded); err != nil {
+				return err
+			}
+			acts = append(acts, act)
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return acts, nil
 }

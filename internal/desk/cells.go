@@ -51,7 +51,7 @@ func hold(ctx context.Context, wait time.Duration, ask func(wait time.Duration) 
 func (d Desk) Placement(ctx context.Context, grant access.Grant) (*placement.Map, error) {
 	var founding *placement.Founding
 	where := &placement.Map{Hospitals: map[string]string{}}
-	err := d.read(ctx, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
+	err := d.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
 		founding, where.Founding = e.Founding(), []string{e.Cell()}
 		for _, home := range e.Moved() {
 			if grant.Covers(home.Group) {

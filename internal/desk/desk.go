@@ -90,7 +90,7 @@ func (d Desk) find(ctx context.Context, grant access.Grant, hospital, orderID st
 		return nil, err
 	}
 	var record []byte
-	err := d.read(ctx, hospital, DefaultWait, func(e *engine.Engine, _ uint64) bool {
+	err := d.read(ctx, grant, hospital, DefaultWait, func(e *engine.Engine, _ uint64) bool {
 		record = e.Record(hospital, orderID)
 		return true
 	})
@@ -109,7 +109,7 @@ func (d Desk) Doses(ctx context.Context, grant access.Grant, hospital, patient s
 		return nil, err
 	}
 	var doses *pharmacy.Doses
-	err := d.read(ctx, hospital, wait, func(e *engine.Engine, position uint64) bool {
+	err := d.read(ctx, grant, hospital, wait, func(e *engine.Engine, position uint64) bool {
 		doses = pharmacy.ReadDoses(e, hospital, patient, position)
 		return doses != nil
 	})
@@ -117,6 +117,38 @@ func (d Desk) Doses(ctx context.Context, grant access.Grant, hospital, patient s
 		return nil, err
 	}
 	return doses, nil
+}
+
+// DoseRecords returns the record of each of a patient's recent doses.
+func (d Desk) DoseRecords(ctx context.Context, grant access.Grant, hospital, patient string) ([]*pharmacy.Record, error) {
+	chart, err := d.Doses(ctx, grant, hospital, patient, DefaultWait)
+	if err != nil || len(chart.Doses) == 0 {
+		return nil, err
+	}
+	encoded, records := make([][]byte, len(chart.Doses)), make([]*pharmacy.Record, len(chart.Doses))
+	running := func(e *engine.Engine) {
+		for i, dose := range chart.Doses {
+			encoded[i] = e.RunningRecord(hospital, dose.OrderID)
+		}
+	}
+	err = d.scan(ctx, grant, hospital, running, func(view *engine.View) (err error) {
+		for i, dose := range chart.Doses {
+			if encoded[i] == nil {
+				encoded[i] = view.Record(hospital, dose.OrderID)
+			}
+			if encoded[i] == nil {
+				return ErrUnavailable // It has just outlived its retention.
+			}
+			if records[i], err = pharmacy.DecodeRecord(encoded[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return records, nil
 }
 
 // Allow returns an error unless the grant has the role at that hospital.
@@ -128,13 +160,6 @@ func Allow(grant access.Grant, role access.Role, hospital string) error {
 		return ErrForbidden
 	}
 	return nil
-}
-
-// read reads a hospital that this cell owns, or with "" the cell itself.
-func (d Desk) read(ctx context.Context, hospital string, wait time.Duration, read func(*engine.Engine, uint64) bool) error {
-	return refusal(hold(ctx, wait, func(wait time.Duration) replica.Answer {
-		return d.Replica.Do(ctx, &replica.Request{Group: hospital, Read: read, OwnedOnly: hospital != ""}, wait)
-	}))
 }
 
 var refusals = map[engine.Refusal]error{

@@ -29,13 +29,19 @@ func (d Desk) Doubts(ctx context.Context, grant access.Grant, system string) ([]
 		return nil, ErrForbidden
 	}
 	var all []engine.Doubt
-	err := d.read(ctx, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
-		all = e.Doubts()
-		return true
+	var doubts []Doubt
+	// The tasks in doubt are in memory, so only the loop can list them.
+	err := d.scan(ctx, grant, "", func(e *engine.Engine) { all = e.Doubts() }, func(*engine.View) (err error) {
+		doubts, err = decodeDoubts(all, grant, system)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	return doubts, nil
+}
+
+func decodeDoubts(all []engine.Doubt, grant access.Grant, system string) ([]Doubt, error) {
 	doubts := []Doubt{}
 	for _, doubt := range all {
 		record, err := pharmacy.DecodeRecord(doubt.Record)

@@ -33,14 +33,18 @@ func (d Desk) Export(ctx context.Context, grant access.Grant, after uint64) (*Ex
 		return nil, ErrForbidden
 	}
 	var cell string
-	var found engine.Export
-	err := d.read(ctx, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
-		cell, found = e.Cell(), e.Export(after)
-		return true
+	var export *Export
+	err := d.scan(ctx, grant, "", func(e *engine.Engine) { cell = e.Cell() }, func(view *engine.View) (err error) {
+		export, err = decodeExport(view.Export(after), grant, cell, after)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	return export, nil
+}
+
+func decodeExport(found engine.Export, grant access.Grant, cell string, after uint64) (*Export, error) {
 	if after > found.Last {
 		return nil, &pharmacy.FieldError{Field: "after", Problem: "is past this cell's newest slot"}
 	}

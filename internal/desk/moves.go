@@ -25,8 +25,11 @@ func AllowMove(grant access.Grant, hospital string) error {
 
 // Standing returns this cell's account of a hospital, whichever cell owns it.
 func (d Desk) Standing(ctx context.Context, grant access.Grant, hospital string) (*wire.Standing, error) {
+	if err := AllowMove(grant, hospital); err != nil {
+		return nil, err
+	}
 	var encoded []byte
-	if err := d.readMove(ctx, grant, hospital, func(e *engine.Engine) { encoded = e.Standing(hospital) }); err != nil {
+	if err := d.inspect(ctx, grant, func(e *engine.Engine) { encoded = e.Standing(hospital) }); err != nil {
 		return nil, err
 	}
 	standing := &wire.Standing{}
@@ -35,24 +38,21 @@ func (d Desk) Standing(ctx context.Context, grant access.Grant, hospital string)
 
 // Page returns the next records of a hospital that is moving away from this cell.
 func (d Desk) Page(ctx context.Context, grant access.Grant, hospital string, after uint64) (*wire.Page, error) {
+	if err := AllowMove(grant, hospital); err != nil {
+		return nil, err
+	}
 	var page *wire.Page
-	if err := d.readMove(ctx, grant, hospital, func(e *engine.Engine) { page = e.Page(hospital, after) }); err != nil {
+	err := d.scan(ctx, grant, "", func(e *engine.Engine) { page = e.BlankPage(hospital, after) }, func(view *engine.View) error {
+		page = view.Fill(page)
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	if page == nil {
 		return nil, ErrOutOfStep
 	}
 	return page, nil
-}
-
-func (d Desk) readMove(ctx context.Context, grant access.Grant, hospital string, read func(*engine.Engine)) error {
-	if err := AllowMove(grant, hospital); err != nil {
-		return err
-	}
-	return refusal(d.Replica.Do(ctx, &replica.Request{Group: moving, Read: func(e *engine.Engine, _ uint64) bool {
-		read(e)
-		return true
-	}}, DefaultWait))
 }
 
 // Step puts one step of a hospital's move into the log.

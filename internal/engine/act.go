@@ -43,9 +43,14 @@ func (e *Engine) carryOut(act *wire.Act) error {
 func (e *Engine) ActCount() uint64 { return e.state.Acts }
 
 // Acts returns up to limit of the latest acts, oldest first, each an encoded wire.Act.
-func (e *Engine) Acts(limit uint64) (acts [][]byte) {
-	for number := e.state.Acts - min(limit, e.state.Acts) + 1; number <= e.state.Acts; number++ {
-		acts = append(acts, e.table.get(actKey(number)))
+func (e *Engine) Acts(limit uint64) [][]byte { return latestActs(e.table.get, e.state.Acts, limit) }
+
+// Acts is Engine.Acts for a list too long to read on the loop.
+func (v *View) Acts(limit uint64) [][]byte { return latestActs(v.get, v.acts, limit) }
+
+func latestActs(get func(key string) []byte, count, limit uint64) (acts [][]byte) {
+	for number := count - min(limit, count) + 1; number <= count; number++ {
+		acts = append(acts, get(actKey(number)))
 	}
 	return acts
 }

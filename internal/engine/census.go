@@ -13,12 +13,3 @@ func (e *Engine) CallCounts(system string) CallCounts {
 	s := e.system(system)
 	return CallCounts{s.needed, s.awaited, s.inDoubt}
 }
-
-// LatestRecords returns up to limit of the tasks that ended last, newest first,
-// each an encoded wire.Task.
-func (e *Engine) LatestRecords(limit int) (records [][]byte) {
-	for slot := e.state.LastSlot; slot > e.state.ExpiredSlot && len(records) < limit; slot-- {
-		records = append(records, e.table.get(slotKey(slot)))
-	}
-	return records
-}

@@ -3,11 +3,12 @@ package engine
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"unidose/internal/wire"
 )
 
-// A scan, and the copy of what it found, run between a cell's entries. These keep
-// each short.
+// These keep a scan's turn short, and also the entry that copies what it found.
 const (
 	maxScanSlots   = 256
 	maxPageRecords = 128
@@ -16,13 +17,13 @@ const (
 
 // scan calls visit with the records in the slots after that one, until visit
 // returns false or the scan has run its length. It returns the last slot visited.
-func (e *Engine) scan(after uint64, visit func(slot uint64, record *wire.Task, encoded []byte) bool) (through uint64) {
-	through = max(after, e.state.ExpiredSlot)
-	for more, slots := true, 0; more && slots < maxScanSlots && through < e.state.LastSlot; slots++ {
+func (v *View) scan(after uint64, visit func(slot uint64, record *wire.Task, encoded []byte) bool) (through uint64) {
+	through = max(after, v.expiredSlot)
+	for more, slots := true, 0; more && slots < maxScanSlots && through < v.lastSlot; slots++ {
 		through++
-		record, encoded := &wire.Task{}, e.table.get(slotKey(through))
+		record, encoded := &wire.Task{}, v.get(slotKey(through))
 		if err := record.UnmarshalVTUnsafe(encoded); err != nil || encoded == nil {
-			e.table.fail(fmt.Errorf("the record in slot %d is missing or damaged: %v", through, err))
+			v.table.fail(fmt.Errorf("the record in slot %d is missing or damaged: %v", through, err))
 			break
 		}
 		more = visit(through, record, encoded)
@@ -30,22 +31,30 @@ func (e *Engine) scan(after uint64, visit func(slot uint64, record *wire.Task, e
 	return through
 }
 
-// Page returns the next of a group's records for its destination, or nil unless
-// this cell is the source of a move of that group.
-func (e *Engine) Page(name string, after uint64) *wire.Page {
+// BlankPage begins the next page of a group's records for its destination, which a
+// view of this same moment must Fill. It returns nil unless this cell is the source of
+// a move of that group.
+func (e *Engine) BlankPage(name string, after uint64) *wire.Page {
 	group := e.outgoing(e.group(name).GetMove())
 	if group == nil || after > e.state.LastSlot {
 		return nil
 	}
-	page := &wire.Page{Move: group.Move, After: after, ForgottenMs: e.forgottenMS(name)}
+	return &wire.Page{Move: proto.CloneOf(group.Move), After: after, ForgottenMs: e.forgottenMS(name), Last: e.drained(name)}
+}
+
+// Fill adds the records to a BlankPage and returns it. A nil page stays nil.
+func (v *View) Fill(page *wire.Page) *wire.Page {
+	if page == nil {
+		return nil
+	}
 	bytes := 0
-	page.Through = e.scan(after, func(_ uint64, record *wire.Task, encoded []byte) bool {
-		if record.Group == name && !record.Superseded {
+	page.Through = v.scan(page.After, func(_ uint64, record *wire.Task, encoded []byte) bool {
+		if record.Group == page.Move.Group && !record.Superseded {
 			page.Records, bytes = append(page.Records, encoded), bytes+len(encoded)
 		}
 		return len(page.Records) < maxPageRecords && bytes < maxPageBytes
 	})
-	page.Last = page.Through == e.state.LastSlot && e.drained(name)
+	page.Last = page.Last && page.Through == v.lastSlot
 	return page
 }
 
@@ -60,9 +69,9 @@ type Export struct {
 }
 
 // Export leaves out what was copied here, so that each task is exported by one cell.
-func (e *Engine) Export(after uint64) Export {
-	export := Export{Last: e.state.LastSlot, Expired: e.state.ExpiredSlot}
-	export.Through = e.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
+func (v *View) Export(after uint64) Export {
+	export := Export{Last: v.lastSlot, Expired: v.expiredSlot}
+	export.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
 		if !record.Copied {
 			export.Slots, export.Records = append(export.Slots, slot), append(export.Records, encoded)
 		}

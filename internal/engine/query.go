@@ -32,10 +32,18 @@ func (e *Engine) InFlight() int { return e.tasks.count }
 
 // Record returns the task as an encoded wire.Task, ended or not, or nil.
 func (e *Engine) Record(group, id string) []byte {
+	if record := e.RunningRecord(group, id); record != nil {
+		return record
+	}
+	return e.storedRecord(indexKey(group, id))
+}
+
+// RunningRecord is Record for a task that has not ended. It never reads the disk.
+func (e *Engine) RunningRecord(group, id string) []byte {
 	if task := e.byName[indexKey(group, id)]; task != nil {
 		return wire.Marshal(&task.Task)
 	}
-	return e.storedRecord(indexKey(group, id))
+	return nil
 }
 
 // FullFor reports whether the task is new, and its group has no share left.

@@ -9,16 +9,12 @@ import (
 	"strings"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
-	"golang.org/x/sync/errgroup"
 
 	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
 )
-
-// maxReads bounds the records that one search reads at a time.
-const maxReads = 16
 
 // A parameter is a way to search. Its id turns the value into an order's id, or
 // with ofPatient into a patient's.
@@ -69,7 +65,7 @@ func (d *door) search(v view) httpdoor.Handler {
 		}
 		find := d.findOrder
 		if by.ofPatient {
-			find = d.findDoses
+			find = d.desk.DoseRecords
 		}
 		records, err := find(r.Context(), grant, hospital, by.id(value))
 		if err != nil {
@@ -105,23 +101,6 @@ func (d *door) findOrder(ctx context.Context, grant access.Grant, hospital, id s
 		return nil, nil
 	}
 	return []*pharmacy.Record{record}, err
-}
-
-func (d *door) findDoses(ctx context.Context, grant access.Grant, hospital, patient string) ([]*pharmacy.Record, error) {
-	chart, err := d.desk.Doses(ctx, grant, hospital, patient, desk.DefaultWait)
-	if err != nil {
-		return nil, err
-	}
-	records := make([]*pharmacy.Record, len(chart.Doses))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxReads)
-	for i, dose := range chart.Doses {
-		reads.Go(func() (err error) {
-			records[i], err = d.desk.Get(ctx, grant, hospital, dose.OrderID)
-			return err
-		})
-	}
-	return records, reads.Wait()
 }
 
 func (d *door) bundle(v view, records []*pharmacy.Record, typeURL string, query url.Values) (r4.Bundle, error) {

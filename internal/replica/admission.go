@@ -19,18 +19,22 @@ const (
 )
 
 // queue keeps resolutions and acts apart from orders. They are how a person mends a
-// cell that has filled up, so they must not be refused for that reason.
+// cell that has filled up, so they must not be refused for that reason. It keeps reads
+// apart too, so that no number of them can get an order refused.
 func (c *clients) queue(request *Request) *fair.Share {
-	if request.Command.GetResolve() != nil || request.Command.GetAct() != nil {
+	switch {
+	case request.Command.GetResolve() != nil || request.Command.GetAct() != nil:
 		return &c.resolving
+	case request.Read != nil:
+		return &c.unread
 	}
 	return &c.unapplied
 }
 
 func (r *Replica) hasRoom(request *Request) bool {
 	c := &r.clients
-	if c.queue(request) == &c.resolving {
-		return c.resolving.Room(request.Group, maxUnapplied)
+	if queue := c.queue(request); queue != &c.unapplied {
+		return queue.Room(request.Share(), maxUnapplied)
 	}
 	if limit := r.unappliedLimit(); !c.unapplied.Room(request.Group, limit) {
 		// One group that has used up its share starts no overload. The lower limit

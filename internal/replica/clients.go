@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,22 +12,30 @@ import (
 )
 
 const (
-	// maxWaiting bounds those that wait for a task, and maxReading the reads
-	// among them, which are tried again after every entry.
+	// maxWaiting bounds the orders that wait for their task to end.
 	maxWaiting = 1 << 16
-	maxReading = 1024
+	// maxReading bounds the reads that wait for a task, which are tried again after
+	// every entry. One reader gets half of it.
+	maxReading = 2048
 )
 
 // Request is a client's. It has a Command or a Read, and gets exactly one Answer.
 // Both pass through the log, which is why both respect real time.
 type Request struct {
-	// Group is whose share of the replica it takes.
+	// Group is whose tasks it is about, and whose share of the replica it takes.
 	Group string
+	// Reader, if set, is whose share it takes instead. A read names who is asking, so
+	// that a flood of reads costs only that reader and not the group that it reads.
+	Reader string
 	// Command is applied at most once. An Admit is answered when its task ends.
 	Command *wire.Command
 	// Read is given the position of the last task ahead of the request, and is
 	// called after each entry until it returns true. It must not change the engine.
 	Read func(e *engine.Engine, position uint64) (done bool)
+	// Scan is for a read that is too long for the loop. The core never sees such a
+	// request until ReadNow: its shell calls Read, if there is one, just once, and then
+	// Scan on another goroutine, with the stored state of that same moment.
+	Scan func(*engine.View)
 	// OwnedOnly refuses the Read, as an Admit would be, unless the cell owns Group.
 	OwnedOnly bool
 	// Owner is for whoever submitted it.
@@ -35,6 +44,9 @@ type Request struct {
 	position                                      uint64
 	watching, reading, hurried, answered, created bool
 }
+
+// Share names whose part of each limit the request takes.
+func (r *Request) Share() string { return cmp.Or(r.Reader, r.Group) }
 
 // Answer ends a request.
 type Answer struct {
@@ -55,8 +67,10 @@ type Answer struct {
 
 type clients struct {
 	unapplied, waiting fair.Share
-	// resolving is unapplied for resolutions and acts.
-	resolving fair.Share
+	// resolving is unapplied for resolutions and acts, and unread for reads.
+	resolving, unread fair.Share
+	// readers is waiting for reads.
+	readers fair.Share
 	// watching has the requests that wait for the task at each position to end.
 	watching    map[uint64][]*Request
 	reading     []*Request
@@ -75,7 +89,7 @@ func (r *Replica) Submit(request *Request) {
 	case !r.hasRoom(request) || r.wouldOverload(request):
 		r.answer(Answer{Request: request, Refusal: engine.Overloaded})
 	default:
-		c.queue(request).Take(request.Group)
+		c.queue(request).Take(request.Share())
 		r.proposer.unsent = append(r.proposer.unsent, item{request: request})
 	}
 }
@@ -113,8 +127,11 @@ func (r *Replica) Hurry(request *Request) {
 
 func (r *Replica) answer(answer Answer) {
 	request := answer.Request
-	if request.watching || request.reading {
+	if request.watching {
 		r.clients.waiting.Release(request.Group)
+	}
+	if request.reading {
+		r.clients.readers.Release(request.Share())
 	}
 	if answer.Refusal == engine.Halted {
 		answer.Why = r.engine.Halt()
@@ -128,7 +145,7 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 	c := &r.clients
 	switch {
 	case request.answered:
-	case request.Read != nil && len(c.reading) >= maxReading:
+	case request.Read != nil && !c.readers.Room(request.Share(), maxReading):
 		// Let it try, since most reads need not wait.
 		if request.position = r.engine.LastPosition(); !r.tryRead(request) {
 			r.answer(Answer{Request: request, Unavailable: true})
@@ -136,7 +153,7 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 	case request.Read != nil:
 		request.position, request.reading = r.engine.LastPosition(), true
 		c.reading = append(c.reading, request)
-		c.waiting.Take(request.Group)
+		c.readers.Take(request.Share())
 	case receipt.Position != 0:
 		request.position, request.watching, request.created = receipt.Position, true, receipt.Created
 		c.watching[request.position] = append(c.watching[request.position], request)
@@ -163,18 +180,36 @@ func (r *Replica) retryReads() {
 	r.clients.reading = slices.DeleteFunc(r.clients.reading, r.tryRead)
 }
 
-// tryRead asks who owns the group at the moment of reading, and not of entering
-// the log: it may have moved on, and its new cell have acknowledged an order.
 func (r *Replica) tryRead(request *Request) (answered bool) {
-	answer := Answer{Request: request}
+	answer, done := r.read(request, request.position)
+	if done {
+		r.answer(answer)
+	}
+	return done
+}
+
+// ReadNow answers a read at once, without the log. That respects real time only if
+// another read, made after this one began, has already been answered.
+func (r *Replica) ReadNow(request *Request) Answer {
+	answer, done := r.read(request, r.engine.LastPosition())
+	answer.Unavailable = !done
+	if answer.Refusal == engine.Halted {
+		answer.Why = r.engine.Halt()
+	}
+	return answer
+}
+
+// read asks who owns the group at the moment of reading, and not of entering
+// the log: it may have moved on, and its new cell have acknowledged an order.
+func (r *Replica) read(request *Request, position uint64) (answer Answer, done bool) {
+	answer = Answer{Request: request}
 	if request.OwnedOnly {
 		answer.Refusal, answer.Cell = r.engine.Serves(request.Group), r.engine.Owner(request.Group)
 	}
-	if answer.Refusal == engine.Accepted && !request.Read(r.engine, r.engine.ReadPosition(request.Group, request.position)) {
-		return false
+	if answer.Refusal != engine.Accepted || request.Read == nil {
+		return answer, true
 	}
-	r.answer(answer)
-	return true
+	return answer, request.Read(r.engine, r.engine.ReadPosition(request.Group, position))
 }
 
 func (r *Replica) cancelAll() {

@@ -112,3 +112,43 @@ func TestABurstFromOneHospitalDoesNotGetAnotherRefused(t *testing.T) {
 		t.Errorf("these were refused: %v", refused)
 	}
 }
+
+func TestAFloodOfReadsGetsNeitherAnOrderNorAnotherReaderRefused(t *testing.T) {
+	c := newCell(t)
+	read := func(reader, hospital string) *replica.Request {
+		return &replica.Request{Reader: reader, Group: hospital, Read: func(*engine.Engine, uint64) bool { return true }}
+	}
+	for range 5000 {
+		c.replicas[1].Submit(read("loud", "h1"))
+		c.replicas[1].Submit(read("loud", ""))
+	}
+	order := &replica.Request{Group: "h1", Command: &wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Group: "h1"}}}}
+	for _, request := range []*replica.Request{order, read("quiet", "h1"), read("quiet", "")} {
+		c.replicas[1].Submit(request)
+	}
+	for _, answer := range c.step(1) {
+		if answer.Refusal == engine.Overloaded && answer.Request.Reader != "loud" {
+			t.Errorf("refused %+v", answer.Request)
+		}
+	}
+}
+
+func TestOneReaderCannotTakeEveryPlaceAmongTheReadsThatWait(t *testing.T) {
+	c := newCell(t)
+	tries := map[string]int{}
+	wait := func(reader string) {
+		c.replicas[1].Submit(&replica.Request{Reader: reader, Group: reader, Read: func(*engine.Engine, uint64) bool {
+			tries[reader]++
+			return false
+		}})
+	}
+	for range 2048 {
+		wait("loud")
+	}
+	c.run(100 * time.Millisecond)
+	wait("quiet")
+	c.run(500 * time.Millisecond)
+	if tries["quiet"] < 2 {
+		t.Errorf("the other reader's read was tried %d times, and not kept waiting", tries["quiet"])
+	}
+}

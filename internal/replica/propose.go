@@ -134,7 +134,7 @@ func (r *Replica) abandonProposals() {
 // retire gives back the room that an item took.
 func (r *Replica) retire(item item) {
 	if item.request != nil {
-		r.clients.queue(item.request).Release(item.request.Group)
+		r.clients.queue(item.request).Release(item.request.Share())
 		return
 	}
 	delete(r.proposer.reports, item.report.Id)

@@ -43,8 +43,10 @@ type Node struct {
 	// receiving is held for a snapshot, and offered is the newest one's connection.
 	receiving sync.Mutex
 	offered   atomic.Pointer[transport.Conn]
-	// unseen counts the requests that wait for the loop.
-	unseen atomic.Int32
+
+	unseen      unseen
+	scans       *scanQueue
+	askedStatus atomic.Pointer[statusReading]
 
 	// The rest belongs to the loop.
 	loop     *loop.Loop
@@ -76,7 +78,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n := &Node{
 		deployment: deployment, cell: cell, id: id, identity: identity,
 		logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
-		links: transport.Links{},
+		links: transport.Links{}, scans: newScanQueue(),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	listener, err := net.Listen("tcp", config.ListenAddress(n.member(id).Peer))

@@ -8,23 +8,22 @@ import (
 	"unidose/internal/replica"
 )
 
-const (
-	// admissionGrace is how much longer than its wait an order may take to be admitted.
-	admissionGrace = 2 * time.Second
-	// maxUnseen bounds the requests that the core has not had time even to refuse.
-	maxUnseen = 2048
-)
+// admissionGrace is how much longer than its wait an order may take to be admitted.
+const admissionGrace = 2 * time.Second
 
 // Do submits a request and returns its answer, or after wait what is known by then.
 func (n *Node) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
-	answers := make(chan replica.Answer, 1)
-	request.Owner = answers
-	if n.unseen.Add(1) > maxUnseen {
-		n.unseen.Add(-1)
+	if request.Scan != nil {
+		return n.scan(ctx, request, wait)
+	}
+	share := n.unseen.take(request.Share())
+	if share == nil {
 		return replica.Answer{Request: request, Refusal: engine.Overloaded}
 	}
+	answers := make(chan replica.Answer, 1)
+	request.Owner = answers
 	n.loop.Post(func() {
-		n.unseen.Add(-1)
+		n.unseen.release(share)
 		n.core.Submit(request)
 	})
 
@@ -48,23 +47,9 @@ func (n *Node) Do(ctx context.Context, request *replica.Request, wait time.Durat
 	}
 }
 
-// Status returns the replica's own view, with its counts of orders.
-func (n *Node) Status() (status replica.Status, inFlight, inDoubt int) {
-	n.loop.Call(func() {
-		status, inFlight, inDoubt = n.core.Status(), n.core.Engine().InFlight(), n.core.Engine().InDoubt()
-	})
-	return status, inFlight, inDoubt
-}
-
 // Vouch passes on the operator's word that this replica's disk is current.
 func (n *Node) Vouch() error {
 	err := errStopped
 	n.loop.Call(func() { err = n.core.Vouch() })
 	return err
-}
-
-// Look runs a function that reads the core and changes nothing, and waits for it.
-// Every order waits too, so it must be brief. Look reports false if the node has stopped.
-func (n *Node) Look(look func(*replica.Replica)) bool {
-	return n.loop.Call(func() { look(n.core) })
 }

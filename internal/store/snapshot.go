@@ -110,6 +110,7 @@ func (s *Store) Install(snapshot *Snapshot) (err error) {
 	defer s.swap.Unlock()
 	s.generation++
 	s.absence.forget()
+	s.frozen.closeAll()
 	s.linked = snapshot.Checkpoint.Index
 	if err, s.state = s.state.Close(), nil; err != nil {
 		return err

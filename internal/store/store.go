@@ -35,7 +35,7 @@ type Options struct {
 }
 
 // Store is an open disk. One goroutine may write the log, one may write
-// checkpoints, and one may call Get and Install.
+// checkpoints, and one may call Get, Freeze and Install.
 type Store struct {
 	Options
 	lock   io.Closer
@@ -48,6 +48,7 @@ type Store struct {
 	state   *pebble.DB
 	cache   *pebble.Cache
 	absence absence
+	frozen  frozenSet
 	// generation counts the snapshots installed.
 	generation uint64
 	// linked is the index of the latest checkpoint in state, or zero.
@@ -139,6 +140,7 @@ func (s *Store) Close() error {
 func (s *Store) closeFiles() error {
 	err := s.log.close()
 	if s.state != nil {
+		s.frozen.closeAll()
 		err, s.state = errors.Join(err, s.state.Close()), nil
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
+	"unidose/internal/engine"
 	"unidose/internal/replica"
 )
 
@@ -77,16 +78,16 @@ func (r *reading[T]) stale() bool {
 
 // Node is a running replica.
 type Node interface {
-	Look(func(*replica.Replica)) bool
+	View(look func(*replica.Replica), scan func(*engine.View)) bool
 }
 
 // WatchReplica returns a watch on a replica of that cell.
 func WatchReplica(node Node, cell *config.Cell, systems []config.System) *Watch[Vitals] {
 	return NewWatch(func() (v *Vitals) {
 		var records [][]byte
-		if !node.Look(func(core *replica.Replica) {
-			v, records = read(core, cell, systems), core.Engine().LatestRecords(sampledRecords)
-		}) {
+		look := func(core *replica.Replica) { v = read(core, cell, systems) }
+		scan := func(view *engine.View) { records = view.LatestRecords(sampledRecords) }
+		if !node.View(look, scan) {
 			return nil
 		}
 		now := time.Now()

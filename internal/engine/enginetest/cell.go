@@ -143,3 +143,11 @@ func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Rec
 	}
 	return receipt
 }
+
+// Page returns the next page of a move, as of now.
+func (c *Cell) Page(group string, after uint64) *wire.Page {
+	return c.View(c.Disk).Fill(c.BlankPage(group, after))
+}
+
+// Export returns the records after that slot, as of now.
+func (c *Cell) Export(after uint64) engine.Export { return c.View(c.Disk).Export(after) }

@@ -126,7 +126,11 @@ func (m *moverRun) Standing(ctx context.Context, cell, hospital string) (*wire.S
 // Page implements mover.Cells.
 func (m *moverRun) Page(ctx context.Context, cell, hospital string, after uint64) (*wire.Page, error) {
 	page := &wire.Page{}
-	err := m.read(ctx, cell, page, func(e *engine.Engine) []byte { return wire.Marshal(e.Page(hospital, after)) })
+	err := m.read(ctx, cell, page, func(e *engine.Engine) []byte {
+		replicas := m.w.cell(cell).replicas
+		reader := replicas[slices.IndexFunc(replicas, func(r *replicaNode) bool { return r.up && r.core.Engine() == e })]
+		return wire.Marshal(e.View(reader.disk).Fill(e.BlankPage(hospital, after)))
+	})
 	if err == nil && page.Move == nil {
 		err = mover.ErrOutOfStep
 	}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// ErrReplaced is a Frozen's error once a snapshot has replaced the state, or the
+// store has been closed.
+var ErrReplaced = errors.New("the state was replaced while it was being read")
+
+// Frozen is the state as it was at one moment, whatever checkpoints follow. It is an
+// engine.Disk for one goroutine, which may be any, and it must be closed.
+//
+// It is an iterator and not a Pebble snapshot, because making one of those takes
+// the database's lock, and the loop must not wait for that.
+type Frozen struct {
+	store *Store
+	// iter is nil if err is set. Both are guarded by the store's swap.
+	iter *pebble.Iterator
+	err  error
+}
+
+// frozenSet has those that are open. Pebble can't be closed until they are.
+type frozenSet struct{ sync.Map }
+
+// Freeze is for the goroutine that may call Install. It reads nothing.
+func (s *Store) Freeze() *Frozen {
+	f := &Frozen{store: s}
+	if f.iter, f.err = s.state.NewIter(nil); f.err == nil {
+		s.frozen.Store(f, nil)
+	}
+	return f
+}
+
+// Get implements engine.Disk.
+func (f *Frozen) Get(key string) ([]byte, error) {
+	f.store.swap.RLock()
+	defer f.store.swap.RUnlock()
+	if f.err != nil {
+		return nil, f.err
+	}
+	if sought := []byte(key); !f.iter.SeekGE(sought) || !bytes.Equal(f.iter.Key(), sought) {
+		return nil, blame(f.iter.Error())
+	}
+	value, err := f.iter.ValueAndErr()
+	return append([]byte{}, value...), blame(err)
+}
+
+// Close lets go of the files and the memory that were kept for it.
+func (f *Frozen) Close() {
+	f.store.swap.RLock()
+	defer f.store.swap.RUnlock()
+	f.close()
+}
+
+func (f *Frozen) close() {
+	if f.err == nil {
+		_ = f.iter.Close() // Get has already returned any error.
+		f.iter, f.err = nil, ErrReplaced
+		f.store.frozen.Delete(f)
+	}
+}
+
+// closeAll needs the store's swap to itself.
+func (set *frozenSet) closeAll() {
+	for f := range set.Range {
+		f.(*Frozen).close()
+	}
+}
