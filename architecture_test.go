@@ -27,7 +27,7 @@ var pure = map[string][]string{
 	"prefetch":  {"reflect", "unsafe"},
 	"engine":    {"fair", "placement", "prefetch", "wire"},
 	"pharmacy":  {"engine", "wire"},
-	"replica":   {"engine", "fair", "pace", "placement", "prefetch", "wire"},
+	"replica":   {"engine", "fair", "pace", "placement", "wire"},
 	"shim":      {"pace", "wire"},
 }
 

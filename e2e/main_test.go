@@ -40,15 +40,19 @@ var build = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	path := filepath.Join(binaryDir, "unidose")
+	return buildAs("unidose")
+})
+
+func buildAs(name string, flags ...string) (string, error) {
+	path := filepath.Join(binaryDir, name)
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	output, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "../cmd/unidose").CombinedOutput()
+	output, err := exec.Command("go", slices.Concat([]string{"build", fmt.Sprint("-race=", race), "-o", path}, flags, []string{"../cmd/unidose"})...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // turns gives each deployment, which is 13 processes, a few cores to itself.
 var turns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))

@@ -79,10 +79,17 @@ func (c *call) bind(request []byte) {
 		c.binding = wire.Binding{Owner: c.system.Owner, Number: c.system.nextNumber(), Tick: e.state.Ticks}
 		c.Binding = &c.binding
 	})
-	c.system.Stream = append(c.system.Stream, &wire.Vote{Call: c.attemptID(), Request: request})
+	e.vote(c, request)
 	if behind := c.claim.behind; behind != nil {
 		e.wake(behind.task)
 	}
+}
+
+// vote asks the system's shim to make the call or, with no request, to settle it.
+func (e *Engine) vote(c *call, request []byte) {
+	vote := &wire.Vote{Call: c.attemptID(), Request: request}
+	c.system.Stream = append(c.system.Stream, vote)
+	e.table.digest.add(vote.Call, request)
 }
 
 // answer records the reply.
@@ -115,6 +122,7 @@ func (c *call) void() {
 func (c *call) drop() { c.finish(wire.Call_DROPPED) }
 
 func (c *call) finish(stage wire.Call_Stage) {
+	c.task.engine.table.digest.addNumber(c.task.Position<<8 | uint64(stage))
 	c.change(func() { c.Stage, c.Binding, c.Overtaken = stage, nil, false })
 	c.task.engine.leave(&c.claim)
 }

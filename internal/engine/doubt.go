@@ -16,7 +16,7 @@ func (e *Engine) trySettle(call *call) {
 		return
 	}
 	binding.SettleEpoch, binding.SettleTick = system.Number, e.state.Ticks
-	system.Stream = append(system.Stream, &wire.Vote{Call: call.attemptID()})
+	e.vote(call, nil)
 }
 
 // canBeOvertaken reports whether a later call of the lane may still arrive.

@@ -78,6 +78,12 @@ func (e *Engine) Begin(entry *wire.Entry) {
 // Apply applies one command. Whatever it holds, it leaves the engine sound. It
 // keeps no part of an Admit or a Reply, which may point into a large entry.
 func (e *Engine) Apply(command *wire.Command) Receipt {
+	receipt := e.apply(command)
+	e.table.digest.addNumber(receipt.Position<<8 | uint64(receipt.Refusal))
+	return receipt
+}
+
+func (e *Engine) apply(command *wire.Command) Receipt {
 	switch kind := command.Kind.(type) {
 	case *wire.Command_Admit:
 		return e.admit(kind.Admit)

@@ -38,7 +38,13 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 		}
 	}
 	e.state.Epochs, e.state.Tasks = nil, nil
-	e.runWoken() // None can go on, but each notes what it waits for.
+	e.table.digest = digest(e.state.Digest)
+	// Each notes what it waits for. None can go on, unless the rules have changed. They
+	// might then, say, reject an order whose dose is already on its way out.
+	e.runWoken()
+	if e.Err() == nil && e.Digest() != e.state.Digest {
+		return nil, fmt.Errorf("%w: it would take a task in flight another way", ErrDecidedDifferently)
+	}
 	return e, e.Err()
 }
 
@@ -63,6 +69,7 @@ func (e *Engine) restoreTask(saved *wire.Task) error {
 // have, the engine keeps the writes.
 func (e *Engine) Save() (saved []byte, writes []Write) {
 	state := e.state
+	state.Digest = e.Digest()
 	for _, system := range e.systems {
 		state.Epochs = append(state.Epochs, system.Epoch)
 	}

@@ -23,6 +23,8 @@ type table struct {
 	// recent has what the rules have read from under the open layer.
 	// Tasks of one subject come together, and each reads it twice.
 	recent map[string][]byte
+	// digest is here because every write goes into it.
+	digest digest
 	err    error
 }
 
@@ -60,6 +62,7 @@ func (t *table) getRecent(key []byte) []byte {
 }
 
 func (t *table) set(key string, value []byte) {
+	t.digest.add(key, value)
 	open := &t.layers[len(t.layers)-1]
 	if i, ok := open.byKey[key]; ok {
 		open.writes[i].Value = value

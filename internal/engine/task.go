@@ -142,7 +142,12 @@ func (t *Task) run() {
 		return
 	}
 	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
-	if outcome := t.program.Run(t); outcome != Waiting {
+	memo := t.Memo
+	outcome := t.program.Run(t)
+	if t.Memo != memo { // A client can see it before the task ends.
+		t.engine.table.digest.addNumber(uint64(t.Memo))
+	}
+	if outcome != Waiting {
 		t.decide(outcome)
 	} else if t.hopeless != nil && t.canFail() {
 		t.decide(t.hopeless.unavailable())

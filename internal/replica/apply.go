@@ -26,6 +26,8 @@ const (
 type applier struct {
 	index   uint64
 	decoder wire.EntryDecoder
+	// span is that of the last entry applied.
+	span span
 	// seqs has the last proposal to take effect from each replica.
 	seqs [Size + 1]uint64
 	// freshUntil passes when no tick has been applied for too long.
@@ -48,21 +50,24 @@ func (r *Replica) apply() {
 			r.effects.More = true
 			break
 		}
-		entry := r.log.slice(a.index+1, a.index+1)[0]
-		r.applyEntry(entry)
-		bytes += len(entry.Data) + entryOverheadBytes
+		applied := r.applyNext()
+		if applied == 0 {
+			break
+		}
+		bytes += applied
 	}
 	if a.index > from {
+		r.shareDigest()
 		r.retryOvertaken()
 		r.retryReads()
 	}
 }
 
-func (r *Replica) applyEntry(committed *raftpb.Entry) {
+func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 	entry, err := r.applier.decoder.Decode(committed.Data)
 	if err != nil {
 		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrUndecodable, committed.GetIndex(), err)
-		return
+		return 0
 	}
 	r.engine.Begin(entry)
 	for _, proposal := range entry.Proposals {
@@ -72,11 +77,20 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) {
 		r.answerWatchers(ended)
 	}
 
-	r.applier.index = committed.GetIndex()
-	if entry.TickMs != 0 {
-		r.applier.freshUntil = r.now + stallElections*r.Election
-		r.checkpointIfDue(entryID{committed.GetTerm(), committed.GetIndex()})
+	id := entryID{committed.GetTerm(), committed.GetIndex()}
+	r.applier.index = id.index
+	if len(committed.Data) > 0 {
+		r.applier.span = span{entry.Build, entry.ClosesSpan, id.index}
 	}
+	switch {
+	case entry.ClosesSpan:
+		r.checkpoint(id)
+		r.writeCheckpoint()
+	case entry.TickMs != 0:
+		r.applier.freshUntil = r.now + stallElections*r.Election
+		r.checkpointIfDue(id)
+	}
+	return len(committed.Data) + entryOverheadBytes
 }
 
 func (r *Replica) applyProposal(proposal *wire.Proposal) {

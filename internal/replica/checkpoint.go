@@ -9,16 +9,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"unidose/internal/engine"
-	"unidose/internal/prefetch"
 	"unidose/internal/wire"
 )
 
 const (
 	// checkpointTicks is counted in the log, so that all replicas take their
 	// checkpoints at the same entries and can compare them.
-	checkpointTicks  = 10
-	fetchWritesAhead = 16
-	keptDigests      = 4
+	checkpointTicks = 10
+	keptDigests     = 4
 	// fewWrites take the disk no longer than an entry does, and need not wait their turn.
 	fewWrites = 16
 )
@@ -28,14 +26,18 @@ var ErrDiverged = errors.New("this replica's state has diverged from its cell's"
 
 func (r *Replica) checkpoint(id entryID) {
 	a := &r.applier
+	r.writeCheckpoint() // A span may close before the last one has had its turn.
 	saved, writes := r.engine.Save()
-	digest := chain(a.digests[len(a.digests)-1].Value, saved, writes)
+	digest := chain(a.digests[len(a.digests)-1].Value, saved)
 	a.digests = append(a.digests, &wire.Digest{Index: id.index, Value: digest})
 	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
 	a.unwritten = append(a.unwritten, id)
 	a.taken = &CheckpointWrite{
-		Checkpoint: &wire.Checkpoint{Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved},
-		Writes:     writes,
+		Checkpoint: &wire.Checkpoint{
+			Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved,
+			Build: a.span.build, SpanOpen: !a.span.closed,
+		},
+		Writes: writes,
 	}
 }
 
@@ -48,22 +50,22 @@ func (r *Replica) checkpointIfDue(id entryID) {
 	}
 	ourTurn := phase == (r.ID-1)*checkpointTicks/Size
 	if a.taken != nil && (ourTurn || len(a.taken.Writes) < fewWrites) {
+		r.writeCheckpoint()
+	}
+}
+
+func (r *Replica) writeCheckpoint() {
+	if a := &r.applier; a.taken != nil {
 		r.effects.Checkpoints, a.taken = append(r.effects.Checkpoints, *a.taken), nil
 	}
 }
 
-// chain makes a difference at any time show in every later digest.
-func chain(previous uint64, saved []byte, writes []engine.Write) uint64 {
+// chain makes a difference at any time show in every later digest. The saved state
+// holds the engine's own digest, which covers the writes.
+func chain(previous uint64, saved []byte) uint64 {
 	hash := xxhash.New()
 	_, _ = hash.Write(binary.BigEndian.AppendUint64(nil, previous))
 	_, _ = hash.Write(saved)
-	for i, write := range writes {
-		soon := writes[min(i+fetchWritesAhead, len(writes)-1)]
-		prefetch.String(soon.Key)
-		prefetch.Slice(soon.Value)
-		_, _ = hash.WriteString(write.Key)
-		_, _ = hash.Write(write.Value)
-	}
 	return hash.Sum64()
 }
 
@@ -90,6 +92,7 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	r.engine = restored
 	a := &r.applier
 	a.index, a.taken, a.unwritten = checkpoint.GetIndex(), nil, nil
+	a.span = span{checkpoint.GetBuild(), !checkpoint.GetSpanOpen(), a.index}
 	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest()}}
 	copy(a.seqs[:], checkpoint.GetSeqs())
 	return nil

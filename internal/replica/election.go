@@ -16,6 +16,8 @@ type election struct {
 	// leaderless counts the terms that have begun since there was a leader.
 	leaderless int
 	leaving    bool
+	// stopAt is the soonest that a stopping replica may end, and zero in any other.
+	stopAt time.Duration
 }
 
 func (r *Replica) leading() bool { return r.status.RaftState == raft.StateLeader }
@@ -77,13 +79,6 @@ func (r *Replica) watchLeader() {
 		r.election.campaignAt = r.now + r.pulseInterval() + r.jitter(r.pulseInterval())
 		_ = r.node.Campaign()
 	}
-}
-
-// Leave prepares for a planned stop: the replica hands over the lead if it has
-// it, and takes no new requests.
-func (r *Replica) Leave() {
-	r.election.leaving = true
-	r.pulseAt = r.now
 }
 
 // handOver passes the lead to the follower with the longest log, if this leader

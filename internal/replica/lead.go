@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type leader struct {
 	timedAt time.Duration
 	// outreached counts the pulses in a row at which a peer had the greater reach.
 	outreached int
+	// span is the one at the end of the log, or nil until it is looked up.
+	span *span
 }
 
 func (r *Replica) enqueue(proposal *wire.Proposal) {
@@ -58,8 +61,12 @@ func (r *Replica) lead() {
 	if l.pacer.Holds(r.now, entriesInFlight) && r.status.GetCommit() < r.log.last().index {
 		return
 	}
-	entry := &wire.Entry{StampUs: r.clockUS}
+	entry := r.nextEntry()
+	if entry == nil {
+		return
+	}
 	if tick {
+		entry.Decided = cmp.Or(entry.Decided, r.decided())
 		if entry.TickMs = r.medianClockMS(); entry.TickMs <= 0 {
 			return // Nothing is admitted by a stale time, or by one clock's word.
 		}
@@ -75,8 +82,8 @@ func (r *Replica) lead() {
 		bytes += l.queue[taken].SizeVT()
 	}
 	entry.Proposals = l.queue[:taken]
-	if r.node.Propose(wire.Marshal(entry)) != nil {
-		return // The lead is being handed over, or too much is uncommitted.
+	if !r.append(entry) {
+		return
 	}
 	l.queue = slices.Delete(l.queue, 0, taken)
 	l.pacer.Sent(r.now)
@@ -86,6 +93,15 @@ func (r *Replica) lead() {
 	if tick {
 		l.tickAt = r.now + TickInterval
 	}
+}
+
+// append reports false if the lead is being handed over, or too much is uncommitted.
+func (r *Replica) append(entry *wire.Entry) bool {
+	if r.node.Propose(wire.Marshal(entry)) != nil {
+		return false
+	}
+	*r.leader.span = span{entry.Build, entry.ClosesSpan, r.log.last().index + 1}
+	return true
 }
 
 // AllowingForLag makes the deadline a lower bound on a real clock. It lengthens

@@ -130,6 +130,8 @@ func (l *log) slice(first, last uint64) []*raftpb.Entry {
 	return entries
 }
 
+func (l *log) entry(index uint64) *raftpb.Entry { return l.slice(index, index)[0] }
+
 func (l *log) append(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return

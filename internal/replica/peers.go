@@ -22,6 +22,8 @@ type peer struct {
 	pulseAt time.Duration
 	// shunnedUntil follows an entry of its that could not be decoded.
 	shunnedUntil time.Duration
+	// decided is how far it has applied, and its engine's digest there.
+	decided *wire.Digest
 
 	// acked is the term and index of the last acknowledgment that it was sent.
 	acked   entryID
@@ -63,7 +65,10 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	peer := &r.peers[id]
 	if peer.life != message.Life {
 		r.withdrawVotes(id)
-		peer.life, peer.pulse = message.Life, nil
+		peer.life, peer.pulse, peer.decided = message.Life, nil, nil
+	}
+	if message.Decided != nil {
+		peer.decided = message.Decided
 	}
 	forThisLife := message.ForLife == r.Life
 	for _, encoded := range message.Raft {
@@ -118,6 +123,7 @@ func (r *Replica) PeerLost(id uint64) {
 func (r *Replica) pulse() {
 	if r.leading() {
 		r.node.Tick()
+		r.probeSuspects()
 		r.closeSilentEpochs()
 		r.handOver()
 		r.giveWay()
@@ -128,9 +134,11 @@ func (r *Replica) pulse() {
 	last, silent, shims, reach := r.log.last(), r.silentOwners(), r.linkedShims(), r.reach()
 	digests := slices.Clone(r.applier.digests)
 	for _, peer := range r.others() {
+		peer.outgoing().Decided = r.decided()
 		peer.outgoing().Pulse = &wire.Pulse{
 			ClockMs: r.clockUS / 1000, Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
+			Build: r.Build, Stopping: r.stopping(),
 			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(),
 			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach, QuickDisk: r.quickDisk(),
 		}

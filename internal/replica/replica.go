@@ -40,6 +40,8 @@ type Config struct {
 	// Settings and Placement go into the log if the cell has none yet.
 	Settings  *wire.Settings
 	Placement *wire.Placement
+	// Build identifies the executable, and so the rules. See build.go.
+	Build uint64
 	// Life must be random, and new at every start.
 	Life uint64
 	// Election is how long a leader may be silent, and Silence how long a shim may.
@@ -108,6 +110,11 @@ func New(config Config, saved Saved) (*Replica, error) {
 	}
 	if err := r.restore(saved.Checkpoint); err != nil {
 		return nil, err
+	}
+	if r.applier.span.build != r.Build {
+		// A peer of this build might not be able to replay the other build's entries.
+		// Without them, it is sent the checkpoint.
+		r.log.compact(r.applier.index, 0)
 	}
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID: config.ID, Storage: r.log, Applied: r.applier.index, Logger: config.Logger,
@@ -204,6 +211,8 @@ type Status struct {
 	Serving bool
 	// Halt, unless empty, says why the whole cell serves nobody.
 	Halt string
+	// AwaitedBuild is the build that HaltBuild waits for.
+	AwaitedBuild uint64
 	// Crawling says that it would not, because its disk is far slower than its peers'.
 	Crawling bool
 	Trusted  bool
@@ -219,6 +228,9 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Role: Follower, Halt: r.engine.Halt(), Crawling: r.crawling(), Trusted: r.trust.trusted, DiskLoss: r.trust.loss,
 		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead,
+	}
+	if status.AwaitedBuild = r.awaitedBuild(); status.AwaitedBuild != 0 {
+		status.Halt = HaltBuild
 	}
 	status.Serving = r.serving() && status.Halt == ""
 	if !r.trust.trusted || r.behind() {

@@ -70,6 +70,17 @@ func (r *Replica) askToRejoin() {
 	}
 }
 
+// probeSuspects tells suspects what is committed, while the leader has no new entry to
+// say it with. They can't take that from a heartbeat. Raft sends an append, even an
+// empty one, to a follower that it is probing.
+func (r *Replica) probeSuspects() {
+	for id, peer := range r.heard() {
+		if !peer.pulse.Trusted && peer.decided.GetIndex() < r.status.GetCommit() && r.matches()[id] == r.log.last().index {
+			r.node.ReportUnreachable(id)
+		}
+	}
+}
+
 // takeProbeAnswer works toward a floor, which takes two whole rounds.
 //
 // One is not enough. We ask A, who lacks entry e. A then acknowledges e, and the

@@ -59,6 +59,11 @@ type Node struct {
 	logged replica.Status
 }
 
+const (
+	maxHandOver = time.Second
+	maxStop     = 4 * time.Second
+)
+
 var errStopped = errors.New("the replica was stopped")
 
 // StoreOptions says where the named replica's disk is.
@@ -119,18 +124,23 @@ func (n *Node) openCore() error {
 	if err != nil {
 		return err
 	}
+	build, err := thisBuild()
+	if err != nil {
+		return err
+	}
+	slog.Info("starting", "build", buildName(build))
 	saved, err := n.openStore()
 	if err != nil {
 		return err
 	}
 	d := n.deployment
 	n.core, err = replica.New(replica.Config{
-		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Settings: Settings(d), Placement: founding, Life: rand.Uint64(),
+		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Settings: Settings(d), Placement: founding, Build: build, Life: rand.Uint64(),
 		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
 	}, saved)
 	if err != nil {
-		return errors.Join(err, n.store.Condemn(err), n.store.Close())
+		return errors.Join(advise(err), n.store.Condemn(err), n.store.Close())
 	}
 	return nil
 }
@@ -169,6 +179,9 @@ func (n *Node) logChanges() {
 	status.Applied = n.logged.Applied
 	if status != n.logged {
 		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "disk_loss", status.DiskLoss, "serving", status.Serving, "halt", status.Halt)
+		if status.Halt == replica.HaltBuild && n.logged.Halt != status.Halt {
+			slog.Error("the log ends in entries that only another build may decide. "+changeOfBuild, "needs_build", buildName(status.AwaitedBuild))
+		}
 		if status.Serving && !n.logged.Serving && !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
 			slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
 		}
@@ -182,12 +195,25 @@ func (n *Node) Failed() <-chan struct{} { return n.ctx.Done() }
 // Leave hands over the lead if the node has it, and waits a moment for that.
 func (n *Node) Leave() {
 	n.loop.Post(n.core.Leave)
-	for range 200 {
-		if status, _, _ := n.Status(); status.Role != replica.Leader {
-			return
-		}
-		time.Sleep(5 * time.Millisecond)
+	n.await(maxHandOver, func() bool { return n.core.Status().Role != replica.Leader })
+}
+
+// Stop follows Leave. If the whole cell is stopping, it waits for the last checkpoint.
+func (n *Node) Stop() {
+	n.loop.Post(n.core.Stop)
+	if !n.await(maxStop, n.core.Stopped) {
+		slog.Warn("stopping without the cell's last checkpoint, so the cell must start again on this build")
 	}
+}
+
+// await reports whether a condition, which is tested on the loop, came true in time.
+func (n *Node) await(limit time.Duration, condition func() bool) (met bool) {
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(5 * time.Millisecond) {
+		if !n.loop.Call(func() { met = condition() }) || met {
+			break
+		}
+	}
+	return met
 }
 
 // Close stops the node. If it returns an error, the process must end.
@@ -195,7 +221,7 @@ func (n *Node) Close() error {
 	n.stop(errStopped)
 	if why := context.Cause(n.ctx); why != errStopped {
 		// A worker may be stuck in the disk that failed.
-		return errors.Join(fmt.Errorf("replica %s stopped: %w", n.member(n.id).Name, why), n.store.Condemn(why))
+		return errors.Join(fmt.Errorf("replica %s stopped: %w", n.member(n.id).Name, advise(why)), n.store.Condemn(why))
 	}
 	n.workers.Wait()
 	n.receiving.Lock()

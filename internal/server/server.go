@@ -74,6 +74,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxDrain)
 		defer cancel()
 		_ = https.Shutdown(draining) // Those still waiting will ask another replica.
+		node.Stop()
 	}
 	return errors.Join(err, node.Close())
 }

@@ -33,8 +33,14 @@ type Entry struct {
 	Settings  *Settings  `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Placement *Placement `protobuf:"bytes,12,opt,name=placement,proto3" json:"placement,omitempty"`
 	// Unless zero, a tick: the median of at least three replicas' clocks.
-	TickMs        int64       `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
-	Proposals     []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	TickMs    int64       `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
+	Proposals []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	// The one build that may decide this entry. See replica/build.go.
+	Build uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
+	// Every replica takes a checkpoint here, and the next entry may name another build.
+	ClosesSpan bool `protobuf:"varint,14,opt,name=closes_span,json=closesSpan,proto3" json:"closes_span,omitempty"`
+	// In a tick, and in a span's first entry: the engine's digest after an earlier entry.
+	Decided       *Digest `protobuf:"bytes,15,opt,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +110,80 @@ func (x *Entry) GetProposals() []*Proposal {
 	return nil
 }
 
+func (x *Entry) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *Entry) GetClosesSpan() bool {
+	if x != nil {
+		return x.ClosesSpan
+	}
+	return false
+}
+
+func (x *Entry) GetDecided() *Digest {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+// Digest is a hash of a replica's state after the entry with that index.
+type Digest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Value         uint64                 `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digest) Reset() {
+	*x = Digest{}
+	mi := &file_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest) ProtoMessage() {}
+
+func (x *Digest) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
+func (*Digest) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Digest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Digest) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Total         bool                   `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
@@ -119,7 +199,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +211,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +224,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1}
+	return file_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Settings) GetTotal() bool {
@@ -210,7 +290,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +302,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +315,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{2}
+	return file_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Proposal) GetReplica() uint64 {
@@ -285,7 +365,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +377,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +390,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -465,7 +545,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +557,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +570,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Act) GetId() uint64 {
@@ -574,7 +654,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +666,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +679,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Admit) GetGroup() string {
@@ -634,7 +714,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +726,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +739,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reply) GetCall() string {
@@ -693,7 +773,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +785,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +798,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -785,7 +865,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +877,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +890,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -860,7 +940,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +952,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +965,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -923,7 +1003,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1015,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1028,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -984,13 +1064,20 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\n" +
-	"keys.proto\x1a\x0fplacement.proto\"\xcd\x01\n" +
+	"keys.proto\x1a\x0fplacement.proto\"\xaf\x02\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12/\n" +
-	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\"\xdf\x01\n" +
+	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12\x14\n" +
+	"\x05build\x18\r \x01(\x06R\x05build\x12\x1f\n" +
+	"\vcloses_span\x18\x0e \x01(\bR\n" +
+	"closesSpan\x12)\n" +
+	"\adecided\x18\x0f \x01(\v2\x0f.unidose.DigestR\adecided\"4\n" +
+	"\x06Digest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value\"\xdf\x01\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\bR\x05total\x12\x1b\n" +
 	"\twindow_ms\x18\x02 \x01(\x03R\bwindowMs\x12\x19\n" +
@@ -1073,44 +1160,46 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: unidose.Entry
-	(*Settings)(nil),    // 1: unidose.Settings
-	(*Proposal)(nil),    // 2: unidose.Proposal
-	(*Command)(nil),     // 3: unidose.Command
-	(*Act)(nil),         // 4: unidose.Act
-	(*Admit)(nil),       // 5: unidose.Admit
-	(*Reply)(nil),       // 6: unidose.Reply
-	(*OpenEpoch)(nil),   // 7: unidose.OpenEpoch
-	(*CloseEpoch)(nil),  // 8: unidose.CloseEpoch
-	(*Forwarded)(nil),   // 9: unidose.Forwarded
-	(*Resolve)(nil),     // 10: unidose.Resolve
-	(*Placement)(nil),   // 11: unidose.Placement
-	(*MoveStep)(nil),    // 12: unidose.MoveStep
-	(*Revocations)(nil), // 13: unidose.Revocations
+	(*Digest)(nil),      // 1: unidose.Digest
+	(*Settings)(nil),    // 2: unidose.Settings
+	(*Proposal)(nil),    // 3: unidose.Proposal
+	(*Command)(nil),     // 4: unidose.Command
+	(*Act)(nil),         // 5: unidose.Act
+	(*Admit)(nil),       // 6: unidose.Admit
+	(*Reply)(nil),       // 7: unidose.Reply
+	(*OpenEpoch)(nil),   // 8: unidose.OpenEpoch
+	(*CloseEpoch)(nil),  // 9: unidose.CloseEpoch
+	(*Forwarded)(nil),   // 10: unidose.Forwarded
+	(*Resolve)(nil),     // 11: unidose.Resolve
+	(*Placement)(nil),   // 12: unidose.Placement
+	(*MoveStep)(nil),    // 13: unidose.MoveStep
+	(*Revocations)(nil), // 14: unidose.Revocations
 }
 var file_log_proto_depIdxs = []int32{
-	1,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	11, // 1: unidose.Entry.placement:type_name -> unidose.Placement
-	2,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
-	3,  // 3: unidose.Proposal.commands:type_name -> unidose.Command
-	5,  // 4: unidose.Command.admit:type_name -> unidose.Admit
-	6,  // 5: unidose.Command.reply:type_name -> unidose.Reply
-	7,  // 6: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	8,  // 7: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	9,  // 8: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	10, // 9: unidose.Command.resolve:type_name -> unidose.Resolve
-	4,  // 10: unidose.Command.act:type_name -> unidose.Act
-	12, // 11: unidose.Command.move:type_name -> unidose.MoveStep
-	1,  // 12: unidose.Act.change_settings:type_name -> unidose.Settings
-	13, // 13: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	6,  // 14: unidose.Resolve.reply:type_name -> unidose.Reply
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
+	12, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	3,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
+	1,  // 3: unidose.Entry.decided:type_name -> unidose.Digest
+	4,  // 4: unidose.Proposal.commands:type_name -> unidose.Command
+	6,  // 5: unidose.Command.admit:type_name -> unidose.Admit
+	7,  // 6: unidose.Command.reply:type_name -> unidose.Reply
+	8,  // 7: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	9,  // 8: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	10, // 9: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	11, // 10: unidose.Command.resolve:type_name -> unidose.Resolve
+	5,  // 11: unidose.Command.act:type_name -> unidose.Act
+	13, // 12: unidose.Command.move:type_name -> unidose.MoveStep
+	2,  // 13: unidose.Act.change_settings:type_name -> unidose.Settings
+	14, // 14: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	7,  // 15: unidose.Resolve.reply:type_name -> unidose.Reply
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1120,7 +1209,7 @@ func file_log_proto_init() {
 	}
 	file_keys_proto_init()
 	file_placement_proto_init()
-	file_log_proto_msgTypes[3].OneofWrappers = []any{
+	file_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Command_Admit)(nil),
 		(*Command_Reply)(nil),
 		(*Command_OpenEpoch)(nil),
@@ -1130,18 +1219,18 @@ func file_log_proto_init() {
 		(*Command_Act)(nil),
 		(*Command_Move)(nil),
 	}
-	file_log_proto_msgTypes[4].OneofWrappers = []any{
+	file_log_proto_msgTypes[5].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
 		(*Act_RevokeKeys)(nil),
 	}
-	file_log_proto_msgTypes[8].OneofWrappers = []any{}
+	file_log_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

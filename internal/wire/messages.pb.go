@@ -31,9 +31,11 @@ type PeerMessage struct {
 	// The receiver's life, as the sender last heard.
 	ForLife uint64 `protobuf:"fixed64,2,opt,name=for_life,json=forLife,proto3" json:"for_life,omitempty"`
 	// Encoded raftpb.Messages.
-	Raft          [][]byte    `protobuf:"bytes,3,rep,name=raft,proto3" json:"raft,omitempty"`
-	Proposals     []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	Pulse         *Pulse      `protobuf:"bytes,5,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Raft      [][]byte    `protobuf:"bytes,3,rep,name=raft,proto3" json:"raft,omitempty"`
+	Proposals []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	Pulse     *Pulse      `protobuf:"bytes,5,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	// The engine's digest after the last entry that the sender has applied.
+	Decided       *Digest `protobuf:"bytes,13,opt,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,13 @@ func (x *PeerMessage) GetPulse() *Pulse {
 	return nil
 }
 
+func (x *PeerMessage) GetDecided() *Digest {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
 // Pulse is what every replica keeps telling every other.
 type Pulse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -130,7 +139,10 @@ type Pulse struct {
 	// How well the sender is placed to lead.
 	Reach uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
 	// The sender's syncs are quick, and it is not crawling.
-	QuickDisk     bool `protobuf:"varint,16,opt,name=quick_disk,json=quickDisk,proto3" json:"quick_disk,omitempty"`
+	QuickDisk bool   `protobuf:"varint,16,opt,name=quick_disk,json=quickDisk,proto3" json:"quick_disk,omitempty"`
+	Build     uint64 `protobuf:"fixed64,25,opt,name=build,proto3" json:"build,omitempty"`
+	// The sender has left, and its process is about to end.
+	Stopping      bool `protobuf:"varint,26,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,56 +289,18 @@ func (x *Pulse) GetQuickDisk() bool {
 	return false
 }
 
-type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Value         uint64                 `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Digest) Reset() {
-	*x = Digest{}
-	mi := &file_messages_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Digest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Digest) ProtoMessage() {}
-
-func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[2]
+func (x *Pulse) GetBuild() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
-func (*Digest) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Digest) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
+		return x.Build
 	}
 	return 0
 }
 
-func (x *Digest) GetValue() uint64 {
+func (x *Pulse) GetStopping() bool {
 	if x != nil {
-		return x.Value
+		return x.Stopping
 	}
-	return 0
+	return false
 }
 
 // SnapshotOffer precedes the files of a snapshot.
@@ -339,7 +313,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_messages_proto_msgTypes[3]
+	mi := &file_messages_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +325,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[3]
+	mi := &file_messages_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +338,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{3}
+	return file_messages_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotOffer) GetTerm() uint64 {
@@ -395,7 +369,7 @@ type ToShim struct {
 
 func (x *ToShim) Reset() {
 	*x = ToShim{}
-	mi := &file_messages_proto_msgTypes[4]
+	mi := &file_messages_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +381,7 @@ func (x *ToShim) String() string {
 func (*ToShim) ProtoMessage() {}
 
 func (x *ToShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[4]
+	mi := &file_messages_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +394,7 @@ func (x *ToShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToShim.ProtoReflect.Descriptor instead.
 func (*ToShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{4}
+	return file_messages_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ToShim) GetLeading() bool {
@@ -502,7 +476,7 @@ type FromShim struct {
 
 func (x *FromShim) Reset() {
 	*x = FromShim{}
-	mi := &file_messages_proto_msgTypes[5]
+	mi := &file_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +488,7 @@ func (x *FromShim) String() string {
 func (*FromShim) ProtoMessage() {}
 
 func (x *FromShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[5]
+	mi := &file_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +501,7 @@ func (x *FromShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromShim.ProtoReflect.Descriptor instead.
 func (*FromShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{5}
+	return file_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FromShim) GetOwner() uint64 {
@@ -569,7 +543,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +555,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +568,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{6}
+	return file_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetId() uint64 {
@@ -623,7 +597,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +609,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +622,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{7}
+	return file_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Journal) GetVersion() uint32 {
@@ -682,7 +656,7 @@ type Journal_Cell struct {
 
 func (x *Journal_Cell) Reset() {
 	*x = Journal_Cell{}
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +668,7 @@ func (x *Journal_Cell) String() string {
 func (*Journal_Cell) ProtoMessage() {}
 
 func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +681,7 @@ func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal_Cell.ProtoReflect.Descriptor instead.
 func (*Journal_Cell) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{7, 0}
+	return file_messages_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Journal_Cell) GetName() string {
@@ -728,13 +702,14 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\"\xa7\x01\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\"\xd2\x01\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x19\n" +
 	"\bfor_life\x18\x02 \x01(\x06R\aforLife\x12\x12\n" +
 	"\x04raft\x18\x03 \x03(\fR\x04raft\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12$\n" +
-	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\"\xc9\x03\n" +
+	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\x12)\n" +
+	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\"\xfb\x03\n" +
 	"\x05Pulse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
@@ -754,10 +729,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x05shims\x18\x0e \x01(\rR\x05shims\x12\x14\n" +
 	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x1d\n" +
 	"\n" +
-	"quick_disk\x18\x10 \x01(\bR\tquickDisk\"4\n" +
-	"\x06Digest\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value\"#\n" +
+	"quick_disk\x18\x10 \x01(\bR\tquickDisk\x12\x14\n" +
+	"\x05build\x18\x19 \x01(\x06R\x05build\x12\x1a\n" +
+	"\bstopping\x18\x1a \x01(\bR\bstopping\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\xe3\x01\n" +
 	"\x06ToShim\x12\x18\n" +
@@ -801,35 +775,36 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_messages_proto_goTypes = []any{
 	(*PeerMessage)(nil),   // 0: unidose.PeerMessage
 	(*Pulse)(nil),         // 1: unidose.Pulse
-	(*Digest)(nil),        // 2: unidose.Digest
-	(*SnapshotOffer)(nil), // 3: unidose.SnapshotOffer
-	(*ToShim)(nil),        // 4: unidose.ToShim
-	(*FromShim)(nil),      // 5: unidose.FromShim
-	(*Report)(nil),        // 6: unidose.Report
-	(*Journal)(nil),       // 7: unidose.Journal
-	(*Journal_Cell)(nil),  // 8: unidose.Journal.Cell
-	(*Proposal)(nil),      // 9: unidose.Proposal
+	(*SnapshotOffer)(nil), // 2: unidose.SnapshotOffer
+	(*ToShim)(nil),        // 3: unidose.ToShim
+	(*FromShim)(nil),      // 4: unidose.FromShim
+	(*Report)(nil),        // 5: unidose.Report
+	(*Journal)(nil),       // 6: unidose.Journal
+	(*Journal_Cell)(nil),  // 7: unidose.Journal.Cell
+	(*Proposal)(nil),      // 8: unidose.Proposal
+	(*Digest)(nil),        // 9: unidose.Digest
 	(*Vote)(nil),          // 10: unidose.Vote
 	(*Command)(nil),       // 11: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
-	9,  // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
+	8,  // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
 	1,  // 1: unidose.PeerMessage.pulse:type_name -> unidose.Pulse
-	2,  // 2: unidose.Pulse.digests:type_name -> unidose.Digest
-	10, // 3: unidose.ToShim.votes:type_name -> unidose.Vote
-	6,  // 4: unidose.FromShim.reports:type_name -> unidose.Report
-	11, // 5: unidose.Report.commands:type_name -> unidose.Command
-	8,  // 6: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	11, // 7: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
+	9,  // 3: unidose.Pulse.digests:type_name -> unidose.Digest
+	10, // 4: unidose.ToShim.votes:type_name -> unidose.Vote
+	5,  // 5: unidose.FromShim.reports:type_name -> unidose.Report
+	11, // 6: unidose.Report.commands:type_name -> unidose.Command
+	7,  // 7: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	11, // 8: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -845,7 +820,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -90,7 +90,10 @@ type Checkpoint struct {
 	// The last proposal applied from each replica.
 	Seqs []uint64 `protobuf:"varint,4,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
 	// An encoded EngineState.
-	Engine        []byte `protobuf:"bytes,5,opt,name=engine,proto3" json:"engine,omitempty"`
+	Engine []byte `protobuf:"bytes,5,opt,name=engine,proto3" json:"engine,omitempty"`
+	// The build that the latest entry named, and whether that build's span goes on.
+	Build         uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
+	SpanOpen      bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +163,20 @@ func (x *Checkpoint) GetEngine() []byte {
 	return nil
 }
 
+func (x *Checkpoint) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetSpanOpen() bool {
+	if x != nil {
+		return x.SpanOpen
+	}
+	return false
+}
+
 type EngineState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Settings     *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -180,7 +197,9 @@ type EngineState struct {
 	// The number of acts that have taken effect.
 	Acts uint64 `protobuf:"varint,10,opt,name=acts,proto3" json:"acts,omitempty"`
 	// Why the cell is halted, oldest reason first.
-	Halts         []string `protobuf:"bytes,11,rep,name=halts,proto3" json:"halts,omitempty"`
+	Halts []string `protobuf:"bytes,11,rep,name=halts,proto3" json:"halts,omitempty"`
+	// Covers all that has been decided so far.
+	Digest        uint64 `protobuf:"fixed64,13,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +316,13 @@ func (x *EngineState) GetHalts() []string {
 		return x.Halts
 	}
 	return nil
+}
+
+func (x *EngineState) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 type Epoch struct {
@@ -1123,14 +1149,16 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\tlog.proto\x1a\x0fplacement.proto\"z\n" +
+	"\vstate.proto\x12\aunidose\x1a\tlog.proto\x1a\x0fplacement.proto\"\xad\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
-	"\x06engine\x18\x05 \x01(\fR\x06engine\"\x90\x03\n" +
+	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
+	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xa8\x03\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12\x14\n" +
@@ -1144,7 +1172,8 @@ const file_state_proto_rawDesc = "" +
 	"\x06groups\x18\f \x03(\v2\x0e.unidose.GroupR\x06groups\x12\x12\n" +
 	"\x04acts\x18\n" +
 	" \x01(\x04R\x04acts\x12\x14\n" +
-	"\x05halts\x18\v \x03(\tR\x05halts\"\x8f\x02\n" +
+	"\x05halts\x18\v \x03(\tR\x05halts\x12\x16\n" +
+	"\x06digest\x18\r \x01(\x06R\x06digest\"\x8f\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +

@@ -26,6 +26,9 @@ var replicaFaults = []fault{
 	{name: "replica leaves", harm: func(r *replicaNode, over func()) {
 		r.leaving = r.up
 		r.do(func() { r.core.Leave() })
+		if r.up {
+			r.after(r.w.spread(ms, time.Second), func() { r.core.Stop() })
+		}
 		r.w.later(r.w.spread(ms, time.Second), func() {
 			r.crash()
 			r.restartLater(over)
@@ -93,6 +96,7 @@ var cellFaults = []fault{
 		}
 	}},
 	{name: "restart with machines missing", strike: restartWithMachinesMissing},
+	{name: "replicas change their build", strike: changeBuild},
 	{name: "replicas vote wrongly", strike: func(w *world) {
 		for _, r := range w.anyCell().liars {
 			r.lying, r.hasLied = true, true

@@ -18,6 +18,7 @@ const recoveryLimit = 60 * time.Second
 // finish heals the world, demands progress, and audits the run.
 func (w *world) finish() {
 	w.attendToDoubts()
+	w.attendToBuilds()
 	if w.setup.healThreeFirst {
 		if left := w.healThree(); left != nil {
 			w.reached["progress demanded of three replicas"]++

@@ -2,10 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
-	"unidose/internal/pharmacy"
+	"unidose/internal/engine"
 	"unidose/internal/replica"
 	"unidose/internal/wire"
 )
@@ -20,6 +21,10 @@ type replicaNode struct {
 	last replica.Status
 	// stopped is why the core last stopped itself.
 	stopped error
+	// build is what it runs when it starts. refusedBuild says that it is down because
+	// that build would have decided differently.
+	build        *build
+	refusedBuild bool
 
 	disk   *disk
 	marker *wire.Marker
@@ -51,16 +56,15 @@ type replicaNode struct {
 
 func (r *replicaNode) boot() {
 	w := r.w
-	r.wrongVoteStands = false
+	r.wrongVoteStands, r.refusedBuild = false, false
 	core, err := replica.New(replica.Config{
-		ID: r.id, Cell: r.cell.name, Rules: pharmacy.Rules{}, Settings: w.setup.settings(), Placement: w.placement(), Life: w.random.Uint64(),
+		ID: r.id, Cell: r.cell.name, Rules: r.build, Build: r.build.id, Settings: w.setup.settings(), Placement: w.placement(), Life: w.random.Uint64(),
 		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker,
 	})
 	if err != nil {
-		w.fail("%s can't start: %v", r, err)
-		r.kill()
+		r.stop(err)
 		return
 	}
 	r.core, r.last = core, core.Status()
@@ -116,7 +120,10 @@ func (r *replicaNode) flush() {
 }
 
 func (r *replicaNode) stop(why error) {
-	if r.stopped = why; !r.tampered {
+	r.stopped = why
+	if r.refusedBuild = errors.Is(why, engine.ErrDecidedDifferently) && len(r.build.rejects) > 0; r.refusedBuild {
+		r.w.reached["replica stopped because its rules differ"]++
+	} else if !r.tampered {
 		r.w.fail("%s stopped: %v", r, why)
 	}
 	r.crash()

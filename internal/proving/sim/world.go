@@ -33,6 +33,7 @@ type world struct {
 	network   network
 	cells     []*cell
 	systems   []*system
+	builds    []*build
 
 	orders   []*order
 	attempts []history.Attempt
@@ -55,6 +56,7 @@ func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 		setup: setup, random: rand.New(rand.NewPCG(seed, 1)),
 		reached: Counts{}, fingerprint: xxhash.New(), trace: trace,
 	}
+	w.newBuild(false)
 	for i := range setup.cells {
 		w.cells = append(w.cells, newCell(w, i))
 	}

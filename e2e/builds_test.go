@@ -1,0 +1,123 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// buildStricter makes a binary whose daily limits are one lower. As far as any version
+// number can tell, it is the same as the usual one.
+var buildStricter = sync.OnceValues(func() (string, error) {
+	const rules, limit = "../internal/pharmacy/rules.go", "dailyTotal > drug.maxDaily"
+	source, err := os.ReadFile(rules)
+	if err != nil || !strings.Contains(string(source), limit) {
+		return "", errors.Join(err, errors.New("the rules no longer have "+limit))
+	}
+	edited, overlay := filepath.Join(binaryDir, "stricter.go"), filepath.Join(binaryDir, "stricter.json")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{rules: edited}})
+	err = errors.Join(err, os.WriteFile(overlay, replace, 0o600),
+		os.WriteFile(edited, []byte(strings.Replace(string(source), limit, limit+"-1", 1)), 0o600))
+	if err != nil {
+		return "", err
+	}
+	return buildAs("stricter", "-overlay", overlay)
+})
+
+// install makes the binary the one that the replicas start on from now on.
+func (c *cell) install(binary string) {
+	for _, node := range c.Nodes() {
+		if node.Cell != "" {
+			node.Command[0] = binary // The cluster shares this slice.
+		}
+	}
+}
+
+func (c *cell) stopReplicas() {
+	c.t.Helper()
+	errs := make([]error, len(replicas))
+	var stopping sync.WaitGroup
+	for i, name := range replicas {
+		stopping.Go(func() { errs[i] = c.Stop(name) })
+	}
+	stopping.Wait()
+	must(c.t, errors.Join(errs...))
+}
+
+func TestAChangedRuleRewritesNoFinishedOrder(t *testing.T) {
+	c := startCell(t)
+	usual, _ := build()
+	stricter, err := buildStricter()
+	must(t, err)
+	// The limit of d0003 is 16 under the usual rules, and 15 under the stricter ones.
+	wantAt := func(replica, id, patient string, quantity int, state string) {
+		t.Helper()
+		order := newOrder(id, patient, "d0003", quantity)
+		if first := c.caller.get(replica, order); first.status == http.StatusOK {
+			if string(first.record().State) != state {
+				t.Fatalf("order %s now reads %v", id, first)
+			}
+		} else if got := c.caller.place(replica, order); string(got.record().State) != state {
+			t.Fatalf("order %s: %v", id, got)
+		}
+	}
+
+	// After a crash, the new build serves nobody, and says what to do.
+	wantAt("a1", "o1", "p1", 16, "dispensed")
+	c.kill(replicas...)
+	c.install(stricter)
+	c.restart(replicas...)
+	for _, name := range replicas {
+		eventually(t, func() error {
+			if !strings.Contains(c.log(name), "Start the replicas on the previous build") {
+				return errors.New(name + " has not asked for the previous build")
+			}
+			return nil
+		})
+		if got := c.caller.get(name, newOrder("o1", "p1", "d0003", 16)); got.status != 0 && got.status != http.StatusServiceUnavailable {
+			t.Fatalf("%s answered %v", name, got)
+		}
+		_ = c.Kill(name) // It may have stopped by itself.
+	}
+
+	// After a clean stop, even just after traffic, the new build takes over.
+	c.install(usual)
+	c.restart(replicas...)
+	c.awaitServing()
+	wantAt("a2", "o2", "p2", 16, "dispensed")
+	c.stopReplicas()
+	c.install(stricter)
+	c.restart(replicas...)
+	c.awaitServing()
+	for _, name := range replicas {
+		wantAt(name, "o1", "p1", 16, "dispensed")
+		wantAt(name, "o2", "p2", 16, "dispensed")
+	}
+	wantAt("a3", "o3", "p2", 15, "rejected")
+	c.auditAllAcknowledged()
+
+	// The audit knows only the usual rules, so the proof that they have changed comes last.
+	wantAt("a4", "o4", "p4", 16, "rejected")
+}
+
+func TestACellMovesToANewBuildUnderLoadOneReplicaAtATime(t *testing.T) {
+	c := startCell(t)
+	next, err := buildAs("same-rules", "-ldflags=-s")
+	must(t, err)
+
+	traffic := c.play()
+	c.install(next)
+	for _, name := range c.byRank() {
+		must(t, c.Stop(name))
+		c.restart(name)
+		c.awaitServing()
+		traffic.awaitAcknowledged()
+	}
+	traffic.finish()
+	c.auditAllAcknowledged()
+}
