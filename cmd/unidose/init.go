@@ -23,11 +23,14 @@ func newInitCommand() *cobra.Command {
 		Short: "Write a new deployment's configuration, keys and client token",
 		Long: `Init writes a deployment for this machine into DIR: five replicas a cell and a
 shim for each outside system, on 127.0.0.1. A system with no --outside gets a
-stand-in. With --hosts it lays the nodes out over those machines, and writes
-for each a bundle that holds only its own keys: see docs/cells.md.`,
+stand-in. One that is not on loopback needs ,tls after its address, or else
+,insecure to say that its network is trusted.
+
+With --hosts it lays the nodes out over those machines, and writes for each a
+bundle that holds only its own keys: see docs/cells.md.`,
 		Example: `  unidose init run
   unidose init run --hosts hosts.toml --data /var/lib/unidose --hospitals 6100
-  unidose init run --base-port 9000 --outside cabinet=10.0.0.7:4100,ordered,settle
+  unidose init run --base-port 9000 --outside cabinet=10.0.0.7:4100,ordered,settle,tls
   unidose init run --outside billing=billing.example:443,http,tls --standin-protocol mllp`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

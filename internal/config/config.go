@@ -102,6 +102,8 @@ type System struct {
 	Sockets  int    `toml:"sockets"`
 	// TLS is set when the system is reached over TLS.
 	TLS *TLS `toml:"tls"`
+	// Insecure lets a system that is not on loopback be reached without TLS.
+	Insecure bool `toml:"insecure"`
 	// Shims beyond the first are standbys. A shim dials the replicas, so it needs
 	// no address of its own.
 	Shims []Shim `toml:"shim"`

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"net"
 	"regexp"
 	"slices"
 )
@@ -40,10 +41,20 @@ func (s *System) DefaultProtocol() {
 	}
 }
 
+// OnLoopback reports whether calls to the system stay on the shim's machine.
+func (s *System) OnLoopback() bool {
+	host, _, _ := net.SplitHostPort(s.Address) // A bad address has no host, and is reported elsewhere.
+	return IsLoopback(host)
+}
+
 func (v *validator) protocol(s System) {
 	s.DefaultProtocol()
 	at := "system " + s.Name + ": "
 	v.require(slices.Contains(Protocols(), s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, Protocols())
+	// Calls carry patients' data, and a forged reply can release a dose.
+	v.require(s.TLS != nil || s.Insecure || s.OnLoopback(),
+		"%s%s is not on loopback, so it needs TLS: give it a system.tls table, or else insecure = true (after --outside, add ,tls or ,insecure)", at, s.Address)
+	v.require(s.TLS == nil || !s.Insecure, "%sinsecure: it also has TLS, and can't have both", at)
 	if s.Protocol != ProtocolHTTP {
 		v.require(s.Path == "" && s.Sockets == 0, "%spath and sockets are for the http protocol only", at)
 		return

@@ -18,8 +18,11 @@ import (
 
 const (
 	dialTimeout = 2 * time.Second
-	// maxReplyBytes bounds what one reply adds to the log and to its record.
-	maxReplyBytes = 64 << 10
+	// maxMessageBytes is how much of a reply that is too long is kept, to learn whose
+	// it is and whether its call was performed.
+	maxMessageBytes = 4 << 20
+	// maxSkippedBytes is how much more is read in search of its end.
+	maxSkippedBytes = 256 << 20
 )
 
 // ErrWorn says that a Connection is losing its sockets, and that new calls should
@@ -30,7 +33,8 @@ var ErrWorn = errors.New("the connection should be replaced")
 type Connection interface {
 	// Send queues calls, to be written in order and at most once. It never waits.
 	Send(votes []*wire.Vote)
-	// Receive waits for the next reply. After any error but ErrWorn, there are no more.
+	// Receive waits for the next reply. After any error but ErrWorn or a *BadReply,
+	// there are no more.
 	Receive() (*wire.Reply, error)
 	// Close never waits.
 	Close()

@@ -2,8 +2,10 @@ package connector
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"net"
+	"regexp"
 	"sync"
 
 	"unidose/internal/er7"
@@ -22,15 +24,19 @@ const maxUnanswered = 1 << 17
 type hl7 struct {
 	*spool.Spool
 	reader *mllp.Reader
-	system string
+	// limited lets an endless frame be given up on, which sets ended.
+	limited *io.LimitedReader
+	ended   bool
+	system  string
 
 	mu         sync.Mutex
 	unanswered map[string]zcall.Question // by control id
 }
 
 func newHL7(socket net.Conn, system string) *hl7 {
+	limited := &io.LimitedReader{R: socket}
 	return &hl7{
-		Spool: spool.New(socket), reader: mllp.NewReader(socket, maxReplyBytes),
+		Spool: spool.New(socket), reader: mllp.NewReader(limited, maxMessageBytes), limited: limited,
 		system: system, unanswered: map[string]zcall.Question{},
 	}
 }
@@ -55,41 +61,56 @@ func (h *hl7) Send(votes []*wire.Vote) {
 }
 
 func (h *hl7) Receive() (*wire.Reply, error) {
-	for {
-		frame, err := h.reader.Next()
-		if err != nil {
-			return nil, err
-		}
-		reply, err := h.match(frame)
-		if err == nil {
-			return reply, nil
-		}
-		// Its call will time out. Hanging up would put all the others in doubt too.
-		slog.Warn("ignored an ACK that is neither a reply nor a void", "because", err)
+	if h.ended {
+		return nil, errEndless
 	}
-}
-
-func (h *hl7) match(frame []byte) (*wire.Reply, error) {
-	ack, err := er7.Parse(frame)
+	h.limited.N = maxSkippedBytes
+	frame, err := h.reader.Next()
+	if h.ended = h.limited.N <= 0; h.ended || errors.Is(err, mllp.ErrTooLong) {
+		return nil, &BadReply{Calls: h.callsNamedIn(frame), Endless: true, Why: errEndless}
+	}
 	if err != nil {
 		return nil, err
 	}
-	statuses := ack.All("MSA")
-	if len(statuses) == 0 {
-		return nil, errors.New("it has no MSA")
+	ack, err := er7.Parse(frame)
+	if err != nil || len(ack.All("MSA")) == 0 {
+		return nil, &BadReply{Calls: h.callsNamedIn(frame), Why: errors.New("it is not an HL7 message with an MSA")}
 	}
-	controlID := statuses[0].Field(2)
+	return h.match(ack)
+}
+
+func (h *hl7) match(ack er7.Message) (*wire.Reply, error) {
+	controlID := ack.All("MSA")[0].Field(2)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	question, asked := h.unanswered[controlID]
 	if !asked {
-		return nil, errors.New("MSA-2 is not that of an unanswered call")
+		return nil, &BadReply{NoAnswer: true, Why: errors.New("MSA-2 is not that of an unanswered call")}
 	}
 	// After an error the call stays, because its reply may still follow.
 	body, err := question.DecodeAnswer(ack)
 	if err != nil {
-		return nil, err
+		return nil, &BadReply{
+			Calls: []string{question.Call}, Why: err,
+			Performed: errors.Is(err, zcall.ErrUnreadable), NoAnswer: errors.Is(err, zcall.ErrNoAnswer),
+		}
 	}
 	delete(h.unanswered, controlID)
-	return &wire.Reply{Call: question.Call, Body: body}, nil
+	return newReply(question.Call, body)
+}
+
+var acknowledgedID = regexp.MustCompile(`MSA\|\w*\|([^|\r\n]+)`)
+
+// callsNamedIn finds the call that a frame which can't be parsed seems to be about.
+func (h *hl7) callsNamedIn(frame []byte) []string {
+	match := acknowledgedID.FindSubmatch(frame)
+	if match == nil {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if question, asked := h.unanswered[string(match[1])]; asked {
+		return []string{question.Call}
+	}
+	return nil
 }

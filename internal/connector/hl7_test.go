@@ -18,7 +18,7 @@ func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
 	must(t, err)
 	defer system.Close()
 
-	reader := mllp.NewReader(system, maxReplyBytes)
+	reader := mllp.NewReader(system, wire.MaxReplyBytes)
 	var controlIDs []string
 	for _, vote := range []*wire.Vote{callVote("slow"), callVote("next"), {Call: "settled"}} {
 		connection.Send([]*wire.Vote{vote})

@@ -5,8 +5,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -25,7 +25,7 @@ const (
 	// were given to the pool before its owner heard.
 	lingerTime = time.Second
 	// maxResponseBytes leaves room for headers around a reply.
-	maxResponseBytes = 2 * maxReplyBytes
+	maxResponseBytes = maxMessageBytes + 64<<10
 )
 
 var errNoSockets = errors.New("every socket has closed")
@@ -136,7 +136,7 @@ func (p *pool) serve(socket net.Conn) {
 		reusable := p.post(socket, vote) == nil
 		if reusable {
 			<-stirred
-			reusable = p.readAnswer(responses, vote)
+			reusable = p.readAnswer(responses, limited, vote)
 		}
 		overdue.Stop()
 		if !reusable {
@@ -172,24 +172,41 @@ func (p *pool) post(socket net.Conn, vote *wire.Vote) error {
 	return request.Write(socket)
 }
 
-func (p *pool) readAnswer(responses *bufio.Reader, vote *wire.Vote) (reusable bool) {
+// readAnswer needs nothing in a bad response to know whose it is: a socket has one call out.
+func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vote *wire.Vote) (reusable bool) {
 	response, err := http.ReadResponse(responses, nil)
 	for err == nil && response.StatusCode < http.StatusOK {
 		response, err = http.ReadResponse(responses, nil)
 	}
-	if err != nil {
-		return false
+	var body []byte
+	if err == nil {
+		body, err = io.ReadAll(response.Body)
 	}
-	body, err := io.ReadAll(response.Body)
-	if err != nil || len(body) > maxReplyBytes {
+	calls := []string{vote.Call}
+	switch {
+	case limited.N <= 0:
+		p.deliver(received{err: &BadReply{Calls: calls, Endless: true, Why: errEndless}})
 		return false
-	}
-	reply := decodeLine(body)
-	done := response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated
-	if done && reply != nil && reply.Call == vote.Call && (len(reply.Body) > 0 || len(vote.Request) == 0) {
-		p.deliver(received{reply: reply})
-	} else {
-		slog.Warn("ignored a response that is neither a reply nor a void", "status", response.StatusCode)
+	case err != nil:
+		p.deliver(received{err: &BadReply{Calls: calls, NoAnswer: true, Why: errors.New("no whole HTTP response came")}})
+		return false
+	case response.StatusCode != http.StatusOK && response.StatusCode != http.StatusCreated:
+		p.deliver(received{err: &BadReply{Calls: calls, NoAnswer: true, Why: fmt.Errorf("its status is %d", response.StatusCode)}})
+	default:
+		reply, err := decodeBody(body, vote)
+		p.deliver(received{reply, err})
 	}
 	return !response.Close
+}
+
+func decodeBody(body []byte, vote *wire.Vote) (*wire.Reply, error) {
+	calls := []string{vote.Call}
+	reply, err := DecodeLine(body)
+	if bad, isBad := errors.AsType[*BadReply](err); isBad {
+		return nil, &BadReply{Calls: calls, Performed: bad.Performed && bad.Calls[0] == vote.Call, Why: bad.Why}
+	}
+	if reply.Call != vote.Call || len(reply.Body) == 0 && len(vote.Request) > 0 {
+		return nil, &BadReply{Calls: calls, Why: errors.New("it does not answer what was asked")}
+	}
+	return reply, nil
 }

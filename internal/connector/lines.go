@@ -2,13 +2,14 @@ package connector
 
 import (
 	"bufio"
-	"log/slog"
+	"bytes"
+	"errors"
 	"net"
+	"regexp"
 	"strconv"
 
-	"github.com/segmentio/encoding/json"
-
 	"unidose/internal/spool"
+	"unidose/internal/strictjson"
 	"unidose/internal/wire"
 )
 
@@ -16,10 +17,12 @@ import (
 type lines struct {
 	*spool.Spool
 	reader *bufio.Reader
+	// skipping says that the reader is in the middle of a line that is too long to keep.
+	skipping bool
 }
 
 func newLines(socket net.Conn) *lines {
-	return &lines{spool.New(socket), bufio.NewReaderSize(socket, maxReplyBytes)}
+	return &lines{Spool: spool.New(socket), reader: bufio.NewReaderSize(socket, wire.MaxReplyBytes)}
 }
 
 func (l *lines) Send(votes []*wire.Vote) {
@@ -42,34 +45,84 @@ func appendLine(buffer []byte, vote *wire.Vote) []byte {
 }
 
 func (l *lines) Receive() (*wire.Reply, error) {
-	for {
-		line, err := l.reader.ReadSlice('\n')
-		if err != nil {
-			return nil, err
-		}
-		if reply := decodeLine(line); reply != nil {
-			return reply, nil
-		}
-		// Its call will time out. Hanging up would put all the others in doubt too.
-		slog.Warn("ignored a line that is neither a reply nor a void", "bytes", len(line))
+	if l.skipping {
+		return nil, l.skip()
 	}
+	line, err := l.reader.ReadSlice('\n')
+	if errors.Is(err, bufio.ErrBufferFull) {
+		line = bytes.Clone(line)
+		for errors.Is(err, bufio.ErrBufferFull) && len(line) < maxMessageBytes {
+			var more []byte
+			more, err = l.reader.ReadSlice('\n')
+			line = append(line, more...)
+		}
+	}
+	if l.skipping = errors.Is(err, bufio.ErrBufferFull); l.skipping {
+		// Its end may never come, so its call is reported now.
+		return nil, &BadReply{Calls: callsNamedIn(line), Endless: true, Why: errEndless}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return DecodeLine(line)
 }
 
-// decodeLine returns nil unless the line is plainly one thing or the other.
-func decodeLine(text []byte) *wire.Reply {
-	var line struct {
-		Call  string          `json:"call"`
-		Reply json.RawMessage `json:"reply"`
-		Void  bool            `json:"void"`
+// skip reads to the end of a line that is too long to keep. If the line named no call
+// at its start, it may well do so at its end.
+func (l *lines) skip() error {
+	var tail []byte
+	for skipped := 0; skipped < maxSkippedBytes; {
+		more, err := l.reader.ReadSlice('\n')
+		skipped += len(more)
+		tail = append(append(tail[:0], tail[max(0, len(tail)-maxCallBytes):]...), more...)
+		if err == nil {
+			l.skipping = false
+			return &BadReply{Calls: callsNamedIn(tail), Endless: true, Why: errEndless}
+		}
+		if !errors.Is(err, bufio.ErrBufferFull) {
+			return err
+		}
 	}
-	if json.Unmarshal(text, &line) != nil || line.Call == "" {
-		return nil
+	return errEndless
+}
+
+// DecodeLine returns a *BadReply unless the line is plainly a reply or plainly a void.
+func DecodeLine(line []byte) (*wire.Reply, error) {
+	garbled := func(why error) error { return &BadReply{Calls: callsNamedIn(line), Why: why} }
+	var members [3][]byte
+	if err := strictjson.Members(line, []string{"call", "reply", "void"}, members[:]); err != nil {
+		return nil, garbled(err)
 	}
-	switch hasReply := len(line.Reply) > 0 && string(line.Reply) != "null"; {
-	case line.Void && !hasReply:
-		return &wire.Reply{Call: line.Call}
-	case !line.Void && hasReply && line.Reply[0] == '{':
-		return &wire.Reply{Call: line.Call, Body: line.Reply}
+	call, _ := strictjson.Text(members[0])
+	body, void := members[1], string(members[2])
+	isReply := bytes.HasPrefix(body, []byte("{")) && (void == "" || void == "false" || void == "null")
+	isVoid := void == "true" && (body == nil || string(body) == "null")
+	if len(call) == 0 || !isReply && !isVoid {
+		return nil, garbled(errNeither)
 	}
-	return nil
+	switch err := strictjson.Check(line); {
+	case isVoid && err == nil:
+		return &wire.Reply{Call: string(call)}, nil
+	case isVoid:
+		return nil, garbled(err)
+	case err != nil:
+		return nil, &BadReply{Calls: []string{string(call)}, Performed: true, Why: err}
+	}
+	return newReply(string(call), bytes.Clone(body))
+}
+
+// maxCallBytes is more than the longest member that names a call.
+const maxCallBytes = 512
+
+var callMember = regexp.MustCompile(`"(?i:call)"\s*:\s*"([\w.:-]{1,300})"`)
+
+// callsNamedIn finds the calls that text which can't be parsed seems to be about. There
+// are two if one line was cut short and the next ran into it. A wrong find only puts a
+// call in doubt until its true reply comes.
+func callsNamedIn(text []byte) (calls []string) {
+	const most = 8
+	for _, match := range callMember.FindAllSubmatch(text, most) {
+		calls = append(calls, string(match[1]))
+	}
+	return calls
 }

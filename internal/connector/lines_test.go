@@ -58,7 +58,7 @@ func TestOnlyAPlainReplyOrVoidIsPassedOn(t *testing.T) {
 
 func TestAnEndlessLineEndsTheConnection(t *testing.T) {
 	connection, system := bothEnds(t)
-	go system.Write(make([]byte, 2*maxReplyBytes))
+	go system.Write(make([]byte, 2*wire.MaxReplyBytes))
 	if reply, err := connection.Receive(); err == nil {
 		t.Errorf("it passed on %v", reply)
 	}

@@ -192,7 +192,7 @@ func (e *Engine) enter(task *Task, program Program, plan Plan) {
 	var place *laneSet
 	for i := range task.calls {
 		call := &task.calls[i]
-		if e.hasLane(call.system) && call.unfinished() {
+		if e.hasLane(call.system) && call.unfinished() && !call.LeftLane {
 			if place == nil {
 				place = e.openLanes(e.placeKey(task.Group, plan))
 			}

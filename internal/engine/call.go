@@ -18,7 +18,7 @@ type call struct {
 	// boundAt is its place among the bound calls.
 	boundAt int
 	// counted is what count last added to the system's and the lane's totals.
-	counted struct{ needed, awaited, inDoubt, unsure bool }
+	counted struct{ needed, awaited, probing, inDoubt, unsure bool }
 }
 
 // attemptID comes from the log alone, never from a replica, term or connection,
@@ -76,9 +76,10 @@ func (c *call) bind(request []byte) {
 	c.change(func() {
 		c.Stage = wire.Call_BOUND
 		c.BoundAfterUs = e.stampUS - c.task.StampUs
-		c.binding = wire.Binding{Owner: c.system.Owner, Number: c.system.nextNumber(), Tick: e.state.Ticks}
+		c.binding = wire.Binding{Owner: c.system.Owner, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation}
 		c.Binding = &c.binding
 	})
+	e.expectReply(c.system)
 	e.vote(c, request)
 	if behind := c.claim.behind; behind != nil {
 		e.wake(behind.task)
@@ -92,15 +93,20 @@ func (e *Engine) vote(c *call, request []byte) {
 	e.table.digest.add(vote.Call, request)
 }
 
-// answer records the reply.
-func (c *call) answer(reply []byte) {
-	e := c.task.engine
+// overtake tells the calls ahead in the lane that this one was performed.
+func (c *call) overtake() {
 	for ahead := c.claim.ahead; ahead != nil && !ahead.call.Overtaken; ahead = ahead.ahead {
 		ahead.call.Overtaken = true
 		if ahead.call.Stage != wire.Call_BOUND {
-			e.wake(ahead.task)
+			c.task.engine.wake(ahead.task)
 		}
 	}
+}
+
+// answer records the reply.
+func (c *call) answer(reply []byte) {
+	e := c.task.engine
+	c.overtake()
 	kept := append(c.task.replies, reply...)
 	c.task.replies = kept
 	c.Reply, c.AnsweredAfterUs = kept[len(kept)-len(reply):], e.stampUS-c.task.StampUs
@@ -109,11 +115,12 @@ func (c *call) answer(reply []byte) {
 }
 
 // void takes back an attempt that is proven never to happen, which is the only
-// way that a call is ever made again. It keeps its place in its lane.
+// way that a call is ever made again. It keeps its place in its lane, if it has one.
 func (c *call) void() {
 	c.change(func() {
 		c.Stage, c.Binding = wire.Call_NEEDED, nil
 		c.Voids++
+		c.Overtaken = c.Overtaken || c.LeftLane
 	})
 	c.task.engine.wake(c.task)
 }
@@ -123,7 +130,7 @@ func (c *call) drop() { c.finish(wire.Call_DROPPED) }
 
 func (c *call) finish(stage wire.Call_Stage) {
 	c.task.engine.table.digest.addNumber(c.task.Position<<8 | uint64(stage))
-	c.change(func() { c.Stage, c.Binding, c.Overtaken = stage, nil, false })
+	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane = stage, nil, false, false })
 	c.task.engine.leave(&c.claim)
 }
 
@@ -148,13 +155,17 @@ func (c *call) count(sign int) {
 		c.counted.needed = c.Stage == wire.Call_NEEDED
 		c.counted.inDoubt = c.inDoubt()
 		c.counted.awaited = bound && !c.inDoubt() && c.system.Open && c.Binding.Owner == c.system.Owner
-		c.counted.unsure = bound && !c.counted.awaited && c.claim.lane != nil
+		c.counted.probing = c.counted.awaited && c.Binding.OnProbation
+		c.counted.unsure = bound && !c.counted.awaited && c.claim.lane != nil && !c.LeftLane
 	}
 	if c.counted.needed {
 		c.system.needed += sign
 	}
 	if c.counted.awaited {
 		c.system.awaited += sign
+	}
+	if c.counted.probing {
+		c.system.probing += sign
 	}
 	if c.counted.inDoubt {
 		c.system.inDoubt += sign
@@ -195,23 +206,31 @@ func (e *Engine) reply(reply *wire.Reply) {
 	if call == nil {
 		return // A copy, or the reply to a harmless call that was dropped.
 	}
-	call.system.Probation = false
-	e.conclude(call, reply.Body)
+	switch {
+	case len(reply.Body) == 0 && call.Binding.Performed:
+		// The system contradicts itself, and a second attempt could be a second dose.
+		call.takeBadReply(&wire.BadReply{})
+	case len(reply.Body) == 0:
+		// This ends no probation: a system may settle calls and yet perform none.
+		e.conclude(call, nil)
+	case call.task.program.Understands(call.system.index, reply.Body):
+		call.system.Health.BadInARow = 0
+		e.hear(call)
+		e.conclude(call, reply.Body)
+	default:
+		call.takeBadReply(&wire.BadReply{Performed: true})
+	}
 }
 
-// conclude ends an attempt with its reply, or with no body as void.
-func (e *Engine) conclude(call *call, body []byte) (understood bool) {
+// conclude ends an attempt with a reply that its task understands, or with no body as void.
+func (e *Engine) conclude(call *call, body []byte) {
 	ahead, wasInDoubt := call.claim.ahead, call.inDoubt()
-	switch {
-	case len(body) == 0:
+	if len(body) == 0 {
 		call.void()
-	case call.task.program.Understands(call.system.index, body):
+	} else {
 		call.answer(body)
-	default:
-		return false
 	}
 	for ; wasInDoubt && ahead != nil; ahead = ahead.ahead {
 		e.trySettle(ahead.call)
 	}
-	return true
 }

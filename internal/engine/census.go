@@ -13,3 +13,10 @@ func (e *Engine) CallCounts(system string) CallCounts {
 	s := e.system(system)
 	return CallCounts{s.needed, s.awaited, s.inDoubt}
 }
+
+// Probing reports whether the system was found to be away, and has yet to answer what
+// it was asked since.
+func (e *Engine) Probing(system string) bool {
+	s := e.system(system)
+	return s.Health.Probation && e.outOfReach(s)
+}

@@ -12,6 +12,9 @@ func (e *Engine) trySettle(call *call) {
 	if binding.SettleEpoch == system.Number && !e.timeIsUp(binding.SettleTick) {
 		return
 	}
+	if binding.BadReplies > 0 && !call.mayAskAgain() {
+		return
+	}
 	if !call.Overtaken && call.canBeOvertaken() {
 		return
 	}
@@ -46,13 +49,14 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 		return Receipt{Refusal: NotInDoubt}
 	}
 	body := resolve.Reply.Body
+	if len(body) > 0 && !call.task.program.Understands(call.system.index, body) {
+		return Receipt{Refusal: Malformed}
+	}
 	if len(body) == 0 && call.Binding.Owner == call.system.Owner {
 		// Its epoch may yet forward the attempt, and has calls out behind it.
 		e.shut(call.system, true)
 	}
-	if !e.conclude(call, body) {
-		return Receipt{Refusal: Malformed}
-	}
+	e.conclude(call, body)
 	resolve.AtMs = e.state.NowMs
 	call.task.Resolutions = append(call.task.Resolutions, resolve)
 	return Receipt{}

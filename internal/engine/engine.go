@@ -89,6 +89,8 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 		return e.admit(kind.Admit)
 	case *wire.Command_Reply:
 		e.reply(kind.Reply)
+	case *wire.Command_BadReply:
+		e.badReply(kind.BadReply)
 	case *wire.Command_OpenEpoch:
 		e.openEpoch(kind.OpenEpoch)
 	case *wire.Command_CloseEpoch:
@@ -150,18 +152,22 @@ func (e *Engine) wakeAll() {
 func (e *Engine) runWoken() {
 	for e.Halt() == "" {
 		_, next, _ := e.woken.Min()
-		var from *system
+		var from *btree.Map[uint64, *Task]
 		for _, system := range e.systems {
 			_, waiter, ok := system.waiters.Min()
 			if ok && (next == nil || waiter.Position < next.Position) && e.hasRoom(system) {
-				next, from = waiter, system
+				next, from = waiter, &system.waiters
+			}
+			_, waiter, ok = system.heldBack.Min()
+			if ok && (next == nil || waiter.Position < next.Position) && e.mayStake(system) {
+				next, from = waiter, &system.heldBack
 			}
 		}
 		switch {
 		case next == nil:
 			return
 		case from != nil:
-			from.waiters.Delete(next.Position)
+			from.Delete(next.Position)
 		default:
 			e.woken.Delete(next.Position)
 			next.woken = false

@@ -11,10 +11,13 @@ type system struct {
 	System
 	*wire.Epoch
 	index int
-	// waiters are the tasks that wait for it to have room.
-	waiters btree.Map[uint64, *Task]
+	// waiters are the tasks that wait for it to have room, and heldBack those that
+	// wait for its word before they pass their point of no return.
+	waiters, heldBack btree.Map[uint64, *Task]
 	// Calls not yet bound, out in the open epoch, and in doubt.
 	needed, awaited, inDoubt int
+	// probing counts the awaited calls that were made on probation.
+	probing int
 }
 
 func (s *system) nextNumber() uint64 { return s.Forwarded + uint64(len(s.Stream)) + 1 }
@@ -24,17 +27,8 @@ func (s *system) unavailable() Outcome { return Outcome{Failed, s.Name + "_unava
 // window bounds both an epoch's unanswered calls and its stream of votes.
 func (e *Engine) window() int { return max(1, int(e.state.Settings.GetMaxInFlight())/4) }
 
-func (s *system) outOfReach() bool { return !s.Open || s.Probation && s.awaited > 0 }
-
-// awayTicks is long enough for a shim to open a new epoch once its cell is back.
-const awayTicks = 30
-
-// away reports whether the system has been out of reach for longer than that. A
-// moment of it may be only the cell's own outage, which closes every epoch.
-func (e *Engine) away(s *system) bool { return s.outOfReach() && e.state.Ticks >= s.LostTick+awayTicks }
-
 func (e *Engine) hasRoom(s *system) bool {
-	return !s.outOfReach() && s.awaited < e.window() && len(s.Stream) < e.window()
+	return s.takesCalls() && s.awaited < e.window() && len(s.Stream) < e.window()
 }
 
 func (e *Engine) system(name string) *system {
@@ -56,7 +50,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	e.shut(system, true)
 	system.Epoch = &wire.Epoch{
 		Number: open.Number, Owner: open.Owner, Shim: open.Shim, Open: true,
-		Ordered: open.Ordered, Settle: open.Settle, Probation: open.Probation, LostTick: system.LostTick,
+		Ordered: open.Ordered, Settle: open.Settle, Health: system.Health,
 	}
 	for task := range e.tasks.all() {
 		call := &task.calls[system.index]
@@ -79,6 +73,9 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		system.Number, system.Owner = close.Number, close.Owner
 	case close.Owner == system.Owner:
 		e.shut(system, !close.Draining)
+		if !close.Draining {
+			e.putOnProbation(system)
+		}
 	}
 	if close.Forwarded == nil {
 		return
@@ -97,9 +94,7 @@ func (e *Engine) shut(system *system, doubt bool) {
 	if !system.Open {
 		return
 	}
-	if !system.Probation {
-		system.LostTick = e.state.Ticks
-	}
+	e.noteLoss(system)
 	system.Open, system.Stream = false, nil
 	for task := range e.tasks.all() {
 		if call := &task.calls[system.index]; call.counted.awaited {

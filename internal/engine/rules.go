@@ -29,8 +29,8 @@ type Program interface {
 	Plan() Plan
 	// Same reports whether another request under the same id is a resend.
 	Same(other Program) bool
-	// Understands reports whether a reply can be acted on. One that can't is
-	// treated as lost. The program must not keep the bytes.
+	// Understands reports whether a reply can be acted on. One that can't puts
+	// its call in doubt. The program must not keep the bytes.
 	Understands(system int, reply []byte) bool
 	// Run takes the task from the top as far as it can go. It is called again
 	// whenever that may be further, so its steps must bear repeating.

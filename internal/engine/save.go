@@ -26,7 +26,7 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 		}
 	}
 	for i, described := range rules.Systems() {
-		epoch := &wire.Epoch{}
+		epoch := &wire.Epoch{Health: &wire.Health{}}
 		if i < len(e.state.Epochs) {
 			epoch = e.state.Epochs[i]
 		}

@@ -57,6 +57,9 @@ func (t *Task) Call(system int, request func() []byte) (reply []byte, answered b
 		if call.Overtaken && t.canFail() {
 			t.hopeless = call.system
 		} else if t.mayBind(call) {
+			if !call.system.Harmless && t.canFail() {
+				t.stake(call)
+			}
 			call.bind(request())
 		}
 	}
@@ -97,7 +100,16 @@ func (t *Task) mayBind(call *call) bool {
 	}
 	// After this call the task can only wait, so don't start what can't be finished.
 	for i := range t.calls {
-		if other := &t.calls[i]; other.Stage == wire.Call_NEEDED && !t.reachable(other) {
+		other := &t.calls[i]
+		if other.Stage != wire.Call_NEEDED {
+			continue
+		}
+		if !t.reachable(other) {
+			return false
+		}
+		if !t.engine.mayStake(other.system) {
+			t.waitsForSystem = other.system
+			other.system.heldBack.Set(t.Position, t)
 			return false
 		}
 	}
@@ -162,6 +174,7 @@ func (t *Task) decide(outcome Outcome) {
 	for i := range t.calls {
 		call := &t.calls[i]
 		call.system.waiters.Delete(t.Position)
+		call.system.heldBack.Delete(t.Position)
 		if call.unfinished() {
 			call.drop()
 		}

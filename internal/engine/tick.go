@@ -25,6 +25,9 @@ func (e *Engine) tick(nowMS int64) {
 	}
 	e.state.NowMs = max(e.state.NowMs, nowMS)
 	e.state.Ticks++
+	for _, system := range e.systems {
+		e.watch(system)
+	}
 	for _, failure := range failures {
 		failure.task.decide(failure.outcome)
 	}
@@ -79,7 +82,7 @@ func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
 	}
 	for i := range task.calls {
 		// Only a harmless call can be in doubt here. It is not worth a person's time.
-		if call := &task.calls[i]; call.inDoubt() && (late || !call.system.Settle && e.timeIsUp(call.Binding.DoubtTick)) {
+		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.system.Settle && e.timeIsUp(call.Binding.DoubtTick)) {
 			return call.system.unavailable()
 		}
 	}

@@ -156,5 +156,7 @@ func (r roster) seatSystem(system *config.System, hosts []Host) error {
 		return fmt.Errorf("%s: no host runs stand-ins, and the system is not given as outside", system.Standin.Name)
 	}
 	system.Standin.Host, system.Address = host.Name, host.reach(system.Address)
+	// A stand-in releases no real dose, so it has TLS only if that was asked for.
+	system.Insecure = system.TLS == nil && !system.OnLoopback()
 	return nil
 }

@@ -15,11 +15,12 @@ type Outside struct {
 	Settle  bool
 	// Protocol is empty for the contract's.
 	Protocol string
-	TLS      bool
+	// A system that is not on loopback needs one of these.
+	TLS, Insecure bool
 }
 
 // OutsideForm is what ParseOutside reads.
-const OutsideForm = "SYSTEM=HOST:PORT[,ordered][,settle][,http|mllp][,tls]"
+const OutsideForm = "SYSTEM=HOST:PORT[,ordered][,settle][,http|mllp][,tls|insecure]"
 
 // ParseOutside reads OutsideForm. Init checks the system and the address.
 func ParseOutside(text string) (Outside, error) {
@@ -37,13 +38,15 @@ func ParseOutside(text string) (Outside, error) {
 			outside.Settle = true
 		case "tls":
 			outside.TLS = true
+		case "insecure":
+			outside.Insecure = true
 		case config.ProtocolHTTP, config.ProtocolMLLP:
 			if outside.Protocol != "" {
 				return Outside{}, fmt.Errorf("%q names two protocols", text)
 			}
 			outside.Protocol = word
 		default:
-			return Outside{}, fmt.Errorf("%q: %q is not ordered, settle, http, mllp or tls", text, word)
+			return Outside{}, fmt.Errorf("%q: %q is not ordered, settle, http, mllp, tls or insecure", text, word)
 		}
 	}
 	return outside, nil
@@ -60,7 +63,7 @@ func replaceStandins(d *config.Deployment, outsides []Outside) error {
 		}
 		*system = config.System{
 			Name: system.Name, Shims: system.Shims,
-			Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol,
+			Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol, Insecure: o.Insecure,
 		}
 		if o.TLS {
 			system.TLS = &config.TLS{}

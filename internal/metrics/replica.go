@@ -58,7 +58,7 @@ func collectReplica(s scrape, v *vitals.Vitals) {
 func collectSystem(s scrape, system vitals.System) {
 	name := system.Name
 	s.flag("unidose_system_open", "Whether a shim holds an open epoch for the outside system.", system.Open, "system", name)
-	s.flag("unidose_system_on_probation", "Whether the system fell silent and has not replied since.", system.Probation, "system", name)
+	s.flag("unidose_system_on_probation", "Whether the system was found to be away, and a probe is waiting for its reply.", system.Probation, "system", name)
 	s.gauge("unidose_system_epoch", "The system's latest epoch. It rises with each new shim process or connection.", float64(system.Epoch), "system", name)
 	for stage, calls := range map[string]int{"unsent": system.Unsent, "awaited": system.Awaited, "in_doubt": system.InDoubt} {
 		s.gauge("unidose_calls", "The cell's unfinished calls.", float64(calls), "system", name, "stage", stage)

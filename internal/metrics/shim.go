@@ -14,6 +14,8 @@ type Shim struct {
 	shim.Status
 	// Forwarded counts calls and requests to settle.
 	Forwarded uint64
+	// BadReplies counts all that came from the system and was no use as a reply.
+	BadReplies uint64
 	// Dissents has an entry for every replica, by name.
 	Dissents map[string]uint64
 }
@@ -40,6 +42,7 @@ func collectShim(s scrape, reading *Shim) {
 	s.flag("unidose_shim_connected", "Whether the shim has a connection to its outside system.", reading.Connected)
 	s.gauge("unidose_shim_unanswered_calls", "Calls whose replies the shim would still take.", float64(reading.Unanswered))
 	s.counter("unidose_shim_forwarded_total", "Calls, and requests to settle, sent to the outside system.", reading.Forwarded)
+	s.counter("unidose_shim_bad_replies_total", "Replies that were too long or malformed, and errors in place of replies.", reading.BadReplies)
 	for _, cell := range reading.Cells {
 		s.flag("unidose_shim_hears_quorum", "Whether the shim hears three of the cell's replicas.", cell.HearsQuorum, "cell", cell.Name)
 		s.flag("unidose_shim_holds_epoch", "Whether the cell's open epoch is this shim's.", cell.Holds, "cell", cell.Name)

@@ -35,7 +35,8 @@ func NewReader(stream io.Reader, maxBytes int) *Reader {
 
 // Next returns the next whole message, which is the caller's to keep. It skips
 // bytes between frames, and a frame that its sender abandoned for another: a
-// quantity of 12 that was cut short would read as 1.
+// quantity of 12 that was cut short would read as 1. With an error comes
+// the start of the message that it interrupted.
 func (r *Reader) Next() ([]byte, error) {
 	var message []byte
 	var inside, ending, tooLong bool
@@ -48,7 +49,7 @@ func (r *Reader) Next() ([]byte, error) {
 		b, err := r.stream.ReadByte()
 		switch {
 		case err != nil:
-			return nil, err
+			return message, err
 		case b == start:
 			message, inside, ending, tooLong = message[:0], true, false, false
 		case ending && (b == '\r' || b == '\n'):

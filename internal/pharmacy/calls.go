@@ -3,8 +3,6 @@ package pharmacy
 import (
 	"strconv"
 
-	"github.com/segmentio/encoding/json"
-
 	"unidose/internal/engine"
 )
 
@@ -25,27 +23,12 @@ var systems = []engine.System{
 // Systems implements engine.Rules.
 func (Rules) Systems() []engine.System { return systems }
 
-// A listing is the formulary's reply.
-type listing struct {
-	understood           bool
-	listed, controlled   bool
-	maxDaily, priceCents int64
-	interacts            []string
-}
-
-// A release is the cabinet's reply.
-type release struct {
-	understood bool
-	released   bool
-	remaining  int64
-}
-
 func (o *order) askFormulary(task *engine.Task) (*listing, bool) {
 	reply, answered := task.Call(formulary, func() []byte {
 		return about(task).text("drug", o.Drug).end()
 	})
 	if answered && !o.drug.understood {
-		o.drug = decodeListing(reply)
+		o.drug, _ = decodeListing(reply) // It was understood before it was agreed.
 	}
 	return &o.drug, answered
 }
@@ -55,7 +38,7 @@ func (o *order) askCabinet(task *engine.Task, dailyTotal int64) (*release, bool)
 		return o.aboutDose(task).number("daily_total", dailyTotal).end()
 	})
 	if answered && !o.bin.understood {
-		o.bin = decodeRelease(reply)
+		o.bin, _ = decodeRelease(reply) // It was understood before it was agreed.
 	}
 	return &o.bin, answered
 }
@@ -72,59 +55,6 @@ func (o *order) tellRegister(task *engine.Task, remaining int64) (answered bool)
 		return o.aboutDose(task).number("remaining", remaining).end()
 	})
 	return answered
-}
-
-// Understands takes no missing field for false or zero: that would be a guess.
-func (o *order) Understands(system int, reply []byte) bool {
-	switch system {
-	case formulary:
-		o.drug = decodeListing(reply)
-		return o.drug.understood
-	case cabinet:
-		o.bin = decodeRelease(reply)
-		return o.bin.understood
-	}
-	return reply[0] == '{' && json.Valid(reply)
-}
-
-func decodeListing(reply []byte) listing {
-	var fields struct {
-		Listed     *bool           `json:"listed"`
-		MaxDaily   *int64          `json:"max_daily"`
-		Interacts  json.RawMessage `json:"interacts"`
-		Controlled *bool           `json:"controlled"`
-		PriceCents *int64          `json:"price_cents"`
-	}
-	if json.Unmarshal(reply, &fields) != nil || fields.Listed == nil {
-		return listing{}
-	}
-	if !*fields.Listed {
-		return listing{understood: true}
-	}
-	if fields.MaxDaily == nil || fields.Controlled == nil || fields.PriceCents == nil || *fields.PriceCents > maxPriceCents {
-		return listing{}
-	}
-	drug := listing{understood: true, listed: true, controlled: *fields.Controlled, maxDaily: *fields.MaxDaily, priceCents: *fields.PriceCents}
-	if string(fields.Interacts) != "[]" && json.Unmarshal(fields.Interacts, &drug.interacts) != nil {
-		return listing{}
-	}
-	return drug
-}
-
-func decodeRelease(reply []byte) release {
-	var fields struct {
-		Released  *bool  `json:"released"`
-		Remaining *int64 `json:"remaining"`
-	}
-	switch {
-	case json.Unmarshal(reply, &fields) != nil || fields.Released == nil:
-		return release{}
-	case !*fields.Released:
-		return release{understood: true}
-	case fields.Remaining == nil:
-		return release{}
-	}
-	return release{understood: true, released: true, remaining: *fields.Remaining}
 }
 
 // A request is a JSON object under construction. Votes match only if their

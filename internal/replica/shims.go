@@ -63,6 +63,9 @@ func speaksFor(system string, command *wire.Command) bool {
 	case *wire.Command_Reply:
 		_, _, called := engine.ParseCall(kind.Reply.Call)
 		return called == system
+	case *wire.Command_BadReply:
+		_, _, called := engine.ParseCall(kind.BadReply.Call)
+		return called == system
 	case *wire.Command_OpenEpoch:
 		return kind.OpenEpoch.System == system
 	case *wire.Command_CloseEpoch:

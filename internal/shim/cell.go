@@ -86,7 +86,7 @@ func (c *cell) tendEpoch() {
 	c.epoch = &epoch{number: c.opened, owner: s.random.Uint64() | 1, next: 1}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: s.System, Number: c.epoch.number, Owner: c.epoch.owner, Shim: s.Name,
-		Ordered: s.Ordered, Settle: s.Settle, Probation: s.outside.wasSilent,
+		Ordered: s.Ordered, Settle: s.Settle,
 	}}})
 }
 

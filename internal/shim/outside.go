@@ -28,8 +28,6 @@ type outside struct {
 	dialing     bool
 	dialAt      time.Duration
 	sweepAt     time.Duration
-	// wasSilent says that the system has not replied since it fell silent.
-	wasSilent bool
 }
 
 type connection struct {
@@ -44,6 +42,8 @@ type sentCall struct {
 	cell     *cell
 	sentAt   time.Duration
 	settling bool
+	// repliedBadly keeps a system that repeats itself from flooding the cell's log.
+	repliedBadly bool
 }
 
 func (s *Shim) dial() {
@@ -101,28 +101,53 @@ func (s *Shim) hangUp(conn *connection) {
 func (s *Shim) send(c *cell, vote *wire.Vote) {
 	settling := len(vote.Request) == 0
 	conn := s.outside.current
-	conn.unanswered[vote.Call] = sentCall{c, s.now, settling}
+	conn.unanswered[vote.Call] = sentCall{cell: c, sentAt: s.now, settling: settling}
 	if conn.unheard++; conn.unheard == 1 {
 		conn.unheardSince = s.now
 	}
 	s.effects.On, s.effects.Forward = conn.number, append(s.effects.Forward, vote)
 }
 
-// FromOutside takes a reply, or with no body the word that a call is void.
-func (s *Shim) FromOutside(number uint64, reply *wire.Reply) {
-	o := &s.outside
-	i := slices.IndexFunc(o.connections, func(conn *connection) bool { return conn.number == number })
-	if i < 0 {
-		return
+// FromOutside takes a reply, or with no body the word that a call is void. It reports
+// whether that was awaited. Of two answers to one question, the first stands.
+func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (awaited bool) {
+	conn, call, asked := s.outside.find(number, reply.Call)
+	if !asked {
+		return false
 	}
-	conn := o.connections[i]
-	call, asked := conn.unanswered[reply.Call]
-	if !asked || len(reply.Body) == 0 && !call.settling {
-		return
+	if len(reply.Body) == 0 && !call.settling {
+		s.BadReply(number, &wire.BadReply{Call: reply.Call}) // Only settle can void a call.
+		return false
 	}
 	delete(conn.unanswered, reply.Call)
-	conn.unheard, o.wasSilent = 0, false
+	conn.unheard = 0
 	call.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
+	return true
+}
+
+// BadReply takes the news of a reply that was too long or malformed, and that may name
+// no call. It shows that the connection works. A good reply may still follow.
+func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
+	conn, call, asked := s.outside.find(number, bad.Call)
+	if conn != nil && !bad.Endless {
+		conn.unheard = 0
+	}
+	if asked && !call.repliedBadly {
+		call.repliedBadly = true
+		conn.unanswered[bad.Call] = call
+		call.cell.outbox.add(&wire.Command{Kind: &wire.Command_BadReply{BadReply: bad}})
+	}
+}
+
+// find returns a connection, unless it has ended, and the call if it is unanswered there.
+func (o *outside) find(number uint64, id string) (conn *connection, call sentCall, asked bool) {
+	for _, conn := range o.connections {
+		if conn.number == number {
+			call, asked = conn.unanswered[id]
+			return conn, call, asked
+		}
+	}
+	return nil, call, false
 }
 
 // watchOutside gives up on a connection that takes calls and returns nothing.
@@ -131,7 +156,6 @@ func (s *Shim) watchOutside() {
 	o := &s.outside
 	if conn := o.current; conn != nil && conn.unheard > 0 {
 		if quiet := s.now - conn.unheardSince; quiet > s.Call || quiet > s.Silence && conn.unheard >= busyCalls {
-			o.wasSilent = true
 			s.abandonCurrent()
 		}
 	}

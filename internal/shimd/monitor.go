@@ -37,7 +37,7 @@ func (n *node) serveMonitor(member *config.Shim, identity *keys.Identity) {
 }
 
 func (n *node) read() *metrics.Shim {
-	reading := &metrics.Shim{Dissents: map[string]uint64{}}
+	reading := &metrics.Shim{Dissents: map[string]uint64{}, BadReplies: n.complaints.count.Load()}
 	if !n.loop.Call(func() {
 		reading.Status, reading.Forwarded = n.core.Status(), n.forwarded
 		for _, cell := range n.cells {

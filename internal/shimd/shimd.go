@@ -17,7 +17,6 @@ import (
 	"unidose/internal/loop"
 	"unidose/internal/shim"
 	"unidose/internal/transport"
-	"unidose/internal/wire"
 )
 
 // maxDrain is how long a shim that is told to stop waits for its last replies.
@@ -44,6 +43,8 @@ type node struct {
 	// These are for the metrics. Dissents are counted by the replica's name.
 	forwarded uint64
 	dissents  map[string]uint64
+	// complaints is used outside the loop.
+	complaints *complaints
 }
 
 // Run runs the named shim until ctx ends, and then until its calls are answered.
@@ -73,6 +74,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		ctx: running, deployment: deployment, system: system, journal: journal,
 		core:  shim.New(coreConfig(deployment, system, name), saved),
 		links: transport.Links{}, connections: map[uint64]connector.Connection{}, dissents: map[string]uint64{},
+		complaints: newComplaints(),
 	}
 	started := time.Now()
 	n.loop = loop.New(func() { n.core.Advance(time.Since(started)) }, n.flush)
@@ -148,15 +150,7 @@ func (n *node) attendOutside(number uint64) {
 			n.connections[number], n.unreachable = connection, false
 			n.core.Connected(number)
 		})
-	}
-	for err == nil {
-		var reply *wire.Reply
-		if reply, err = connection.Receive(); err == nil {
-			n.loop.Do(func() { n.core.FromOutside(number, reply) })
-		} else if errors.Is(err, connector.ErrWorn) {
-			n.loop.Post(func() { n.core.Worn(number) })
-			err = nil
-		}
+		err = n.receive(number, connection)
 	}
 	n.loop.Post(func() {
 		if !n.unreachable {

@@ -56,7 +56,7 @@ type System struct {
 	Name  string `json:"name"`
 	Epoch uint64 `json:"epoch"`
 	Open  bool   `json:"open"`
-	// Probation says that it fell silent, and gets one call at a time until it replies.
+	// Probation says that it was found to be away, and that a probe is waiting for its reply.
 	Probation bool   `json:"probation"`
 	Settle    bool   `json:"settle"`
 	Shims     []Shim `json:"shims"`
@@ -95,7 +95,7 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Vi
 	for _, s := range systems {
 		epoch, calls := engine.Epoch(s.Name), engine.CallCounts(s.Name)
 		system := System{
-			Name: s.Name, Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Probation, Settle: s.Settle,
+			Name: s.Name, Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && engine.Probing(s.Name), Settle: s.Settle,
 			Unsent: calls.Unsent, Awaited: calls.Awaited, InDoubt: calls.InDoubt,
 		}
 		for _, shim := range s.Shims {

@@ -352,6 +352,7 @@ type Command struct {
 	//
 	//	*Command_Admit
 	//	*Command_Reply
+	//	*Command_BadReply
 	//	*Command_OpenEpoch
 	//	*Command_CloseEpoch
 	//	*Command_Forwarded
@@ -413,6 +414,15 @@ func (x *Command) GetReply() *Reply {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Reply); ok {
 			return x.Reply
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBadReply() *BadReply {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BadReply); ok {
+			return x.BadReply
 		}
 	}
 	return nil
@@ -484,6 +494,10 @@ type Command_Reply struct {
 	Reply *Reply `protobuf:"bytes,2,opt,name=reply,proto3,oneof"`
 }
 
+type Command_BadReply struct {
+	BadReply *BadReply `protobuf:"bytes,70,opt,name=bad_reply,json=badReply,proto3,oneof"`
+}
+
 type Command_OpenEpoch struct {
 	OpenEpoch *OpenEpoch `protobuf:"bytes,3,opt,name=open_epoch,json=openEpoch,proto3,oneof"`
 }
@@ -511,6 +525,8 @@ type Command_Move struct {
 func (*Command_Admit) isCommand_Kind() {}
 
 func (*Command_Reply) isCommand_Kind() {}
+
+func (*Command_BadReply) isCommand_Kind() {}
 
 func (*Command_OpenEpoch) isCommand_Kind() {}
 
@@ -756,24 +772,85 @@ func (x *Reply) GetBody() []byte {
 	return nil
 }
 
+// BadReply says that a call's reply was too long or malformed.
+type BadReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	// It was plainly a reply, so the system has done with the call, whatever it did.
+	Performed bool `protobuf:"varint,2,opt,name=performed,proto3" json:"performed,omitempty"`
+	// The shim gave up waiting for its end.
+	Endless       bool `protobuf:"varint,3,opt,name=endless,proto3" json:"endless,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BadReply) Reset() {
+	*x = BadReply{}
+	mi := &file_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BadReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BadReply) ProtoMessage() {}
+
+func (x *BadReply) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
+func (*BadReply) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BadReply) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *BadReply) GetPerformed() bool {
+	if x != nil {
+		return x.Performed
+	}
+	return false
+}
+
+func (x *BadReply) GetEndless() bool {
+	if x != nil {
+		return x.Endless
+	}
+	return false
+}
+
 // OpenEpoch takes effect only if number is one above the system's last epoch.
 type OpenEpoch struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	System  string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Owner   uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Shim    string                 `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
-	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
-	// The system was last seen silent: bind one call at a time until it replies.
-	Probation     bool `protobuf:"varint,7,opt,name=probation,proto3" json:"probation,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Owner         uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Shim          string                 `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
+	Ordered       bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Settle        bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +862,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +875,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -843,13 +920,6 @@ func (x *OpenEpoch) GetSettle() bool {
 	return false
 }
 
-func (x *OpenEpoch) GetProbation() bool {
-	if x != nil {
-		return x.Probation
-	}
-	return false
-}
-
 type CloseEpoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	System string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
@@ -865,7 +935,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +947,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +960,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -940,7 +1010,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1022,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1035,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -1003,7 +1073,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1085,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1098,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -1092,10 +1162,11 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xfb\x02\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xad\x03\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
-	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x123\n" +
+	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
+	"\tbad_reply\x18F \x01(\v2\x11.unidose.BadReplyH\x00R\bbadReply\x123\n" +
 	"\n" +
 	"open_epoch\x18\x03 \x01(\v2\x12.unidose.OpenEpochH\x00R\topenEpoch\x126\n" +
 	"\vclose_epoch\x18\x04 \x01(\v2\x13.unidose.CloseEpochH\x00R\n" +
@@ -1120,15 +1191,18 @@ const file_log_proto_rawDesc = "" +
 	"\arequest\x18\x03 \x01(\fR\arequest\"/\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"\xb5\x01\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\"V\n" +
+	"\bBadReply\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
+	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
+	"\aendless\x18\x03 \x01(\bR\aendless\"\x97\x01\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04shim\x18\x04 \x01(\tR\x04shim\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
-	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
-	"\tprobation\x18\a \x01(\bR\tprobation\"\x9f\x01\n" +
+	"\x06settle\x18\x06 \x01(\bR\x06settle\"\x9f\x01\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
@@ -1160,7 +1234,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: unidose.Entry
 	(*Digest)(nil),      // 1: unidose.Digest
@@ -1170,36 +1244,38 @@ var file_log_proto_goTypes = []any{
 	(*Act)(nil),         // 5: unidose.Act
 	(*Admit)(nil),       // 6: unidose.Admit
 	(*Reply)(nil),       // 7: unidose.Reply
-	(*OpenEpoch)(nil),   // 8: unidose.OpenEpoch
-	(*CloseEpoch)(nil),  // 9: unidose.CloseEpoch
-	(*Forwarded)(nil),   // 10: unidose.Forwarded
-	(*Resolve)(nil),     // 11: unidose.Resolve
-	(*Placement)(nil),   // 12: unidose.Placement
-	(*MoveStep)(nil),    // 13: unidose.MoveStep
-	(*Revocations)(nil), // 14: unidose.Revocations
+	(*BadReply)(nil),    // 8: unidose.BadReply
+	(*OpenEpoch)(nil),   // 9: unidose.OpenEpoch
+	(*CloseEpoch)(nil),  // 10: unidose.CloseEpoch
+	(*Forwarded)(nil),   // 11: unidose.Forwarded
+	(*Resolve)(nil),     // 12: unidose.Resolve
+	(*Placement)(nil),   // 13: unidose.Placement
+	(*MoveStep)(nil),    // 14: unidose.MoveStep
+	(*Revocations)(nil), // 15: unidose.Revocations
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	12, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	13, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	3,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
 	1,  // 3: unidose.Entry.decided:type_name -> unidose.Digest
 	4,  // 4: unidose.Proposal.commands:type_name -> unidose.Command
 	6,  // 5: unidose.Command.admit:type_name -> unidose.Admit
 	7,  // 6: unidose.Command.reply:type_name -> unidose.Reply
-	8,  // 7: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	9,  // 8: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	10, // 9: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	11, // 10: unidose.Command.resolve:type_name -> unidose.Resolve
-	5,  // 11: unidose.Command.act:type_name -> unidose.Act
-	13, // 12: unidose.Command.move:type_name -> unidose.MoveStep
-	2,  // 13: unidose.Act.change_settings:type_name -> unidose.Settings
-	14, // 14: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	7,  // 15: unidose.Resolve.reply:type_name -> unidose.Reply
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 7: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	9,  // 8: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	10, // 9: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	11, // 10: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	12, // 11: unidose.Command.resolve:type_name -> unidose.Resolve
+	5,  // 12: unidose.Command.act:type_name -> unidose.Act
+	14, // 13: unidose.Command.move:type_name -> unidose.MoveStep
+	2,  // 14: unidose.Act.change_settings:type_name -> unidose.Settings
+	15, // 15: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	7,  // 16: unidose.Resolve.reply:type_name -> unidose.Reply
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1212,6 +1288,7 @@ func file_log_proto_init() {
 	file_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Command_Admit)(nil),
 		(*Command_Reply)(nil),
+		(*Command_BadReply)(nil),
 		(*Command_OpenEpoch)(nil),
 		(*Command_CloseEpoch)(nil),
 		(*Command_Forwarded)(nil),
@@ -1223,14 +1300,14 @@ func file_log_proto_init() {
 		(*Act_ChangeSettings)(nil),
 		(*Act_RevokeKeys)(nil),
 	}
-	file_log_proto_msgTypes[9].OneofWrappers = []any{}
+	file_log_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

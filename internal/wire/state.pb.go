@@ -76,7 +76,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5, 0}
+	return file_state_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -326,19 +326,18 @@ func (x *EngineState) GetDigest() uint64 {
 }
 
 type Epoch struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Number    uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Owner     uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Shim      string                 `protobuf:"bytes,3,opt,name=shim,proto3" json:"shim,omitempty"`
-	Open      bool                   `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
-	Ordered   bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	Settle    bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
-	Probation bool                   `protobuf:"varint,7,opt,name=probation,proto3" json:"probation,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Number  uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Owner   uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Shim    string                 `protobuf:"bytes,3,opt,name=shim,proto3" json:"shim,omitempty"`
+	Open    bool                   `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
+	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
 	// The votes that the shim may still need: stream[0] has number forwarded+1.
 	Forwarded uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	Stream    []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
-	// The count of ticks when the system last went out of reach.
-	LostTick      uint64 `protobuf:"varint,10,opt,name=lost_tick,json=lostTick,proto3" json:"lost_tick,omitempty"`
+	// Each epoch takes this over from the last.
+	Health        *Health `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,13 +414,6 @@ func (x *Epoch) GetSettle() bool {
 	return false
 }
 
-func (x *Epoch) GetProbation() bool {
-	if x != nil {
-		return x.Probation
-	}
-	return false
-}
-
 func (x *Epoch) GetForwarded() uint64 {
 	if x != nil {
 		return x.Forwarded
@@ -436,9 +428,108 @@ func (x *Epoch) GetStream() []*Vote {
 	return nil
 }
 
-func (x *Epoch) GetLostTick() uint64 {
+func (x *Epoch) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// Health is what a cell knows of whether an outside system is answering.
+type Health struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The calls sent since its last reply, and the count of ticks at the first of them.
+	Unheard     uint64 `protobuf:"varint,1,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	UnheardTick uint64 `protobuf:"varint,2,opt,name=unheard_tick,json=unheardTick,proto3" json:"unheard_tick,omitempty"`
+	// The tasks that need it and have passed their point of no return since that reply.
+	Staked uint32 `protobuf:"varint,3,opt,name=staked,proto3" json:"staked,omitempty"`
+	// It was found to be away, and has not replied since.
+	Probation bool `protobuf:"varint,4,opt,name=probation,proto3" json:"probation,omitempty"`
+	// The position of the task that was let past its point of no return on probation.
+	Probe uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	// The count of ticks when it last went out of reach.
+	LostTick uint64 `protobuf:"varint,6,opt,name=lost_tick,json=lostTick,proto3" json:"lost_tick,omitempty"`
+	// The calls that have had a bad reply since its last good one.
+	BadInARow     uint32 `protobuf:"varint,7,opt,name=bad_in_a_row,json=badInARow,proto3" json:"bad_in_a_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Health) Reset() {
+	*x = Health{}
+	mi := &file_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Health) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Health) ProtoMessage() {}
+
+func (x *Health) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Health.ProtoReflect.Descriptor instead.
+func (*Health) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Health) GetUnheard() uint64 {
+	if x != nil {
+		return x.Unheard
+	}
+	return 0
+}
+
+func (x *Health) GetUnheardTick() uint64 {
+	if x != nil {
+		return x.UnheardTick
+	}
+	return 0
+}
+
+func (x *Health) GetStaked() uint32 {
+	if x != nil {
+		return x.Staked
+	}
+	return 0
+}
+
+func (x *Health) GetProbation() bool {
+	if x != nil {
+		return x.Probation
+	}
+	return false
+}
+
+func (x *Health) GetProbe() uint64 {
+	if x != nil {
+		return x.Probe
+	}
+	return 0
+}
+
+func (x *Health) GetLostTick() uint64 {
 	if x != nil {
 		return x.LostTick
+	}
+	return 0
+}
+
+func (x *Health) GetBadInARow() uint32 {
+	if x != nil {
+		return x.BadInARow
 	}
 	return 0
 }
@@ -454,7 +545,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +557,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +570,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Vote) GetCall() string {
@@ -529,7 +620,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +632,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +645,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Task) GetCell() string {
@@ -688,14 +779,16 @@ type Call struct {
 	// Set while the stage is BOUND.
 	Binding *Binding `protobuf:"bytes,6,opt,name=binding,proto3" json:"binding,omitempty"`
 	// A later call in its lane was performed.
-	Overtaken     bool `protobuf:"varint,7,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Overtaken bool `protobuf:"varint,7,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// It was performed, and let its lane go on without waiting for a readable reply.
+	LeftLane      bool `protobuf:"varint,70,opt,name=left_lane,json=leftLane,proto3" json:"left_lane,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +800,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +813,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -772,6 +865,13 @@ func (x *Call) GetOvertaken() bool {
 	return false
 }
 
+func (x *Call) GetLeftLane() bool {
+	if x != nil {
+		return x.LeftLane
+	}
+	return false
+}
+
 // Binding ties an attempt to the one epoch that may forward it.
 type Binding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -781,15 +881,21 @@ type Binding struct {
 	InDoubt   bool                   `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	DoubtTick uint64                 `protobuf:"varint,5,opt,name=doubt_tick,json=doubtTick,proto3" json:"doubt_tick,omitempty"`
 	// The epoch in which, and the tick at which, settle was last asked.
-	SettleEpoch   uint64 `protobuf:"varint,6,opt,name=settle_epoch,json=settleEpoch,proto3" json:"settle_epoch,omitempty"`
-	SettleTick    uint64 `protobuf:"varint,7,opt,name=settle_tick,json=settleTick,proto3" json:"settle_tick,omitempty"`
+	SettleEpoch uint64 `protobuf:"varint,6,opt,name=settle_epoch,json=settleEpoch,proto3" json:"settle_epoch,omitempty"`
+	SettleTick  uint64 `protobuf:"varint,7,opt,name=settle_tick,json=settleTick,proto3" json:"settle_tick,omitempty"`
+	// The attempt was made while its system was on probation.
+	OnProbation bool `protobuf:"varint,70,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	// How many bad replies it has had, and what any of them showed: see BadReply.
+	BadReplies    uint32 `protobuf:"varint,71,opt,name=bad_replies,json=badReplies,proto3" json:"bad_replies,omitempty"`
+	Performed     bool   `protobuf:"varint,72,opt,name=performed,proto3" json:"performed,omitempty"`
+	Endless       bool   `protobuf:"varint,73,opt,name=endless,proto3" json:"endless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +907,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +920,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Binding) GetOwner() uint64 {
@@ -866,6 +972,34 @@ func (x *Binding) GetSettleTick() uint64 {
 	return 0
 }
 
+func (x *Binding) GetOnProbation() bool {
+	if x != nil {
+		return x.OnProbation
+	}
+	return false
+}
+
+func (x *Binding) GetBadReplies() uint32 {
+	if x != nil {
+		return x.BadReplies
+	}
+	return 0
+}
+
+func (x *Binding) GetPerformed() bool {
+	if x != nil {
+		return x.Performed
+	}
+	return false
+}
+
+func (x *Binding) GetEndless() bool {
+	if x != nil {
+		return x.Endless
+	}
+	return false
+}
+
 // LogHead is rewritten with every sync of the Raft log.
 type LogHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -886,7 +1020,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1032,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1045,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -983,7 +1117,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1129,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1142,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -1043,7 +1177,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1189,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1202,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Marker) GetLife() uint64 {
@@ -1096,7 +1230,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1242,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1255,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8, 0}
+	return file_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -1173,7 +1307,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04acts\x18\n" +
 	" \x01(\x04R\x04acts\x12\x14\n" +
 	"\x05halts\x18\v \x03(\tR\x05halts\x12\x16\n" +
-	"\x06digest\x18\r \x01(\x06R\x06digest\"\x8f\x02\n" +
+	"\x06digest\x18\r \x01(\x06R\x06digest\"\xfd\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -1181,11 +1315,17 @@ const file_state_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
-	"\tprobation\x18\a \x01(\bR\tprobation\x12\x1c\n" +
 	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12%\n" +
-	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12\x1b\n" +
-	"\tlost_tick\x18\n" +
-	" \x01(\x04R\blostTick\"4\n" +
+	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12'\n" +
+	"\x06health\x18F \x01(\v2\x0f.unidose.HealthR\x06health\"\xcf\x01\n" +
+	"\x06Health\x12\x18\n" +
+	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
+	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
+	"\x06staked\x18\x03 \x01(\rR\x06staked\x12\x1c\n" +
+	"\tprobation\x18\x04 \x01(\bR\tprobation\x12\x14\n" +
+	"\x05probe\x18\x05 \x01(\x04R\x05probe\x12\x1b\n" +
+	"\tlost_tick\x18\x06 \x01(\x04R\blostTick\x12\x1f\n" +
+	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xdd\x03\n" +
@@ -1210,7 +1350,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x15 \x01(\bR\n" +
 	"superseded\x12\x14\n" +
-	"\x05moves\x18\x16 \x01(\x04R\x05moves\"\xc1\x02\n" +
+	"\x05moves\x18\x16 \x01(\x04R\x05moves\"\xde\x02\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -1218,14 +1358,15 @@ const file_state_proto_rawDesc = "" +
 	"\x0ebound_after_us\x18\x04 \x01(\x03R\fboundAfterUs\x12*\n" +
 	"\x11answered_after_us\x18\x05 \x01(\x03R\x0fansweredAfterUs\x12*\n" +
 	"\abinding\x18\x06 \x01(\v2\x10.unidose.BindingR\abinding\x12\x1c\n" +
-	"\tovertaken\x18\a \x01(\bR\tovertaken\"F\n" +
+	"\tovertaken\x18\a \x01(\bR\tovertaken\x12\x1b\n" +
+	"\tleft_lane\x18F \x01(\bR\bleftLane\"F\n" +
 	"\x05Stage\x12\v\n" +
 	"\aDROPPED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\n" +
 	"\n" +
 	"\x06NEEDED\x10\x02\x12\t\n" +
 	"\x05BOUND\x10\x03\x12\f\n" +
-	"\bANSWERED\x10\x04\"\xc9\x01\n" +
+	"\bANSWERED\x10\x04\"\xc5\x02\n" +
 	"\aBinding\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1235,7 +1376,12 @@ const file_state_proto_rawDesc = "" +
 	"doubt_tick\x18\x05 \x01(\x04R\tdoubtTick\x12!\n" +
 	"\fsettle_epoch\x18\x06 \x01(\x04R\vsettleEpoch\x12\x1f\n" +
 	"\vsettle_tick\x18\a \x01(\x04R\n" +
-	"settleTick\"\xf8\x01\n" +
+	"settleTick\x12!\n" +
+	"\fon_probation\x18F \x01(\bR\vonProbation\x12\x1f\n" +
+	"\vbad_replies\x18G \x01(\rR\n" +
+	"badReplies\x12\x1c\n" +
+	"\tperformed\x18H \x01(\bR\tperformed\x12\x18\n" +
+	"\aendless\x18I \x01(\bR\aendless\"\xf8\x01\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -1272,43 +1418,45 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_state_proto_goTypes = []any{
 	(Call_Stage)(0),        // 0: unidose.Call.Stage
 	(*Checkpoint)(nil),     // 1: unidose.Checkpoint
 	(*EngineState)(nil),    // 2: unidose.EngineState
 	(*Epoch)(nil),          // 3: unidose.Epoch
-	(*Vote)(nil),           // 4: unidose.Vote
-	(*Task)(nil),           // 5: unidose.Task
-	(*Call)(nil),           // 6: unidose.Call
-	(*Binding)(nil),        // 7: unidose.Binding
-	(*LogHead)(nil),        // 8: unidose.LogHead
-	(*LogFrame)(nil),       // 9: unidose.LogFrame
-	(*Marker)(nil),         // 10: unidose.Marker
-	(*LogFrame_Entry)(nil), // 11: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 12: unidose.Settings
-	(*Group)(nil),          // 13: unidose.Group
-	(*Resolve)(nil),        // 14: unidose.Resolve
+	(*Health)(nil),         // 4: unidose.Health
+	(*Vote)(nil),           // 5: unidose.Vote
+	(*Task)(nil),           // 6: unidose.Task
+	(*Call)(nil),           // 7: unidose.Call
+	(*Binding)(nil),        // 8: unidose.Binding
+	(*LogHead)(nil),        // 9: unidose.LogHead
+	(*LogFrame)(nil),       // 10: unidose.LogFrame
+	(*Marker)(nil),         // 11: unidose.Marker
+	(*LogFrame_Entry)(nil), // 12: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 13: unidose.Settings
+	(*Group)(nil),          // 14: unidose.Group
+	(*Resolve)(nil),        // 15: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
-	12, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	13, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
 	3,  // 1: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	5,  // 2: unidose.EngineState.tasks:type_name -> unidose.Task
-	13, // 3: unidose.EngineState.groups:type_name -> unidose.Group
-	4,  // 4: unidose.Epoch.stream:type_name -> unidose.Vote
-	6,  // 5: unidose.Task.calls:type_name -> unidose.Call
-	14, // 6: unidose.Task.resolutions:type_name -> unidose.Resolve
-	0,  // 7: unidose.Call.stage:type_name -> unidose.Call.Stage
-	7,  // 8: unidose.Call.binding:type_name -> unidose.Binding
-	10, // 9: unidose.LogHead.marker:type_name -> unidose.Marker
-	10, // 10: unidose.LogHead.inherited:type_name -> unidose.Marker
-	8,  // 11: unidose.LogFrame.head:type_name -> unidose.LogHead
-	11, // 12: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 2: unidose.EngineState.tasks:type_name -> unidose.Task
+	14, // 3: unidose.EngineState.groups:type_name -> unidose.Group
+	5,  // 4: unidose.Epoch.stream:type_name -> unidose.Vote
+	4,  // 5: unidose.Epoch.health:type_name -> unidose.Health
+	7,  // 6: unidose.Task.calls:type_name -> unidose.Call
+	15, // 7: unidose.Task.resolutions:type_name -> unidose.Resolve
+	0,  // 8: unidose.Call.stage:type_name -> unidose.Call.Stage
+	8,  // 9: unidose.Call.binding:type_name -> unidose.Binding
+	11, // 10: unidose.LogHead.marker:type_name -> unidose.Marker
+	11, // 11: unidose.LogHead.inherited:type_name -> unidose.Marker
+	9,  // 12: unidose.LogFrame.head:type_name -> unidose.LogHead
+	12, // 13: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1324,7 +1472,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

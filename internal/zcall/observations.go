@@ -6,6 +6,8 @@ import (
 	"errors"
 	"regexp"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 
 	"unidose/internal/er7"
 )
@@ -74,6 +76,8 @@ func readObservations(message er7.Message) ([]byte, error) {
 		switch kind, text := obx.Field(2), obx.Field(5); {
 		case seen[key] || kind != listType && len(values) > 1:
 			return nil, errors.New("an observation is given twice")
+		case !utf8.ValidString(key + strings.Join(values, " ")):
+			return nil, errors.New("an observation is not UTF-8")
 		case kind == textType:
 			value = text
 		case kind == listType:

@@ -14,6 +14,7 @@ package zcall
 
 import (
 	"errors"
+	"fmt"
 
 	"unidose/internal/er7"
 )
@@ -22,6 +23,12 @@ const (
 	name                        = "ZCL"
 	performEvent, settleEvent   = "Z01", "Z02"
 	performedResult, voidResult = "PERFORMED", "VOID"
+)
+
+// The errors of DecodeAnswer that say something about the call.
+var (
+	ErrNoAnswer   = errors.New("the ACK is no answer")
+	ErrUnreadable = errors.New("the call was performed")
 )
 
 // Question asks that a call be performed or, with no Request, settled.
@@ -70,11 +77,16 @@ func (q Question) DecodeAnswer(ack er7.Message) (reply []byte, err error) {
 	statuses, calls := ack.All("MSA"), ack.All(name)
 	switch {
 	case len(statuses) != 1 || statuses[0].Field(1) != er7.AA:
-		return nil, errors.New("MSA-1 is not AA")
+		return nil, fmt.Errorf("%w: MSA-1 is not AA", ErrNoAnswer)
+	case len(calls) == 0:
+		return nil, fmt.Errorf("%w: it has no ZCL", ErrNoAnswer)
 	case len(calls) != 1 || calls[0].Field(1) != q.Call:
 		return nil, errors.New("ZCL-1 does not name the call")
 	case calls[0].Field(2) == performedResult:
-		return readObservations(ack)
+		if reply, err = readObservations(ack); err != nil {
+			return nil, fmt.Errorf("%w, but %w", ErrUnreadable, err)
+		}
+		return reply, nil
 	case calls[0].Field(2) == voidResult && len(q.Request) == 0 && len(ack.All("OBX")) == 0:
 		return nil, nil
 	}

@@ -58,8 +58,18 @@ func (c *connection) stall(duration time.Duration) {
 
 // reply with no body says that the call is void.
 func (c *connection) reply(call string, body []byte) {
+	s := c.system
+	if len(body) > 0 {
+		s.replies++
+		s.repliedTo[call] = true
+	}
+	badLine := s.badLine(call, body)
 	c.tellShim(func() {
-		if !c.closed {
+		switch {
+		case c.closed:
+		case badLine != nil:
+			c.takeLine(badLine)
+		default:
 			c.shim.core.FromOutside(c.number, &wire.Reply{Call: call, Body: body})
 		}
 	})

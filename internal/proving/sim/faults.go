@@ -177,6 +177,8 @@ var systemFaults = []fault{
 		s.pause()
 		w.undo(s.resume)
 	}},
+	longHang,
+	spoilReplies,
 	{name: "system restarts", strike: func(w *world) {
 		s := w.anySystem()
 		s.crash()

@@ -17,6 +17,10 @@ const recoveryLimit = 60 * time.Second
 
 // finish heals the world, demands progress, and audits the run.
 func (w *world) finish() {
+	if w.setup.badRepliesOnly {
+		w.healAll()
+		w.checkBadRepliesHoldUpOnlyTheirOwn()
+	}
 	w.attendToDoubts()
 	w.attendToBuilds()
 	if w.setup.healThreeFirst {

@@ -65,4 +65,4 @@ func (s *shimNode) mend() {
 	}
 }
 
-func (s *system) mend() { s.lostReplies, s.lateReplies = 0, 0 }
+func (s *system) mend() { s.lostReplies, s.lateReplies, s.badReplies = 0, 0, 0 }

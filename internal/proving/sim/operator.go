@@ -59,13 +59,15 @@ func (w *world) resolve(c *cell, call string, reply []byte) {
 	})
 }
 
-// attendToDoubts reconciles, from now on, wherever there are doubts and no settle.
+// attendToDoubts reconciles, from now on, wherever there are doubts that settle can't clear.
 func (w *world) attendToDoubts() {
 	for _, c := range w.cells {
 		doubting := c.count(func(r *replicaNode) bool { return r.up && r.core.Engine().InDoubt() > 0 })
 		for _, s := range w.systems {
 			if !s.spec.Settle && doubting > 0 {
 				w.reconcile(c, s, true)
+			} else if s.hasSpoiledDoubts(c) {
+				w.reconcile(c, s, false)
 			}
 		}
 	}

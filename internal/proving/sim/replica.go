@@ -135,6 +135,7 @@ func (r *replicaNode) observe(status replica.Status) {
 	r.last = status
 	if status.Applied > was.Applied {
 		r.cell.checkDurable(status.Applied)
+		r.cell.checkProbation(r.core.Engine())
 	}
 	if status.Leader == r.id && (was.Leader != r.id || was.Term != status.Term) {
 		w.reached["leader elected"]++

@@ -31,6 +31,8 @@ type setup struct {
 	faults          []fault
 	// minority keeps the faults to two replicas at a time. Then no order may fail.
 	minority bool
+	// badRepliesOnly says that there is no other fault.
+	badRepliesOnly bool
 	// healThreeFirst demands progress of three replicas, while the faults of the
 	// other two go on.
 	healThreeFirst bool
@@ -91,7 +93,7 @@ func drawSetup(seed uint64) setup {
 			system.shims++
 		}
 	}
-	if s.minority {
+	if s.drawBadRepliesOnly(seed); s.minority || s.badRepliesOnly {
 		return s
 	}
 

@@ -22,8 +22,12 @@ type system struct {
 	connections []*connection
 	// settlers wait for the reply to a call that is under way.
 	settlers map[string][]*connection
-	// lostReplies and lateReplies are shares of all replies.
-	lostReplies, lateReplies float64
+	// These are shares of all replies.
+	lostReplies, lateReplies, badReplies float64
+	spoiled                              map[string]*spoiled
+	// replies counts those that it has sent, good or bad, and repliedTo has their calls.
+	replies   int
+	repliedTo map[string]bool
 }
 
 func newSystem(w *world, described systemSetup) *system {
@@ -34,6 +38,7 @@ func newSystem(w *world, described systemSetup) *system {
 			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
 		},
 	}}
+	s.spoiled, s.repliedTo = map[string]*spoiled{}, map[string]bool{}
 	s.process = w.newProcess(described.name, s)
 	for i := range described.shims {
 		shim := &shimNode{system: s, journals: [][]byte{nil}}
@@ -106,6 +111,7 @@ func (s *system) perform(from *connection, call standin.Call, plan standin.Plan)
 	w := s.w
 	reply := s.model.Perform(call, plan, w.clock().UnixMicro()).Reply
 	w.logf("%s performs %s: %s", s, call.ID, reply)
+	s.maybeSpoil(call.ID)
 	for _, settler := range s.settlers[call.ID] {
 		settler.reply(call.ID, reply)
 	}

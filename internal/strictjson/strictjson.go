@@ -1,0 +1,141 @@
+// Package strictjson reads JSON so that no two parsers could disagree about it.
+//
+// Parsers differ on a name that is given twice, on names that differ only in case,
+// on bytes that are not UTF-8 and on how deep a value may be nested. To pick one
+// reading would be a guess, so each of these is an error here. No error quotes the
+// text, so all of them may be logged.
+package strictjson
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/segmentio/encoding/json"
+)
+
+// maxDepth leaves room for a value to be put inside others, and still be read by
+// parsers that stop at 64 levels.
+const maxDepth = 32
+
+var errNoObject = errors.New("it is not one JSON object")
+
+// Check returns an error unless the text is one valid JSON value, in UTF-8.
+func Check(text []byte) error {
+	// Depth goes first, because the parser that validates is recursive.
+	switch _, depth := scanValue(text); {
+	case depth > maxDepth:
+		return fmt.Errorf("it is nested more than %d deep", maxDepth)
+	case !utf8.Valid(text):
+		return errors.New("it is not UTF-8")
+	case !json.Valid(text):
+		return errors.New("it is not JSON")
+	}
+	return nil
+}
+
+// Members sets values[i] to the text of the object's member names[i], if it has one.
+// It only finds where each value ends, so it can take apart an object whose values
+// would fail Check.
+func Members(object []byte, names []string, values [][]byte) error {
+	rest, isObject := bytes.CutPrefix(trim(object), []byte("{"))
+	if !isObject {
+		return errNoObject
+	}
+	if string(trim(rest)) == "}" {
+		return nil
+	}
+	for {
+		key, after, hasValue := cutValue(rest)
+		if !hasValue || after[0] != ':' {
+			return errNoObject
+		}
+		value, after, closed := cutValue(after[1:])
+		name, isText := Text(key)
+		if !closed || !isText {
+			return errNoObject
+		}
+		for i, wanted := range names {
+			if !bytes.EqualFold(name, []byte(wanted)) {
+				continue
+			}
+			if values[i] != nil || string(name) != wanted {
+				return fmt.Errorf("it has %s twice, or in another case", wanted)
+			}
+			values[i] = value
+		}
+		if string(after) == "}" {
+			return nil
+		}
+		if after[0] != ',' {
+			return errNoObject
+		}
+		rest = after[1:]
+	}
+}
+
+// Text returns the contents of a JSON string, which may point into the value.
+func Text(value []byte) (text []byte, ok bool) {
+	if len(value) < 2 || value[0] != '"' || endOfString(value, 0) != len(value)-1 {
+		return nil, false
+	}
+	if bytes.IndexByte(value, '\\') < 0 {
+		return value[1 : len(value)-1], true
+	}
+	var unescaped string
+	err := json.Unmarshal(value, &unescaped)
+	return []byte(unescaped), err == nil
+}
+
+// cutValue parts a value from the punctuation that follows it, and needs both.
+func cutValue(text []byte) (value, after []byte, ok bool) {
+	end, _ := scanValue(text)
+	value, after = trim(text[:end]), text[end:]
+	return value, after, len(value) > 0 && len(after) > 0
+}
+
+// scanValue returns where the first value ends, and how deep it goes.
+func scanValue(text []byte) (end, deepest int) {
+	for depth := 0; end < len(text); end++ {
+		switch text[end] {
+		case '"':
+			end = endOfString(text, end)
+		case '{', '[':
+			depth++
+			deepest = max(deepest, depth)
+		case '}', ']':
+			if depth--; depth < 0 {
+				return end, deepest
+			}
+		case ',', ':':
+			if depth == 0 {
+				return end, deepest
+			}
+		}
+	}
+	return len(text), deepest
+}
+
+// endOfString returns the index of the quote that closes the one at start. If there
+// is none, the index is past the end of the text.
+func endOfString(text []byte, start int) int {
+	end := start + 1
+	for ; end < len(text) && text[end] != '"'; end++ {
+		if text[end] == '\\' {
+			end++
+		}
+	}
+	return end
+}
+
+func trim(text []byte) []byte {
+	isSpace := func(b byte) bool { return b == ' ' || b == '\n' || b == '\r' || b == '\t' }
+	for len(text) > 0 && isSpace(text[0]) {
+		text = text[1:]
+	}
+	for len(text) > 0 && isSpace(text[len(text)-1]) {
+		text = text[:len(text)-1]
+	}
+	return text
+}
