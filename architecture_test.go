@@ -21,19 +21,20 @@ const internal = "unidose/internal/"
 // pure has each package that must be deterministic, with what it may import
 // beyond pureLibraries.
 var pure = map[string][]string{
-	"fair":      {},
-	"pace":      {},
-	"placement": {"wire"},
-	"prefetch":  {"reflect", "unsafe"},
-	"engine":    {"fair", "placement", "prefetch", "wire"},
-	"pharmacy":  {"engine", "wire"},
-	"replica":   {"engine", "fair", "pace", "placement", "wire"},
-	"shim":      {"pace", "wire"},
+	"fair":       {},
+	"pace":       {},
+	"placement":  {"wire"},
+	"prefetch":   {"reflect", "unsafe"},
+	"engine":     {"fair", "placement", "prefetch", "wire"},
+	"pharmacy":   {"engine", "strictjson", "wire"},
+	"strictjson": {},
+	"replica":    {"engine", "fair", "pace", "placement", "wire"},
+	"shim":       {"pace", "wire"},
 }
 
 // pureLibraries are what any of them may import.
 var pureLibraries = strings.Fields(`
-	bytes cmp encoding/binary errors fmt iter maps math math/bits math/rand/v2 slices sort strconv strings time
+	bytes cmp encoding/binary errors fmt iter maps math math/bits math/rand/v2 slices sort strconv strings time unicode/utf8
 	github.com/cespare/xxhash/v2 github.com/segmentio/encoding/json github.com/tidwall/btree
 	go.etcd.io/raft/v3 go.etcd.io/raft/v3/raftpb go.etcd.io/raft/v3/tracker google.golang.org/protobuf/proto`)
 

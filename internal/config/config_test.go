@@ -23,19 +23,23 @@ replica = [
 [[system]]
 name = "formulary"
 address = "f:1"
+insecure = true
 shim = [{name = "shim-f", data = "data/shim-f"}]
 [[system]]
 name = "cabinet"
 address = "c:1"
+insecure = true
 shim = [{name = "shim-c", data = "data/shim-c"}]
 standin = {name = "standin-c", data = "data/standin-c"}
 [[system]]
 name = "billing"
 address = "b:1"
+insecure = true
 shim = [{name = "shim-b", data = "data/shim-b"}]
 [[system]]
 name = "register"
 address = "r:1"
+insecure = true
 shim = [{name = "shim-r", data = "data/shim-r"}]
 `
 
@@ -122,6 +126,8 @@ func TestBadSettingsAreRefusedByName(t *testing.T) {
 		"shim shim-f: data":               swap("data/shim-f", "data/a1/shim"),
 		"the configuration file":          swap("data/a2", "."),
 		"system billing: is missing":      swap(`"billing"`, `"ledger"`),
+		"f:1 is not on loopback":          swap("insecure = true", ""),
+		"can't have both":                 swap("insecure = true", "insecure = true\ntls = {}"),
 		"needs at least one shim":         swap(`shim = [{name = "shim-r"`, "#"),
 		"max_latency":                     swap("standin = {", "standin = {max_latency = '1ms', "),
 		"slow_share":                      swap("standin = {", "standin = {slow_share = nan, "),

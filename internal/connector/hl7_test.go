@@ -60,3 +60,33 @@ func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
 		t.Errorf("sent again: %q", frame)
 	}
 }
+
+func TestABadACKIsBlamedOnItsCallAndDoesNotEndTheConnection(t *testing.T) {
+	listener := listenAnywhere(t)
+	connection := connect(t, config.System{Protocol: config.ProtocolMLLP, Address: listener.Addr().String()}, time.Minute)
+	system, err := listener.Accept()
+	must(t, err)
+	defer system.Close()
+
+	const performed = "MSH|^~\\&|\rMSA|AA|CONTROL\rZCL|c|PERFORMED\rOBX|1|ST|ref||"
+	reader := mllp.NewReader(system, wire.MaxReplyBytes)
+	for _, c := range []struct{ ack, want string }{
+		{performed + tooLong, "performed [c]"},
+		{performed + "\xff", "performed [c]"},
+		{performed + "r\rOBX|2|ST|ref||twice", "performed [c]"},
+		{performed + pastKeeping, "endless [c]"},
+		{"no header\rMSA|AA|CONTROL", "garbled [c]"},
+		{"garbage", "garbled []"},
+		{"MSH|^~\\&|\rMSA|AA|CONTROL\rZCL|c|VOID", "garbled [c]"},
+		{"MSH|^~\\&|\rMSA|AE|CONTROL", "no answer [c]"},
+		{performed + "r", `c {"ref":"r"}`},
+	} {
+		connection.Send([]*wire.Vote{callVote("c")})
+		frame, err := reader.Next()
+		must(t, err)
+		message, err := er7.Parse(frame)
+		must(t, err)
+		go system.Write(mllp.Append(nil, []byte(strings.Replace(c.ack, "CONTROL", message.Header().Field(10), 1))))
+		wantReceived(t, connection, c.want)
+	}
+}

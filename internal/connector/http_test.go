@@ -52,7 +52,7 @@ func drain(t *testing.T, connection Connection) {
 	for {
 		if reply, err := connection.Receive(); err == nil {
 			t.Errorf("got %v", reply)
-		} else if !errors.Is(err, ErrWorn) {
+		} else if !errors.Is(err, ErrWorn) && !isBad(err) {
 			return
 		}
 	}
@@ -108,6 +108,36 @@ func TestOnlyASuccessThatNamesTheCallIsAReply(t *testing.T) {
 			t.Errorf("%v gave %v after %d requests", c, got, system.others.Load())
 		}
 	}
+}
+
+func TestABadResponseIsBlamedOnItsCallAndKeepsItsSocket(t *testing.T) {
+	for body, want := range map[string]string{
+		`{"reply":{"ref":"` + tooLong + `"},"call":"c"}`: "performed [c]",
+		`{"reply":{"ref":"` + tooLong + `"},"call":"d"}`: "garbled [c]",
+		`{"call":"c","void":true}`:                       "garbled [c]",
+		`<html>`:                                         "garbled [c]",
+	} {
+		system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) })
+		connection := system.connect(t, 1, time.Minute)
+		connection.Send([]*wire.Vote{callVote("c"), callVote("good")})
+		wantReceived(t, connection, want, "good {}")
+	}
+}
+
+func TestAnErrorStatusIsNoAnswerAndAnEndlessBodyIsGivenUp(t *testing.T) {
+	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	connection := system.connect(t, 1, time.Minute)
+	connection.Send([]*wire.Vote{callVote("c")})
+	wantReceived(t, connection, "no answer [c]")
+
+	system = startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) {
+		for err := error(nil); err == nil; {
+			_, err = fmt.Fprint(w, tooLong)
+		}
+	})
+	connection = system.connect(t, 1, time.Minute)
+	connection.Send([]*wire.Vote{callVote("c")})
+	wantReceived(t, connection, "endless [c]")
 }
 
 func TestAnOverdueCallWearsTheConnectionAndStillGetsItsReply(t *testing.T) {

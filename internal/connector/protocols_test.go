@@ -3,6 +3,7 @@ package connector
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -47,11 +48,20 @@ func callVote(id string) *wire.Vote {
 	return &wire.Vote{Call: id, Request: fmt.Appendf(nil, `{"hospital":"h1","order_id":%q,"drug":"d0010"}`, id)}
 }
 
+// nextReply passes over bad replies.
 func nextReply(t *testing.T, connection Connection) *wire.Reply {
 	t.Helper()
-	reply, err := connection.Receive()
-	must(t, err)
-	return reply
+	for {
+		if reply, err := connection.Receive(); !isBad(err) {
+			must(t, err)
+			return reply
+		}
+	}
+}
+
+func isBad(err error) bool {
+	_, bad := errors.AsType[*BadReply](err)
+	return bad
 }
 
 // startFormulary runs a stand-in that asks for a client certificate.

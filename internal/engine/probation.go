@@ -95,7 +95,7 @@ func (e *Engine) mayStake(s *system) bool {
 func (t *Task) stake(by *call) {
 	for i := range t.calls {
 		call := &t.calls[i]
-		if call.Stage != wire.Call_NEEDED {
+		if call != by && call.Stage != wire.Call_NEEDED {
 			continue
 		}
 		h := call.system.Health

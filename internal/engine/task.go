@@ -101,7 +101,7 @@ func (t *Task) mayBind(call *call) bool {
 	// After this call the task can only wait, so don't start what can't be finished.
 	for i := range t.calls {
 		other := &t.calls[i]
-		if other.Stage != wire.Call_NEEDED {
+		if other != call && other.Stage != wire.Call_NEEDED {
 			continue
 		}
 		if !t.reachable(other) {

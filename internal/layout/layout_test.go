@@ -60,7 +60,7 @@ func TestManyCellsKeepToTheirPortsAndRunOnPastZ(t *testing.T) {
 }
 
 func TestOutsideSystemHasOnlyTheAbilitiesNamed(t *testing.T) {
-	outside, err := ParseOutside("cabinet=10.0.0.7:4100,settle")
+	outside, err := ParseOutside("cabinet=10.0.0.7:4100,settle,insecure")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,6 +70,26 @@ func TestOutsideSystemHasOnlyTheAbilitiesNamed(t *testing.T) {
 	}
 	if s, _ := d.System("billing"); !s.Ordered || !s.Settle || s.Standin == nil {
 		t.Errorf("billing is %+v", s)
+	}
+}
+
+func TestASystemThatIsNotOnLoopbackNeedsTLSUnlessItIsCalledInsecure(t *testing.T) {
+	for text, allowed := range map[string]bool{
+		"cabinet=127.0.0.1:4100,ordered,settle": true, "cabinet=localhost:4100": true, "cabinet=[::1]:4100": true,
+		"cabinet=10.0.0.7:4100,tls": true, "cabinet=10.0.0.7:4100,insecure": true,
+		"cabinet=10.0.0.7:4100": false, "cabinet=localhost.example:80,http": false, "cabinet=10.0.0.7:4100,tls,insecure": false,
+	} {
+		outside, err := ParseOutside(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		dir := t.TempDir()
+		if _, err = Init(dir, Options{Outside: []Outside{outside}}); err == nil {
+			_, err = config.Load(dir)
+		}
+		if allowed != (err == nil) || !allowed && !strings.Contains(err.Error(), "insecure") {
+			t.Errorf("%s: %v", text, err)
+		}
 	}
 }
 

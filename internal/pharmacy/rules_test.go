@@ -114,6 +114,9 @@ func TestAReplyThatLacksAFieldIsNotActedOn(t *testing.T) {
 	c.Reply("formulary", "o1", et.Free)
 	for _, vague := range []string{`{}`, `{"released":true}`, `{"released":"no"}`, `{"released":null}`} {
 		c.Reply("cabinet", "o1", vague)
-		c.Want("o1", "pending")
+		c.Want("o1", "in_doubt")
+		if reply := c.Lookup("o1").Replies.Cabinet; reply != nil {
+			t.Fatalf("%s was agreed", reply)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"unidose/internal/engine"
@@ -46,24 +47,25 @@ func (c *cell) checkProbation(e *engine.Engine) {
 		if i == formularyIndex || i == cabinetIndex && !s.spec.Settle {
 			continue
 		}
-		quiet := c.silences[s]
-		if quiet == nil || quiet.replies != s.replies {
-			c.silences[s] = &silence{replies: s.replies, tick: e.Ticks()}
+		onItsWay := slices.ContainsFunc(tasks, func(t task) bool { return s.repliedTo[attemptID(t.Task, i, s)] && t.Calls[i].Binding != nil })
+		if onItsWay {
+			delete(c.silences, s)
 			continue
 		}
-		away, doses := e.Epoch(s.name).Health.Probation, map[string]bool{}
+		if quiet := c.silences[s]; quiet == nil || quiet.replies != s.replies {
+			c.silences[s] = &silence{replies: s.replies, tick: e.Ticks()}
+		}
+		quiet, away, doses := c.silences[s], e.Epoch(s.name).Health.Probation, map[string]bool{}
 		for _, task := range tasks {
 			call, release := task.Calls[i], task.Calls[cabinetIndex]
-			if b := call.Binding; b != nil && s.repliedTo[attemptID(task.Task, i, s)] {
-				delete(c.silences, s)
-			} else if b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {
+			if b := call.Binding; b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {
 				away = true
 			}
 			if unfinished(call) && (release.Stage == wire.Call_BOUND || release.Stage == wire.Call_ANSWERED) {
 				doses[attemptID(task.Task, cabinetIndex, c.w.systems[cabinetIndex])] = true
 			}
 		}
-		if c.silences[s] != nil && (away || quiet.before != nil) {
+		if away || quiet.before != nil {
 			quiet.checkDoses(s, doses)
 		}
 	}
