@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [engine](engine.md) | Rules that read top to bottom and can still be saved |
 | [shim](shim.md) | Never twice, with no record of intent |
 | [trust](trust.md) | Replicas that come back with an old or empty disk |
+| [builds](builds.md) | A changed rule must not rewrite a finished order |
 | [storage](storage.md) | What is written, and when |
 
 | Speed and scale | |

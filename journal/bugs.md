@@ -244,3 +244,15 @@ moved on during one sync, but they do that too when every sync is slow. It now n
 Found by `outsider/run --seed 933680224`, in `flood`: 75 orders failed as `billing_unavailable`, though nothing had touched billing.
 A cell's own outage closes every epoch for a moment, and a third of its room was waiting for billing, so those were shed at once.
 Orders are now shed only when a system has been out of reach for 30 ticks. The engine's test had demanded that it be at once.
+
+## A changed rule rewrote finished orders
+
+Found by restarting all five replicas on a build whose limit was one lower. They replayed the last second of the log under
+the new rule, and a dispensed order read `rejected`. Each entry now names the build that decides it: see [builds](builds.md).
+`TestAChangedRuleRewritesNoFinishedOrder` fails at 8cd06f5, where the new build serves from the replayed log.
+
+## Settings changed with the leader
+
+A leader wrote its own file's settings into the log whenever they differed from the cell's, so one edited file changed the
+cell at some later election, and changed it back at the next. They now change only by `unidose settings --apply`.
+`TestSettingsChangeOnlyByARecordedCommand` fails at 8cd06f5.

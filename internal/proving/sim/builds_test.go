@@ -84,6 +84,27 @@ func TestACellThatIsStoppedCleanlyStartsOnOtherRules(t *testing.T) {
 	}
 }
 
+func TestRulesThatWouldRejectAnOrderWhoseDoseIsOutDoNotStart(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.system("billing").lostReplies = 1
+		o := s.placed(plainDrug)
+		s.await("it has been billed", func() bool { return s.performed("billing", o) == 1 })
+		position := s.cell.leader().core.Engine().LastPosition()
+		s.stopAll()
+
+		stricter := s.newBuild(false)
+		stricter.rejects[o.OrderID] = position
+		s.startAllOn(stricter)
+		for _, r := range s.cell.replicas {
+			s.expect(r.refusedBuild, "%s has started", r)
+		}
+
+		s.system("billing").lostReplies = 0
+		s.startAllOn(s.builds[0])
+		s.awaitDispensed(o)
+	})
+}
+
 func TestAReplicaWithOtherRulesStopsBeforeItAnswersAndKeepsItsDisk(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		upgraded := s.cell.leaderFirst()[1]

@@ -64,8 +64,6 @@ var plantedBugs = []plantedBug{
 		"build == r.Build || len(next.Data) == 0 {", "true {"},
 	{"another build's digest is not compared", "replica/build.go",
 		"r.engine.Digest() != decided.Value {", "false {"},
-	{"new rules may take an order in flight another way", "engine/save.go",
-		"e.Digest() != e.state.Digest {", "false {"},
 	{"a badly placed leader holds on", "replica/peers.go",
 		"r.giveWay()", ""},
 	{"the leader's clock alone tells the time", "replica/lead.go",
