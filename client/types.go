@@ -50,6 +50,8 @@ type Record struct {
 	State      State     `json:"state"`
 	Reason     string    `json:"reason,omitempty"`
 	DailyTotal int       `json:"daily_total,omitempty"`
+	// PlacedBy is the name of the token that first sent the order.
+	PlacedBy string `json:"placed_by,omitempty"`
 	// Replies holds each outside system's reply, as the system gave it.
 	Replies map[string]json.RawMessage `json:"replies"`
 	// Resolutions holds what people said of this order's calls in doubt.

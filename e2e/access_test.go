@@ -56,6 +56,7 @@ var rules = map[string]rule{
 	"GET /v1/acts":                     {everyHospital, access.Admin, false},
 	"GET /v1/keys":                     {everyHospital, access.Admin, false},
 	"POST /v1/acts":                    {everyHospital, access.Admin, false},
+	"GET /v1/tokens":                   {everyHospital, access.Admin, false},
 	"POST /v1/vouch":                   {everyHospital, access.Admin, false},
 	"GET /v1/moves/{hospital}":         {everyHospital, access.Admin, false},
 	"PUT /v1/moves/{hospital}":         {everyHospital, access.Admin, false},
@@ -130,7 +131,8 @@ func trustIssuer(t *testing.T, d *config.Deployment, hospital string) (sign func
 func issueEveryKindOfToken(t *testing.T, d *config.Deployment) []holder {
 	revoked, err := access.Issue(d.Dir, "revoked", []string{"*"}, access.AllRoles())
 	must(t, err)
-	must(t, access.Revoke(d.Dir, "revoked"))
+	_, err = access.Record(d.Dir, nil, access.Revocation("revoked"))
+	must(t, err)
 	holders := []holder{{what: "no token"}, {what: "a guess", token: "guess"}, {what: "a revoked token", token: revoked}}
 	for _, hospital := range []string{"h900", "h901", "*"} {
 		sign := trustIssuer(t, d, hospital)

@@ -58,9 +58,9 @@ func completeArgument(cmd *cobra.Command, args []string, _ string) (names []stri
 	case name == "move" && len(args) == 2:
 		names = cellNames(args)
 	case name == "revoke" && len(args) == 1:
-		entries, _ := access.List(args[0]) // With no list there is nothing to offer.
-		for _, entry := range entries {
-			names = append(names, entry.Name)
+		tokens, _ := access.List(args[0]) // With no list there is nothing to offer.
+		for _, token := range tokens.GetTokens() {
+			names = append(names, token.Name)
 		}
 	case len(args) == 1:
 		names = nodeNames(args, config.Role(name)) // A role is also the command that runs it.

@@ -11,6 +11,7 @@ import (
 	"unidose/client"
 	"unidose/internal/config"
 	"unidose/internal/mover"
+	"unidose/internal/operator"
 )
 
 func newMoveCommand() *cobra.Command {
@@ -42,6 +43,11 @@ hospital where it was. A hospital with a call in doubt does not move.`,
 		}
 		if *undo {
 			return m.Undo(ctx, cmd.Flags().Arg(2))
+		}
+		// The hospital's senders must find their tokens in the new cell, and its revocations.
+		// A cell that this misses is one that the move will find down too, or does not need.
+		if _, err := (operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: tokenPatience}).Merge(ctx); err != nil {
+			return err
 		}
 		return m.Move(ctx, cmd.Flags().Arg(2))
 	})

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"unidose/internal/wire"
 )
 
 func succeed(t testing.TB, err error) {
@@ -26,14 +28,14 @@ func TestFirstTokenAllowsEverythingAndReplicasHoldOnlyItsDigest(t *testing.T) {
 	keeper, err := Load(dir)
 	succeed(t, err)
 
-	grant, ok := keeper.Check(token)
+	grant, err := keeper.Check(token)
 	for _, role := range AllRoles() {
-		if !ok || !grant.Has(role) || !grant.Covers("anywhere") {
+		if err != nil || !grant.Has(role) || !grant.Covers("anywhere") {
 			t.Errorf("%+v does not allow %s anywhere", grant, role)
 		}
 	}
 	for _, wrong := range []string{"", token + "x", hexDigest(token)} {
-		if grant, ok := keeper.Check(wrong); ok || grant.Covers("h1") || grant.Has(Reading) {
+		if grant, err := keeper.Check(wrong); err != ErrUnauthorized || grant.Covers("h1") || grant.Has(Reading) {
 			t.Errorf("%q was accepted", wrong)
 		}
 	}
@@ -58,7 +60,7 @@ func TestIssuedTokenAllowsOnlyWhatItNames(t *testing.T) {
 		t.Errorf("got %+v, want reading at h1 and h2", grant)
 	}
 	first, _ := Token(dir)
-	if _, ok := keeper.Check(first); !ok {
+	if !accepts(keeper, first) {
 		t.Error("issuing a token lost the first one")
 	}
 }
@@ -67,12 +69,12 @@ var goodEntry = fmt.Sprintf("[[token]]\nname = 'n'\nsha256 = %q\nhospitals = ['h
 
 func TestBadEntriesAreRefusedByName(t *testing.T) {
 	for want, text := range map[string]string{
-		"unknown setting token.expires": goodEntry + "expires = 1",
-		`"root" is not one of`:          strings.Replace(goodEntry, "admin", "root", 1),
-		"hospitals is empty":            strings.Replace(goodEntry, "'h1'", "", 1),
-		"hex digits":                    strings.Replace(goodEntry, hexDigest("t"), "t", 1),
-		"empty token":                   strings.Replace(goodEntry, hexDigest("t"), hexDigest(""), 1),
-		"already in use":                goodEntry + strings.Replace(goodEntry, "'n'", "'m'", 1),
+		"unknown setting token.lapses": goodEntry + "lapses = 1",
+		`"root" is not one of`:         strings.Replace(goodEntry, "admin", "root", 1),
+		"hospitals is empty":           strings.Replace(goodEntry, "'h1'", "", 1),
+		"hex digits":                   strings.Replace(goodEntry, hexDigest("t"), "t", 1),
+		"empty token":                  strings.Replace(goodEntry, hexDigest("t"), hexDigest(""), 1),
+		"already in use":               goodEntry + strings.Replace(goodEntry, "'n'", "'m'", 1),
 	} {
 		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got the error %v, want one that says %q", err, want)
@@ -83,8 +85,8 @@ func TestBadEntriesAreRefusedByName(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(goodEntry))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		entries, err := parse(text)
-		for _, e := range entries {
+		tokens, err := parse(text)
+		for _, e := range Entries(&wire.Tokens{Tokens: tokens}) {
 			if err == nil && (len(e.SHA256) != 64 || e.SHA256 == hexDigest("")) {
 				t.Errorf("accepted %+v", e)
 			}
@@ -102,10 +104,10 @@ func TestRunningKeeperFollowsIssueAndRevoke(t *testing.T) {
 	token := must(Issue(dir, "ward", []string{"h1"}, []Role{Reading}))
 	eventually(t, "the new token is accepted", func() bool { return accepts(keeper, token) })
 	t.Setenv("SUDO_USER", "ben")
-	succeed(t, Revoke(dir, "ward"))
+	succeed(t, revoke(dir, "ward"))
 	eventually(t, "the revoked token is refused", func() bool { return !accepts(keeper, token) })
 
-	if ward := must(List(dir))[1]; !strings.HasPrefix(ward.Issued.By, "asha@") || !strings.HasPrefix(ward.Revoked.By, "ben@") {
+	if ward := Entries(must(List(dir)))[1]; !strings.HasPrefix(ward.Issued.By, "asha@") || !strings.HasPrefix(ward.Revoked.By, "ben@") {
 		t.Errorf("got %+v and %+v, want who issued and who revoked", ward.Issued, ward.Revoked)
 	}
 	if _, err := Issue(dir, "ward", []string{"h1"}, []Role{Reading}); err == nil {
@@ -117,7 +119,7 @@ func TestChangesMadeSideBySideAreAllKept(t *testing.T) {
 	dir := t.TempDir()
 	succeed(t, Init(dir))
 	var changes errgroup.Group
-	changes.Go(func() error { return Revoke(dir, "operator") })
+	changes.Go(func() error { return revoke(dir, "operator") })
 	for i := range 8 {
 		changes.Go(func() error {
 			_, err := Issue(dir, fmt.Sprint("ward", i), []string{"h1"}, []Role{Reading})
@@ -125,7 +127,7 @@ func TestChangesMadeSideBySideAreAllKept(t *testing.T) {
 		})
 	}
 	succeed(t, changes.Wait())
-	if entries := must(List(dir)); len(entries) != 9 || entries[0].Revoked == nil {
+	if entries := Entries(must(List(dir))); len(entries) != 9 || entries[0].Revoked == nil {
 		t.Errorf("got %+v, want eight more tokens, and the first revoked", entries)
 	}
 }
@@ -141,9 +143,16 @@ func TestBrokenFileLeavesTheLastGoodOneInForce(t *testing.T) {
 }
 
 func accepts(keeper *Keeper, token string) bool {
-	_, ok := keeper.Check(token)
-	return ok
+	_, err := keeper.Check(token)
+	return err == nil
 }
+
+func revoke(dir, name string) error {
+	_, err := Record(dir, nil, Revocation(name))
+	return err
+}
+
+func hexDigest(token string) string { return fmt.Sprintf("%x", digestOf(token)) }
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()

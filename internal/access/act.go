@@ -6,6 +6,8 @@ import (
 	"os/user"
 	"strconv"
 	"time"
+
+	"unidose/internal/wire"
 )
 
 // Act says who changed a deployment's files, and when.
@@ -22,4 +24,15 @@ func ActNow() Act {
 	}
 	host, _ := os.Hostname()
 	return Act{By: cmp.Or(os.Getenv("SUDO_USER"), name) + "@" + host, At: time.Now().UTC().Truncate(time.Second)}
+}
+
+func (a *Act) signoff() *wire.Signoff {
+	if a == nil {
+		return nil
+	}
+	return &wire.Signoff{By: a.By, AtMs: a.At.UnixMilli()}
+}
+
+func actOf(signoff *wire.Signoff) Act {
+	return Act{By: signoff.GetBy(), At: time.UnixMilli(signoff.GetAtMs()).UTC()}
 }

@@ -1,7 +1,7 @@
-// Package access decides what a client's bearer token allows. A token is one of
-// ours, of which replicas hold only a SHA-256 digest in DIR/tokens.toml, or a JWT
-// from a hospital's identity provider. Nothing on a replica's machine can place
-// an order.
+// Package access decides what a client's token allows. A token is a secret of ours or
+// an HL7 sender's certificate, of which a cell's log holds only a SHA-256 digest, or a
+// JWT from a hospital's identity provider. Nothing that a replica stores can be shown
+// as a token.
 package access
 
 import (

@@ -1,26 +1,38 @@
 package access
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
-	"log/slog"
-	"os"
+	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"unidose/internal/config"
-	"unidose/internal/sleep"
+	"unidose/internal/wire"
 )
 
-// TakesEffect is how long a running replica may take to follow a change to a file.
-const TakesEffect = time.Second
+// These are the ways that a check can fail.
+var (
+	ErrUnauthorized = errors.New("the token is not valid")
+	// ErrUnsure is not final. The token may be newer than what this replica has applied.
+	ErrUnsure = errors.New("this replica cannot tell just now whether the token is valid; send it again, to any replica")
+)
 
-const watchInterval = TakesEffect / 2
+// Log is a replica's copy of its cell's log.
+type Log interface {
+	// Tokens returns the tokens so far. It must not wait, and must return the same
+	// list until there is a change.
+	Tokens() *wire.Tokens
+	// NowMS returns the cell's time, or zero if the replica is out of touch.
+	NowMS() int64
+	// CatchUp reports whether Tokens now has every change made before the call.
+	CatchUp() bool
+	// Offer tries once to add tokens and revocations to the log.
+	Offer(ctx context.Context, news *wire.Tokens) error
+}
 
 type digest = [sha256.Size]byte
 
@@ -29,22 +41,38 @@ func digestOf(token string) digest {
 	return sha256.Sum256(unsafe.Slice(unsafe.StringData(token), len(token)))
 }
 
-func hexDigest(token string) string {
-	sum := digestOf(token)
-	return hex.EncodeToString(sum[:])
-}
-
 // Keeper checks tokens. It is safe for concurrent use.
+//
+// It goes by the log's tokens merged with those of tokens.toml. The file is how a
+// cell gets its first token, and how a replica with no log still knows its operator.
 type Keeper struct {
-	dir    string
-	tokens atomic.Pointer[tokenSet]
-	jwts   *jwtChecker
+	dir  string
+	log  Log
+	jwts *jwtChecker
+
+	file     atomic.Pointer[tokensFile]
+	index    atomic.Pointer[index]
+	indexing sync.Mutex
+	catchUps catchUps
 }
 
-// A tokenSet is one reading of tokens.toml.
-type tokenSet struct {
-	text   []byte
-	grants map[digest]Grant
+// An index finds a token by its digest, among those of one log and one file.
+type index struct {
+	log     *wire.Tokens
+	file    *tokensFile
+	holders map[credential]holder
+}
+
+// A credential keeps certificates apart from secrets. A certificate is public, so its
+// bytes must not pass as a bearer token.
+type credential struct {
+	digest      digest
+	certificate bool
+}
+
+type holder struct {
+	token *wire.Token
+	grant Grant
 }
 
 // Load reads the tokens of the deployment in dir, and those of the issuers' keys
@@ -55,81 +83,94 @@ func Load(dir string, issuers ...config.Issuer) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{dir: dir, jwts: jwts}
+	k := &Keeper{dir: dir, jwts: jwts, log: noLog{}}
 	if err := k.reload(); err != nil {
 		return nil, err
 	}
 	return k, nil
 }
 
-// Check returns the grant of a token, given without the "Bearer " before it. It
-// allocates nothing for a token that it has accepted before.
-func (k *Keeper) Check(bearer string) (Grant, bool) {
+// Follow gives the keeper its replica's log. It must come before any other method.
+func (k *Keeper) Follow(log Log) { k.log = log }
+
+// noLog is what a keeper follows until it has a replica.
+type noLog struct{}
+
+func (noLog) Tokens() *wire.Tokens                      { return nil }
+func (noLog) NowMS() int64                              { return time.Now().UnixMilli() }
+func (noLog) CatchUp() bool                             { return true }
+func (noLog) Offer(context.Context, *wire.Tokens) error { return nil }
+
+// Check returns the grant of a token, given without the "Bearer " before it. For a
+// token that it has accepted before it allocates nothing, and never waits. A token that
+// is revoked or has expired gets a grant with its name, which allows nothing.
+func (k *Keeper) Check(bearer string) (Grant, error) {
 	// The look-up's timing can leak only a digest, which leads to no token.
 	sum := digestOf(bearer)
-	if grant, ok := k.tokens.Load().grants[sum]; ok {
-		return grant, true
+	if holder, known := k.holders()[credential{digest: sum}]; known {
+		return k.judge(holder)
 	}
-	return k.jwts.check(bearer, sum, time.Now())
+	if strings.HasPrefix(bearer, secretPrefix) {
+		return k.checkNew(credential{digest: sum})
+	}
+	if grant, ok := k.jwts.check(bearer, sum, time.Now()); ok {
+		return grant, nil
+	}
+	return Grant{}, ErrUnauthorized
 }
 
-// Watch follows changes to the tokens and to the issuers' keys until ctx ends.
-// Whatever cannot be read is logged, and the last good reading stays in force.
-func (k *Keeper) Watch(ctx context.Context) {
-	var watchers sync.WaitGroup
-	for _, issuer := range k.jwts.issuers {
-		watchers.Go(func() {
-			poll(ctx, "the keys of issuer "+issuer.Name, func() error { return issuer.keys.refreshIfDue(ctx) })
-		})
+// CheckCertificate is Check for a client that has proved that it holds the certificate's key.
+func (k *Keeper) CheckCertificate(der []byte) (Grant, error) {
+	shown := credential{sha256.Sum256(der), true}
+	if holder, known := k.holders()[shown]; known {
+		return k.judge(holder)
 	}
-	poll(ctx, "the tokens", k.reload)
-	watchers.Wait()
+	return k.checkNew(shown)
 }
 
-// poll logs an error once, however long it lasts.
-func poll(ctx context.Context, what string, read func() error) {
-	var logged string
-	for ctx.Err() == nil {
-		if err := read(); err == nil {
-			logged = ""
-		} else if err.Error() != logged && ctx.Err() == nil {
-			logged = err.Error()
-			slog.Error("cannot read "+what+", so nothing has changed", "error", err)
-		}
-		sleep.For(ctx, watchInterval)
+// checkNew is for what may have been issued a moment ago. A refusal is final, so the
+// replica first makes sure that it has missed nothing.
+func (k *Keeper) checkNew(shown credential) (Grant, error) {
+	caughtUp := k.catchUps.await(k.log)
+	if holder, known := k.holders()[shown]; known {
+		return k.judge(holder)
 	}
+	if !caughtUp {
+		return Grant{}, ErrUnsure
+	}
+	return Grant{}, ErrUnauthorized
 }
 
-func (k *Keeper) reload() error {
-	text, err := os.ReadFile(DigestsFile(k.dir))
-	old := k.tokens.Load()
-	if err != nil || old != nil && bytes.Equal(text, old.text) {
-		return err
-	}
-	entries, err := parse(text)
-	if err != nil {
-		return fmt.Errorf("%s: %w", DigestsFile(k.dir), err)
-	}
-	set := &tokenSet{text: text, grants: map[digest]Grant{}}
-	for _, e := range entries {
-		sum := e.digest()
-		if e.Revoked == nil {
-			set.grants[sum] = Grant{Name: e.Name, hospitals: e.Hospitals, roles: e.Roles}
-		}
-		if old != nil {
-			_, known := old.grants[sum]
-			logChange(e, known)
-		}
-	}
-	k.tokens.Store(set)
-	return nil
-}
-
-func logChange(e Entry, known bool) {
+func (k *Keeper) judge(h holder) (Grant, error) {
+	nowMS := k.log.NowMS()
 	switch {
-	case known && e.Revoked != nil:
-		slog.Warn("a token was revoked", "token", e.Name, "by", e.Revoked.By)
-	case !known && e.Revoked == nil:
-		slog.Warn("a token was issued", "token", e.Name, "hospitals", e.Hospitals, "roles", e.Roles, "by", e.Issued.By)
+	case h.token.Ended(nowMS):
+		return Grant{Name: h.grant.Name}, ErrUnauthorized
+	case nowMS == 0 && h.token.Ended(time.Now().UnixMilli()):
+		return Grant{}, ErrUnsure // One machine's clock may be wrong.
 	}
+	return h.grant, nil
+}
+
+func (k *Keeper) holders() map[credential]holder {
+	if x := k.index.Load(); k.isCurrent(x) {
+		return x.holders
+	}
+	k.indexing.Lock()
+	defer k.indexing.Unlock()
+	if x := k.index.Load(); k.isCurrent(x) {
+		return x.holders
+	}
+	x := &index{k.log.Tokens(), k.file.Load(), map[credential]holder{}}
+	for _, token := range x.log.With(x.file.tokens...).Tokens {
+		if Validate(token) == nil {
+			x.holders[credential{digest(token.Sha256), token.Certificate}] = holder{token, grantOf(token)}
+		}
+	}
+	k.index.Store(x)
+	return x.holders
+}
+
+func (k *Keeper) isCurrent(x *index) bool {
+	return x != nil && x.log == k.log.Tokens() && x.file == k.file.Load()
 }

@@ -3,46 +3,22 @@ package access
 import (
 	"bytes"
 	"crypto/rand"
-	"encoding/hex"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/sys/unix"
-
-	"unidose/internal/durable"
+	"unidose/internal/wire"
 )
 
-const fileHeader = `# The client tokens that replicas accept, written by "unidose token". A running
-# replica follows its own copy, so put every change on every replica's machine.
-# Only a token's digest is kept. A revoked token stays, so that its name, which
-# records may hold, never comes to mean someone else.
-
-`
-
-var digestPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
-
-type file struct {
-	Entries []Entry `toml:"token"`
-}
-
-// Entry is what is kept of one token.
-type Entry struct {
-	Name      string   `toml:"name" json:"name"`
-	SHA256    string   `toml:"sha256" json:"-"`
-	Hospitals []string `toml:"hospitals" json:"hospitals"`
-	Roles     []Role   `toml:"roles" json:"roles"`
-	Issued    Act      `toml:"issued,inline" json:"issued"`
-	Revoked   *Act     `toml:"revoked,inline,omitempty" json:"revoked,omitempty"`
-}
-
-// DigestsFile returns the path of the file that replicas check tokens against.
-func DigestsFile(dir string) string { return filepath.Join(dir, "tokens.toml") }
+const (
+	// secretPrefix begins every token that we make.
+	secretPrefix = "unidose_"
+	// maxNameBytes bounds what every record of the token's orders holds.
+	maxNameBytes = 128
+)
 
 func tokenFile(dir string) string { return filepath.Join(dir, "token") }
 
@@ -65,118 +41,65 @@ func Token(dir string) (string, error) {
 	return strings.TrimSpace(string(text)), err
 }
 
-// Issue makes a token and records its digest under a name never used before. The
-// token itself is returned and kept nowhere.
-func Issue(dir, name string, hospitals []string, roles []Role) (token string, err error) {
-	token = "unidose_" + rand.Text()
-	err = change(dir, func(entries []Entry) ([]Entry, error) {
-		return append(entries, Entry{Name: name, SHA256: hexDigest(token), Hospitals: hospitals, Roles: roles, Issued: ActNow()}), nil
-	})
-	if err != nil {
+// Issue makes a token and records it in dir's tokens.toml alone. Its secret is
+// returned and kept nowhere.
+func Issue(dir, name string, hospitals []string, roles []Role) (secret string, err error) {
+	token, secret := NewToken(name, hospitals, roles)
+	if _, err := Record(dir, nil, token); err != nil {
 		return "", err
 	}
-	return token, nil
+	return secret, nil
 }
 
-// Revoke ends the named token for good.
-func Revoke(dir, name string) error {
-	return change(dir, func(entries []Entry) ([]Entry, error) {
-		i := slices.IndexFunc(entries, func(e Entry) bool { return e.Name == name })
-		if i < 0 {
-			return nil, fmt.Errorf("there is no token named %q", name)
-		}
-		if entries[i].Revoked == nil {
-			entries[i].Revoked = new(ActNow())
-		}
-		return entries, nil
-	})
+// NewToken returns what a cell keeps of a new token, and the secret that its holder keeps.
+func NewToken(name string, hospitals []string, roles []Role) (token *wire.Token, secret string) {
+	secret = secretPrefix + rand.Text()
+	sum := digestOf(secret)
+	return Entry{Name: name, Hospitals: hospitals, Roles: roles, Issued: ActNow()}.token(sum[:]), secret
 }
 
-// List returns every token that was ever issued, oldest first.
-func List(dir string) ([]Entry, error) {
-	text, err := os.ReadFile(DigestsFile(dir))
-	if err != nil {
-		return nil, err
-	}
-	entries, err := parse(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", DigestsFile(dir), err)
-	}
-	return entries, nil
+// Revocation returns the change that ends the named token for good.
+func Revocation(name string) *wire.Token {
+	return &wire.Token{Name: name, Revoked: new(ActNow()).signoff()}
 }
 
-// change waits for a lock, or else an issue could undo the revocation beside it.
-func change(dir string, edit func([]Entry) ([]Entry, error)) error {
-	lock, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
-		return err
-	}
-	entries, err := List(dir)
-	if err != nil {
-		return err
-	}
-	if entries, err = edit(entries); err != nil {
-		return err
-	}
-	if err := validate(entries); err != nil {
-		return err
-	}
-	text, err := toml.Marshal(file{entries})
-	if err != nil {
-		return err
-	}
-	return durable.Replace(DigestsFile(dir), strings.NewReader(fileHeader+string(text)))
-}
-
-func parse(text []byte) ([]Entry, error) {
-	var f file
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return nil, fmt.Errorf("unknown setting %s", strings.Join(unknown.Errors[0].Key(), "."))
+// Validate returns an error unless the token is one that a cell may keep.
+func Validate(token *wire.Token) (err error) {
+	empty := digestOf("")
+	switch {
+	case token.Name == "" || len(token.Name) > maxNameBytes:
+		err = fmt.Errorf("name is required, and may be %d bytes long", maxNameBytes)
+	case strings.Contains(token.Name, ":"):
+		err = errors.New("a name with a colon would pass for the subject of a JWT")
+	case len(token.Sha256) != sha256.Size:
+		err = errors.New("sha256 must be 64 hex digits")
+	case bytes.Equal(token.Sha256, empty[:]):
+		err = errors.New("sha256 is that of an empty token, which would let anyone in")
+	case len(token.Hospitals) == 0:
+		err = errors.New("hospitals is empty")
+	case len(token.Roles) == 0:
+		err = errors.New("roles is empty")
+	default:
+		err = checkRoles(grantOf(token).roles)
 	}
 	if err != nil {
-		return nil, err
-	}
-	return f.Entries, validate(f.Entries)
-}
-
-func validate(entries []Entry) error {
-	names, digests := map[string]bool{}, map[string]bool{}
-	for _, e := range entries {
-		if err := e.validate(); err != nil {
-			return fmt.Errorf("token %q: %w", e.Name, err)
-		}
-		if names[e.Name] || digests[e.SHA256] {
-			return fmt.Errorf("token %q: its name or sha256 is already in use", e.Name)
-		}
-		names[e.Name], digests[e.SHA256] = true, true
+		return fmt.Errorf("token %q: %w", token.Name, err)
 	}
 	return nil
 }
 
-func (e Entry) validate() error {
-	switch {
-	case e.Name == "":
-		return errors.New("name is missing")
-	case strings.Contains(e.Name, ":"):
-		return errors.New("a name with a colon would pass for the subject of a JWT")
-	case !digestPattern.MatchString(e.SHA256):
-		return errors.New("sha256 must be 64 lower-case hex digits")
-	case e.SHA256 == hexDigest(""):
-		return errors.New("sha256 is that of an empty token, which would let anyone in")
-	case len(e.Hospitals) == 0:
-		return errors.New("hospitals is empty")
-	case len(e.Roles) == 0:
-		return errors.New("roles is empty")
+// CheckIssue returns an error unless the token can join the others.
+func CheckIssue(others *wire.Tokens, token *wire.Token) error {
+	if others.Clashes(token) {
+		return fmt.Errorf("token %q: its name or sha256 is already in use", token.Name)
 	}
-	return checkRoles(e.Roles)
+	return Validate(token)
 }
 
-func (e Entry) digest() digest {
-	sum, _ := hex.DecodeString(e.SHA256) // validated
-	return digest(sum)
+func grantOf(token *wire.Token) Grant {
+	grant := Grant{Name: token.Name, hospitals: token.Hospitals}
+	for _, role := range token.Roles {
+		grant.roles = append(grant.roles, Role(role))
+	}
+	return grant
 }

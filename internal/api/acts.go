@@ -53,3 +53,11 @@ func (a *api) getSettings(w http.ResponseWriter, r *http.Request, grant access.G
 	}
 	return writeMessage(w, settings)
 }
+
+func (a *api) listTokens(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	tokens, err := a.desk.Tokens(r.Context(), grant)
+	if err != nil {
+		return err
+	}
+	return writeMessage(w, tokens)
+}

@@ -16,7 +16,7 @@ import (
 type Node interface {
 	httpdoor.Node
 	Status() (status replica.Status, inFlight, inDoubt int)
-	Vouch() error
+	Vouch(by string) error
 	Holdings() *wire.Holdings
 }
 
@@ -25,12 +25,12 @@ type api struct {
 	cell   string
 	node   Node
 	desk   desk.Desk
-	keeper *access.Keeper
+	guard  httpdoor.Guard
 }
 
 // New returns the API of one replica of the named cell.
 func New(cell string, member config.Replica, node Node, keeper *access.Keeper) http.Handler {
-	a := &api{member: member, cell: cell, node: node, desk: desk.Desk{Replica: node}, keeper: keeper}
+	a := &api{member: member, cell: cell, node: node, desk: desk.Desk{Replica: node}, guard: httpdoor.Guard{Keeper: keeper}}
 	const order = "/v1/hospitals/{hospital}/orders/{order_id}"
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /openapi.yaml", serveOpenAPI)
@@ -47,6 +47,7 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 		"/v1/placement":                {http.MethodGet: a.getPlacement},
 		"/v1/settings":                 {http.MethodGet: a.getSettings},
 		"/v1/status":                   {http.MethodGet: a.getStatus},
+		"/v1/tokens":                   {http.MethodGet: a.listTokens},
 		"/v1/vouch":                    {http.MethodPost: a.vouch},
 		"/":                            nil,
 	} {
@@ -59,23 +60,21 @@ type methods map[string]httpdoor.Handler
 
 func (a *api) route(methods methods) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		grant, known := httpdoor.Authenticate(w, r, a.keeper)
-		var err error
-		switch handle := methods[r.Method]; {
-		case !known:
-			err = errUnauthorized
-		case methods == nil:
-			err = errNoRoute
-		case handle == nil:
-			for method := range methods {
-				w.Header().Add("Allow", method)
-			}
-			err = errMethod
-		default:
-			err = handle(w, r, grant)
-		}
-		if err != nil {
+		if err := a.guard.Serve(w, r, methods.serve); err != nil {
 			writeError(w, a.redirect(w, r, err))
 		}
 	}
+}
+
+func (m methods) serve(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if handle := m[r.Method]; handle != nil {
+		return handle(w, r, grant)
+	}
+	if m == nil {
+		return errNoRoute
+	}
+	for method := range m {
+		w.Header().Add("Allow", method)
+	}
+	return errMethod
 }

@@ -238,6 +238,20 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
 
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List every token that this cell has known, with its digest
+      description: "Role: admin, of every hospital. The act `mergeTokens` issues and revokes them."
+      responses:
+        "200":
+          description: The protobuf JSON of the Tokens, of internal/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/vouch:
     post:
       operationId: vouch
@@ -396,6 +410,7 @@ components:
           description: |
             If rejected: not_on_formulary, interaction, dose_limit or out_of_stock.
             If failed: SYSTEM_unavailable, blocked or deadline.
+        placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
         daily_total: {type: integer, description: The quantity and the patient's recent doses of this drug.}
         replies:
           type: object

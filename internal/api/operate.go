@@ -60,9 +60,11 @@ func (a *api) vouch(w http.ResponseWriter, _ *http.Request, grant access.Grant) 
 	if !grant.Operates() {
 		return desk.ErrForbidden
 	}
-	err := a.node.Vouch()
+	err := a.node.Vouch(grant.Name)
 	if lost, ok := errors.AsType[*replica.LostDiskError](err); ok {
 		return &problem{Status: http.StatusConflict, Detail: lost.Error()}
+	} else if errors.Is(err, access.ErrUnauthorized) {
+		return err
 	} else if err != nil {
 		return desk.ErrUnavailable
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 
+	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
@@ -35,6 +36,7 @@ var (
 var statuses = map[error]int{
 	httpdoor.ErrCutShort: http.StatusBadRequest,
 	httpdoor.ErrTooLarge: http.StatusRequestEntityTooLarge,
+	access.ErrUnsure:     http.StatusServiceUnavailable,
 	desk.ErrForbidden:    http.StatusForbidden,
 	desk.ErrNotFound:     http.StatusNotFound,
 	desk.ErrNotInDoubt:   http.StatusConflict,
@@ -47,6 +49,9 @@ var statuses = map[error]int{
 }
 
 func explain(err error) problem {
+	if errors.Is(err, access.ErrUnauthorized) {
+		return *errUnauthorized
+	}
 	if p, ok := errors.AsType[*problem](err); ok {
 		return *p
 	}

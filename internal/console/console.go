@@ -31,14 +31,14 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 var embedded embed.FS
 
 type console struct {
-	desk   desk.Desk
-	watch  *vitals.Watch[vitals.Vitals]
-	keeper *access.Keeper
+	desk  desk.Desk
+	watch *vitals.Watch[vitals.Vitals]
+	guard httpdoor.Guard
 }
 
 // New returns the handler of everything under Path.
 func New(desk desk.Desk, watch *vitals.Watch[vitals.Vitals], keeper *access.Keeper) http.Handler {
-	c := console{desk, watch, keeper}
+	c := console{desk, watch, httpdoor.Guard{Keeper: keeper}}
 	static, _ := fs.Sub(embedded, "static") // The name is a valid one.
 	mux := http.NewServeMux()
 	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(static)))
@@ -71,15 +71,13 @@ func (c console) order(r *http.Request, grant access.Grant) (any, error) {
 	}{record, timeline}, err
 }
 
-var errUnauthorized = errors.New("the token is not valid")
-
 func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var body any
-		err := errUnauthorized
-		if grant, known := httpdoor.Authenticate(w, r, c.keeper); known {
+		err := c.guard.Serve(w, r, func(_ http.ResponseWriter, r *http.Request, grant access.Grant) (err error) {
 			body, err = read(r, grant)
-		}
+			return err
+		})
 		w.Header().Set("Content-Type", "application/json")
 		if err != nil {
 			w.WriteHeader(status(err))
@@ -93,7 +91,7 @@ func status(err error) int {
 	_, malformed := errors.AsType[*pharmacy.FieldError](err)
 	_, elsewhere := errors.AsType[*desk.ElsewhereError](err)
 	switch {
-	case errors.Is(err, errUnauthorized):
+	case errors.Is(err, access.ErrUnauthorized):
 		return http.StatusUnauthorized
 	case errors.Is(err, desk.ErrForbidden):
 		return http.StatusForbidden

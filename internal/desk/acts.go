@@ -34,6 +34,11 @@ func (d Desk) Act(ctx context.Context, grant access.Grant, act *wire.Act) error 
 	if err := checkWhy(act.Why); err != nil {
 		return err
 	}
+	for _, token := range act.GetMergeTokens().GetTokens() {
+		if err := access.Validate(token); err != nil {
+			return &pharmacy.FieldError{Field: "mergeTokens", Problem: "has a bad " + err.Error()}
+		}
+	}
 	act.By = grant.Name
 	command := &wire.Command{Kind: &wire.Command_Act{Act: act}}
 	return refusal(d.Replica.Do(ctx, &replica.Request{Group: operating, Command: command}, DefaultWait))
@@ -77,12 +82,21 @@ func (d Desk) Settings(ctx context.Context, grant access.Grant) (*wire.Settings,
 	return settings, nil
 }
 
+// Tokens returns every token that the cell has known.
+func (d Desk) Tokens(ctx context.Context, grant access.Grant) (*wire.Tokens, error) {
+	var tokens *wire.Tokens
+	if err := d.inspect(ctx, grant, func(e *engine.Engine) { tokens = e.Tokens() }); err != nil {
+		return nil, err
+	}
+	return tokens, nil
+}
+
 // inspect is an operator's read of the cell itself. It works while the cell is halted.
 func (d Desk) inspect(ctx context.Context, grant access.Grant, read func(*engine.Engine)) error {
 	if !grant.Operates() {
 		return ErrForbidden
 	}
-	return refusal(d.Replica.Do(ctx, &replica.Request{Group: operating, Read: func(e *engine.Engine, _ uint64) bool {
+	return refusal(d.Replica.Do(ctx, &replica.Request{Group: operating, By: grant.Name, Read: func(e *engine.Engine, _ uint64) bool {
 		read(e)
 		return true
 	}}, DefaultWait))

@@ -15,7 +15,7 @@ import (
 )
 
 // Besides these, a method may return a *pharmacy.FieldError, an *ElsewhereError, a
-// *HaltedError or a *DeclinedError.
+// *HaltedError, a *DeclinedError, or access.ErrUnauthorized for a token that has just ended.
 var (
 	ErrForbidden   = errors.New("this token does not allow that")
 	ErrNotFound    = errors.New("there is no such order")
@@ -61,6 +61,7 @@ func (d Desk) Place(ctx context.Context, grant access.Grant, order pharmacy.Orde
 	if err != nil {
 		return nil, err
 	}
+	admit.By = grant.Name
 	command := &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}
 	answer := hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		return d.Replica.Do(ctx, &replica.Request{Group: order.Hospital, Command: command}, wait)
@@ -164,6 +165,7 @@ func Allow(grant access.Grant, role access.Role, hospital string) error {
 
 var refusals = map[engine.Refusal]error{
 	engine.Malformed:  &pharmacy.FieldError{Field: "reply", Problem: "lacks a field that the order needs"},
+	engine.Barred:     access.ErrUnauthorized,
 	engine.Taken:      ErrTaken,
 	engine.TooOld:     ErrTooOld,
 	engine.TooNew:     ErrTooNew,

@@ -63,6 +63,7 @@ func (d Desk) Step(ctx context.Context, grant access.Grant, hospital string, ste
 	if engine.GroupOf(step) != hospital {
 		return &pharmacy.FieldError{Field: "group", Problem: "differs from the hospital in the path"}
 	}
+	step.By = grant.Name
 	answer := d.Replica.Do(ctx, &replica.Request{Group: moving, Command: &wire.Command{Kind: &wire.Command_Move{Move: step}}}, DefaultWait)
 	if answer.Refusal == engine.Malformed {
 		return &pharmacy.FieldError{Field: "records", Problem: "must be final records of this hospital"}

@@ -37,6 +37,7 @@ func (d Desk) scan(ctx context.Context, grant access.Grant, hospital string, loo
 func (d Desk) ask(ctx context.Context, grant access.Grant, request replica.Request, wait time.Duration) error {
 	// No hospital's name has a slash.
 	request.Reader, request.OwnedOnly = "/token/"+grant.Name, request.Group != ""
+	request.By = grant.Name
 	return refusal(hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		return d.Replica.Do(ctx, new(request), wait)
 	}))

@@ -31,6 +31,8 @@ func (e *Engine) act(act *wire.Act) Receipt {
 
 func (e *Engine) carryOut(act *wire.Act) error {
 	switch kind := act.Kind.(type) {
+	case *wire.Act_MergeTokens:
+		return e.mergeTokens(kind.MergeTokens)
 	case *wire.Act_ChangeSettings:
 		return e.changeSettings(kind.ChangeSettings)
 	case *wire.Act_RevokeKeys:

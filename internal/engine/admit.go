@@ -45,6 +45,8 @@ const (
 	Moving
 	// OutOfStep: the move is not at the stage for that step.
 	OutOfStep
+	// Barred: the sender's token is revoked or has expired.
+	Barred
 	// Halted: the cell serves nobody for now. Halt says why.
 	Halted
 	// Declined: the act can't be carried out. The receipt says why.
@@ -102,6 +104,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	e.state.LastPosition++
 	task := e.blankTask()
 	task.Cell, task.Position, task.Moves = e.cell, e.state.LastPosition, e.Moves(admit.Group)
+	task.PlacedBy = e.keepName(admit.By)
 	// The key is a copy of both names.
 	task.key, task.Group, task.Id = key, key[1:1+len(admit.Group)], key[len(key)-len(admit.Id):]
 	task.Request, task.AdmittedMs, task.StampUs, task.HoldsSubject = request, e.state.NowMs, e.stampUS, true

@@ -26,8 +26,9 @@ type Engine struct {
 	state   *wire.EngineState
 	systems []*system
 	stampUS int64
-	// founding is kept in the table.
+	// founding and tokens are kept in the table.
 	founding *placement.Founding
+	tokens   tokens
 
 	// Everything below follows from the saved state, and Restore rebuilds it.
 	tasks byPosition
@@ -84,6 +85,9 @@ func (e *Engine) Apply(command *wire.Command) Receipt {
 }
 
 func (e *Engine) apply(command *wire.Command) Receipt {
+	if e.Bars(senderOf(command)) {
+		return Receipt{Refusal: Barred}
+	}
 	switch kind := command.Kind.(type) {
 	case *wire.Command_Admit:
 		return e.admit(kind.Admit)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,7 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 		return nil, fmt.Errorf("decoding the engine: %w", err)
 	}
 	if len(saved) > 0 {
-		if err := e.restoreFounding(); err != nil {
+		if err := errors.Join(e.restoreFounding(), e.restoreTokens()); err != nil {
 			return nil, err
 		}
 	}

@@ -25,13 +25,13 @@ const mediaType = "application/fhir+json"
 type door struct {
 	node     httpdoor.Node
 	desk     desk.Desk
-	keeper   *access.Keeper
+	tokens   httpdoor.Guard
 	settings config.FHIR
 }
 
 // New returns the handler of every path under Path.
 func New(node httpdoor.Node, keeper *access.Keeper) http.Handler {
-	d := &door{node: node, desk: desk.Desk{Replica: node}, keeper: keeper, settings: node.Deployment().FHIR}
+	d := &door{node: node, desk: desk.Desk{Replica: node}, tokens: httpdoor.Guard{Keeper: keeper}, settings: node.Deployment().FHIR}
 	mux := http.NewServeMux()
 	// Clients read these to learn how to log in, so they need no token.
 	mux.HandleFunc("GET /fhir/metadata", serveCapabilities)
@@ -48,16 +48,12 @@ func New(node httpdoor.Node, keeper *access.Keeper) http.Handler {
 
 func (d *door) guard(handle httpdoor.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		grant, known := httpdoor.Authenticate(w, r, d.keeper)
-		var err error
-		switch {
-		case !known:
-			err = errUnauthorized
-		case !takesJSON(r):
-			err = errNotAcceptable
-		default:
-			err = handle(w, r, grant)
-		}
+		err := d.tokens.Serve(w, r, func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+			if !takesJSON(r) {
+				return errNotAcceptable
+			}
+			return handle(w, r, grant)
+		})
 		if err != nil {
 			writeError(w, d.redirect(w, r, err))
 		}

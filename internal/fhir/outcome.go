@@ -7,6 +7,7 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
+	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
@@ -56,15 +57,17 @@ var (
 )
 
 var outcomes = map[error]*outcome{
-	httpdoor.ErrCutShort: refuse(http.StatusBadRequest, r4.IssueTypeStructure, httpdoor.ErrCutShort.Error()),
-	httpdoor.ErrTooLarge: refuse(http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong, httpdoor.ErrTooLarge.Error()),
-	desk.ErrForbidden:    refuse(http.StatusForbidden, r4.IssueTypeForbidden, desk.ErrForbidden.Error()),
-	desk.ErrNotFound:     refuse(http.StatusNotFound, r4.IssueTypeNotFound, desk.ErrNotFound.Error()),
-	desk.ErrTaken:        unprocessable(r4.IssueTypeDuplicate, identifierPath, "is taken by a different order"),
-	desk.ErrTooOld:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order"),
-	desk.ErrTooNew:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
-	desk.ErrOverloaded:   refuse(http.StatusTooManyRequests, r4.IssueTypeThrottled, desk.ErrOverloaded.Error()),
-	desk.ErrUnavailable:  errUnavailable,
+	httpdoor.ErrCutShort:   refuse(http.StatusBadRequest, r4.IssueTypeStructure, httpdoor.ErrCutShort.Error()),
+	httpdoor.ErrTooLarge:   refuse(http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong, httpdoor.ErrTooLarge.Error()),
+	access.ErrUnauthorized: errUnauthorized,
+	access.ErrUnsure:       refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, access.ErrUnsure.Error()),
+	desk.ErrForbidden:      refuse(http.StatusForbidden, r4.IssueTypeForbidden, desk.ErrForbidden.Error()),
+	desk.ErrNotFound:       refuse(http.StatusNotFound, r4.IssueTypeNotFound, desk.ErrNotFound.Error()),
+	desk.ErrTaken:          unprocessable(r4.IssueTypeDuplicate, identifierPath, "is taken by a different order"),
+	desk.ErrTooOld:         unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order"),
+	desk.ErrTooNew:         unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
+	desk.ErrOverloaded:     refuse(http.StatusTooManyRequests, r4.IssueTypeThrottled, desk.ErrOverloaded.Error()),
+	desk.ErrUnavailable:    errUnavailable,
 }
 
 func unprocessable(code r4.IssueType, path, problem string) *outcome {

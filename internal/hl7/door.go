@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"unidose/internal/access"
@@ -26,7 +25,6 @@ import (
 const (
 	maxMessageBytes = 256 << 10
 	maxOrders       = 64 // in one message
-	maxConnections  = 1024
 	// maxOwed bounds a connection's messages that have had a CA and await the rest.
 	maxOwed = 32
 
@@ -61,7 +59,6 @@ func New(desk Desk, keeper *access.Keeper, settings []config.Site) (*Door, error
 // Serve takes messages until ctx ends, and closes the listener. The listener must
 // add TLS, because messages carry tokens.
 func (d *Door) Serve(ctx context.Context, listener net.Listener) {
-	listener = netutil.LimitListener(listener, maxConnections)
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -95,7 +92,7 @@ func (d *Door) attend(ctx context.Context, socket net.Conn) {
 		if err != nil && !errors.Is(err, mllp.ErrTooLong) {
 			return
 		}
-		x := d.open(frame, err != nil)
+		x := d.open(socket, frame, err != nil)
 		if x.header.Field(9) == "ACK" && patience == maxIdle {
 			continue // Senders acknowledge our ACKs, and to answer could start a loop.
 		}

@@ -3,6 +3,8 @@ package hl7
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net"
 	"time"
 
 	"unidose/internal/access"
@@ -43,17 +45,18 @@ type order struct {
 }
 
 // open reads and checks a whole message, and places nothing.
-func (d *Door) open(frame []byte, tooLong bool) *exchange {
+func (d *Door) open(socket net.Conn, frame []byte, tooLong bool) *exchange {
 	message, err := er7.Parse(frame)
 	x := &exchange{desk: d.desk, header: message.Header()}
-	x.grant, x.known = d.keeper.Check(x.header.Field(8))
+	grant, denial := d.authenticate(socket, x.header)
+	x.grant, x.known = grant, denial == nil
 	switch {
 	case tooLong:
 		x.refusal = errTooLong
 	case err != nil:
 		x.refusal = final(segmentError, "malformed", err.Error())
 	case !x.known:
-		x.refusal = errNoToken
+		x.refusal = explainError(denial)
 	default:
 		x.orders, x.refusal = d.sites.of(x.header).read(message, x.grant)
 	}
@@ -140,10 +143,13 @@ func (x *exchange) await(ctx context.Context, wait time.Duration) {
 }
 
 func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
-	if record, err := x.desk.Place(ctx, x.grant, o.Order, wait); err != nil {
-		o.problem = explainError(err)
-	} else {
+	switch record, err := x.desk.Place(ctx, x.grant, o.Order, wait); {
+	case err == nil:
 		o.problem = explainRecord(record)
+	case errors.Is(err, access.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
+		// The token ended while the order ran. A refusal would say that nothing was placed.
+	default:
+		o.problem = explainError(err)
 	}
 }
 

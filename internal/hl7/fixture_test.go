@@ -68,7 +68,8 @@ func newFixture(t testing.TB, sites ...config.Site) *fixture {
 	}
 	issue("h2", "h2", access.Ordering)
 	issue("revoked", "h1", access.Ordering)
-	must(t, access.Revoke(dir, "revoked"))
+	_, err := access.Record(dir, nil, access.Revocation("revoked"))
+	must(t, err)
 	keeper, err := access.Load(dir)
 	must(t, err)
 	f.Door, err = New(f.fakeDesk, keeper, sites)
@@ -105,7 +106,7 @@ func (f *fixture) complete(text string) []byte {
 
 // exchange returns a summary of each ACK that the message gets.
 func (f *fixture) exchange(t *testing.T, text string) string {
-	x := f.open(f.complete(text), false)
+	x := f.open(nil, f.complete(text), false)
 	acks := summary(t, x.answer(t.Context()))
 	if x.owesOutcome {
 		acks += " / " + summary(t, x.outcome(t.Context()))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/engine"
 	"unidose/internal/pharmacy"
@@ -38,7 +39,7 @@ var (
 
 var (
 	errTooLong = final(otherError, "too_long", fmt.Sprintf("a message may be %d KiB long", maxMessageBytes>>10))
-	errNoToken = final(otherError, "unauthorized", "MSH-8 must be a valid token")
+	errNoToken = final(otherError, "unauthorized", "MSH-8 must be a valid token, or be empty on a connection with a valid client certificate")
 	errType    = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
 	errVersion = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
 	errCount   = final(segmentError, "malformed", fmt.Sprintf("a message must have 1 to %d ORC segments", maxOrders))
@@ -58,6 +59,7 @@ func passing(reason, text string) *problem {
 }
 
 var deskProblems = map[error]problem{
+	access.ErrUnsure:    {condition: otherError, reason: "unavailable", again: true},
 	desk.ErrForbidden:   {condition: otherError, reason: "forbidden"},
 	desk.ErrTaken:       {condition: duplicateKey, reason: "taken"},
 	desk.ErrTooOld:      {condition: otherError, reason: "too_old"},
@@ -67,6 +69,9 @@ var deskProblems = map[error]problem{
 }
 
 func explainError(err error) *problem {
+	if errors.Is(err, access.ErrUnauthorized) {
+		return errNoToken
+	}
 	for known, p := range deskProblems {
 		if errors.Is(err, known) {
 			p.text = known.Error()

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path"
-	"strings"
 
 	"unidose/internal/access"
 	"unidose/internal/config"
@@ -34,17 +33,6 @@ type Node interface {
 
 // A Handler is given a caller who has shown a token. It writes only a success.
 type Handler func(w http.ResponseWriter, r *http.Request, grant access.Grant) error
-
-// Authenticate returns the grant of the request's bearer token. If there is none,
-// it sets the challenge, and the caller must answer 401.
-func Authenticate(w http.ResponseWriter, r *http.Request, keeper *access.Keeper) (grant access.Grant, known bool) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if grant, known := keeper.Check(token); known && strings.EqualFold(scheme, "Bearer") {
-		return grant, true
-	}
-	w.Header().Set("WWW-Authenticate", "Bearer")
-	return access.Grant{}, false
-}
 
 // CleanPaths gives to unclean the requests that mux would redirect, since the
 // redirect might be to another hospital or order.

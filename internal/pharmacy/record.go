@@ -23,6 +23,7 @@ type Record struct {
 	Position    uint64       `json:"position"`
 	Moves       uint64       `json:"moves,omitempty"`
 	AdmittedAt  time.Time    `json:"admitted_at"`
+	PlacedBy    string       `json:"placed_by,omitempty"`
 	State       string       `json:"state"`
 	Reason      string       `json:"reason,omitempty"`
 	DailyTotal  int64        `json:"daily_total,omitempty"`
@@ -70,7 +71,7 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 			Origin:   Origin{Door: order.Door, Namespace: order.Namespace, Sender: order.Sender, Occurrence: order.Occurrence},
 			Validity: engine.Validity{NotBeforeNS: order.NotBeforeNs, NotAfterNS: order.NotAfterNs},
 		},
-		Cell: task.Cell, Position: task.Position, Moves: task.Moves, State: Pending, DailyTotal: task.Memo,
+		Cell: task.Cell, Position: task.Position, Moves: task.Moves, PlacedBy: task.PlacedBy, State: Pending, DailyTotal: task.Memo,
 		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(),
 		Replies:    Replies{task.Calls[formulary].Reply, task.Calls[cabinet].Reply, task.Calls[billing].Reply, task.Calls[register].Reply},
 	}

@@ -36,6 +36,8 @@ type Request struct {
 	// request until ReadNow: its shell calls Read, if there is one, just once, and then
 	// Scan on another goroutine, with the stored state of that same moment.
 	Scan func(*engine.View)
+	// By names the token that a Read or a Scan is for. A Command names its own.
+	By string
 	// OwnedOnly refuses the Read, as an Admit would be, unless the cell owns Group.
 	OwnedOnly bool
 	// Owner is for whoever submitted it.
@@ -203,7 +205,9 @@ func (r *Replica) ReadNow(request *Request) Answer {
 // the log: it may have moved on, and its new cell have acknowledged an order.
 func (r *Replica) read(request *Request, position uint64) (answer Answer, done bool) {
 	answer = Answer{Request: request}
-	if request.OwnedOnly {
+	if r.engine.Bars(request.By) {
+		answer.Refusal = engine.Barred
+	} else if request.OwnedOnly {
 		answer.Refusal, answer.Cell = r.engine.Serves(request.Group), r.engine.Owner(request.Group)
 	}
 	if answer.Refusal != engine.Accepted || request.Read == nil {

@@ -133,13 +133,14 @@ func (r *Replica) pulse() {
 
 	last, silent, shims, reach := r.log.last(), r.silentOwners(), r.linkedShims(), r.reach()
 	digests := slices.Clone(r.applier.digests)
+	barred := r.barredTokens()
 	for _, peer := range r.others() {
 		peer.outgoing().Decided = r.decided()
 		peer.outgoing().Pulse = &wire.Pulse{
 			ClockMs: r.clockUS / 1000, Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
 			Build: r.Build, Stopping: r.stopping(),
-			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(),
+			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(), BarredTokens: barred,
 			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach, QuickDisk: r.quickDisk(),
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"unidose/internal/replica"
 	"unidose/internal/store"
 	"unidose/internal/transport"
+	"unidose/internal/wire"
 )
 
 // Node is a running replica.
@@ -47,6 +48,9 @@ type Node struct {
 	unseen      unseen
 	scans       *scanQueue
 	askedStatus atomic.Pointer[statusReading]
+	// These are the engine's, as of the last flush.
+	tokens atomic.Pointer[wire.Tokens]
+	nowMS  atomic.Int64
 
 	// The rest belongs to the loop.
 	loop     *loop.Loop
@@ -98,6 +102,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.readRevocations()
 	go identity.Watch(n.ctx)
 
+	n.publish(false)
 	started := time.Now()
 	advance := func() {
 		now := time.Now()
@@ -158,6 +163,8 @@ func (n *Node) flush() (more bool, err error) {
 	for _, out := range effects.Shims {
 		n.links.Send(out.To, out.Message)
 	}
+	status := n.core.Status()
+	n.publish(status.Serving) // Whoever gets an answer may look.
 	for _, answer := range effects.Answers {
 		answer.Request.Owner.(chan replica.Answer) <- answer
 	}
@@ -170,12 +177,11 @@ func (n *Node) flush() (more bool, err error) {
 	for _, send := range effects.Snapshots {
 		go n.sendSnapshot(send)
 	}
-	n.logChanges()
+	n.logChanges(status)
 	return effects.More, effects.Stop
 }
 
-func (n *Node) logChanges() {
-	status := n.core.Status()
+func (n *Node) logChanges(status replica.Status) {
 	status.Applied = n.logged.Applied
 	if status != n.logged {
 		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "disk_loss", status.DiskLoss, "serving", status.Serving, "halt", status.Halt)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"unidose/internal/access"
 	"unidose/internal/engine"
 	"unidose/internal/replica"
 )
@@ -47,9 +48,14 @@ func (n *Node) Do(ctx context.Context, request *replica.Request, wait time.Durat
 	}
 }
 
-// Vouch passes on the operator's word that this replica's disk is current.
-func (n *Node) Vouch() error {
+// Vouch passes on the operator's word that this replica's disk is current. by names
+// the operator's token, which gets access.ErrUnauthorized if it has ended.
+func (n *Node) Vouch(by string) error {
 	err := errStopped
-	n.loop.Call(func() { err = n.core.Vouch() })
+	n.loop.Call(func() {
+		if err = access.ErrUnauthorized; !n.core.Bars(by) {
+			err = n.core.Vouch()
+		}
+	})
 	return err
 }

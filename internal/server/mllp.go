@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 
+	"golang.org/x/net/netutil"
+
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/desk"
@@ -26,6 +28,19 @@ func serveMLLP(address string, sites []config.Site, desk desk.Desk, keeper *acce
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	go door.Serve(ctx, tls.NewListener(listener, tlsConfig))
+	go door.Serve(ctx, tls.NewListener(netutil.LimitListener(listener, 1024), askingForCertificates(tlsConfig)))
 	return stop, nil
+}
+
+// askingForCertificates lets a sender show a client certificate. TLS checks only that
+// the sender has its key, and the door looks the certificate up. No authority is named,
+// since most clients would then hold back a certificate from any other.
+func askingForCertificates(serving *tls.Config) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config, err := serving.GetConfigForClient(hello)
+		if err == nil {
+			config.ClientAuth, config.ClientCAs = tls.RequestClientCert, nil
+		}
+		return config, err
+	}}
 }

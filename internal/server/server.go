@@ -37,7 +37,6 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err != nil {
 		return err
 	}
-	go keeper.Watch(ctx)
 	tracer, err := tracing.FromEnvironment(ctx, name)
 	if err != nil {
 		return err
@@ -47,6 +46,8 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err != nil {
 		return err
 	}
+	keeper.Follow(started)
+	go keeper.Watch(ctx)
 	node := observedNode{started, metrics.NewAnswers(), tracer}
 	stopMLLP, err := serveMLLP(member.MLLP, deployment.Sites, desk.Desk{Replica: node}, keeper, identity.Serving())
 	if err != nil {

@@ -554,6 +554,7 @@ type Act struct {
 	//
 	//	*Act_ChangeSettings
 	//	*Act_RevokeKeys
+	//	*Act_MergeTokens
 	Kind          isAct_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -642,6 +643,15 @@ func (x *Act) GetRevokeKeys() *Revocations {
 	return nil
 }
 
+func (x *Act) GetMergeTokens() *Tokens {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_MergeTokens); ok {
+			return x.MergeTokens
+		}
+	}
+	return nil
+}
+
 type isAct_Kind interface {
 	isAct_Kind()
 }
@@ -654,16 +664,24 @@ type Act_RevokeKeys struct {
 	RevokeKeys *Revocations `protobuf:"bytes,80,opt,name=revoke_keys,json=revokeKeys,proto3,oneof"`
 }
 
+type Act_MergeTokens struct {
+	MergeTokens *Tokens `protobuf:"bytes,90,opt,name=merge_tokens,json=mergeTokens,proto3,oneof"`
+}
+
 func (*Act_ChangeSettings) isAct_Kind() {}
 
 func (*Act_RevokeKeys) isAct_Kind() {}
 
+func (*Act_MergeTokens) isAct_Kind() {}
+
 // Admit asks for a task. Its id is unique within its group.
 type Admit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Request       []byte                 `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Request []byte                 `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// The name of the sender's token.
+	By            string `protobuf:"bytes,9,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +735,13 @@ func (x *Admit) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Admit) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 // Reply answers a call. An empty body means void: it never happened and never will.
@@ -1134,7 +1159,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\n" +
-	"keys.proto\x1a\x0fplacement.proto\"\xaf\x02\n" +
+	"keys.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xaf\x02\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
@@ -1175,7 +1200,7 @@ const file_log_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12 \n" +
 	"\x03act\x18\a \x01(\v2\f.unidose.ActH\x00R\x03act\x12'\n" +
 	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04moveB\x06\n" +
-	"\x04kind\"\xcb\x01\n" +
+	"\x04kind\"\x81\x02\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1183,12 +1208,14 @@ const file_log_proto_rawDesc = "" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12<\n" +
 	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettings\x127\n" +
 	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
-	"revokeKeysB\x06\n" +
-	"\x04kind\"G\n" +
+	"revokeKeys\x124\n" +
+	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokensB\x06\n" +
+	"\x04kind\"W\n" +
 	"\x05Admit\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\fR\arequest\"/\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
+	"\x02by\x18\t \x01(\tR\x02by\"/\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\"V\n" +
@@ -1252,6 +1279,7 @@ var file_log_proto_goTypes = []any{
 	(*Placement)(nil),   // 13: unidose.Placement
 	(*MoveStep)(nil),    // 14: unidose.MoveStep
 	(*Revocations)(nil), // 15: unidose.Revocations
+	(*Tokens)(nil),      // 16: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -1270,12 +1298,13 @@ var file_log_proto_depIdxs = []int32{
 	14, // 13: unidose.Command.move:type_name -> unidose.MoveStep
 	2,  // 14: unidose.Act.change_settings:type_name -> unidose.Settings
 	15, // 15: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	7,  // 16: unidose.Resolve.reply:type_name -> unidose.Reply
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 16: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	7,  // 17: unidose.Resolve.reply:type_name -> unidose.Reply
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1285,6 +1314,7 @@ func file_log_proto_init() {
 	}
 	file_keys_proto_init()
 	file_placement_proto_init()
+	file_tokens_proto_init()
 	file_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Command_Admit)(nil),
 		(*Command_Reply)(nil),
@@ -1299,6 +1329,7 @@ func file_log_proto_init() {
 	file_log_proto_msgTypes[5].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
 		(*Act_RevokeKeys)(nil),
+		(*Act_MergeTokens)(nil),
 	}
 	file_log_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

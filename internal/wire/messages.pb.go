@@ -134,6 +134,8 @@ type Pulse struct {
 	Ticks uint64 `protobuf:"varint,12,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	// The sender has heard the receiver lately.
 	HearsYou bool `protobuf:"varint,13,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`
+	// Sent while a peer is suspect: hashes of the names of revoked and expired tokens.
+	BarredTokens []uint64 `protobuf:"fixed64,90,rep,packed,name=barred_tokens,json=barredTokens,proto3" json:"barred_tokens,omitempty"`
 	// The shims that the sender hears and is heard by.
 	Shims uint32 `protobuf:"varint,14,opt,name=shims,proto3" json:"shims,omitempty"`
 	// How well the sender is placed to lead.
@@ -266,6 +268,13 @@ func (x *Pulse) GetHearsYou() bool {
 		return x.HearsYou
 	}
 	return false
+}
+
+func (x *Pulse) GetBarredTokens() []uint64 {
+	if x != nil {
+		return x.BarredTokens
+	}
+	return nil
 }
 
 func (x *Pulse) GetShims() uint32 {
@@ -709,7 +718,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04raft\x18\x03 \x03(\fR\x04raft\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12$\n" +
 	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\x12)\n" +
-	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\"\xfb\x03\n" +
+	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\"\xa0\x04\n" +
 	"\x05Pulse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
@@ -725,7 +734,8 @@ const file_messages_proto_rawDesc = "" +
 	" \x03(\v2\x0f.unidose.DigestR\adigests\x12\x18\n" +
 	"\aleaving\x18\v \x01(\bR\aleaving\x12\x14\n" +
 	"\x05ticks\x18\f \x01(\x04R\x05ticks\x12\x1b\n" +
-	"\thears_you\x18\r \x01(\bR\bhearsYou\x12\x14\n" +
+	"\thears_you\x18\r \x01(\bR\bhearsYou\x12#\n" +
+	"\rbarred_tokens\x18Z \x03(\x06R\fbarredTokens\x12\x14\n" +
 	"\x05shims\x18\x0e \x01(\rR\x05shims\x12\x14\n" +
 	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x1d\n" +
 	"\n" +

@@ -471,7 +471,9 @@ type MoveStep struct {
 	//	*MoveStep_HandOver
 	//	*MoveStep_Copy
 	//	*MoveStep_Learn
-	Kind          isMoveStep_Kind `protobuf_oneof:"kind"`
+	Kind isMoveStep_Kind `protobuf_oneof:"kind"`
+	// The name of the sender's token.
+	By            string `protobuf:"bytes,90,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,13 @@ func (x *MoveStep) GetLearn() *Home {
 		}
 	}
 	return nil
+}
+
+func (x *MoveStep) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 type isMoveStep_Kind interface {
@@ -741,14 +750,15 @@ const file_placement_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12!\n" +
-	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\"\x81\x02\n" +
+	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\"\x91\x02\n" +
 	"\bMoveStep\x12%\n" +
 	"\x05offer\x18\x01 \x01(\v2\r.unidose.MoveH\x00R\x05offer\x12'\n" +
 	"\x06freeze\x18\x02 \x01(\v2\r.unidose.MoveH\x00R\x06freeze\x12#\n" +
 	"\x04undo\x18\x03 \x01(\v2\r.unidose.MoveH\x00R\x04undo\x12,\n" +
 	"\thand_over\x18\x04 \x01(\v2\r.unidose.MoveH\x00R\bhandOver\x12#\n" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
-	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learnB\x06\n" +
+	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
+	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
 	"\x04kind\"\xc0\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +

@@ -589,15 +589,17 @@ func (x *Vote) GetRequest() []byte {
 
 // Task is a request in flight and, once ended_ms is set, its record.
 type Task struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Cell       string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Position   uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Group      string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
-	Id         string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	Request    []byte                 `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
-	AdmittedMs int64                  `protobuf:"varint,6,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
-	EndedMs    int64                  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	StampUs    int64                  `protobuf:"varint,8,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cell     string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Group    string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	Id       string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Request  []byte                 `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	// The name of the first sender's token.
+	PlacedBy   string `protobuf:"bytes,90,opt,name=placed_by,json=placedBy,proto3" json:"placed_by,omitempty"`
+	AdmittedMs int64  `protobuf:"varint,6,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	EndedMs    int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	StampUs    int64  `protobuf:"varint,8,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
 	// It still has its place in its subject's lane.
 	HoldsSubject bool `protobuf:"varint,9,opt,name=holds_subject,json=holdsSubject,proto3" json:"holds_subject,omitempty"`
 	// A number that the rules worked out and must not work out again.
@@ -681,6 +683,13 @@ func (x *Task) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Task) GetPlacedBy() string {
+	if x != nil {
+		return x.PlacedBy
+	}
+	return ""
 }
 
 func (x *Task) GetAdmittedMs() int64 {
@@ -1328,13 +1337,14 @@ const file_state_proto_rawDesc = "" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xdd\x03\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xfa\x03\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x18\n" +
-	"\arequest\x18\x05 \x01(\fR\arequest\x12\x1f\n" +
+	"\arequest\x18\x05 \x01(\fR\arequest\x12\x1b\n" +
+	"\tplaced_by\x18Z \x01(\tR\bplacedBy\x12\x1f\n" +
 	"\vadmitted_ms\x18\x06 \x01(\x03R\n" +
 	"admittedMs\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMs\x12\x19\n" +
