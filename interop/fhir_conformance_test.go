@@ -121,7 +121,14 @@ func TestEachFHIRExampleGetsAnOrderOrAPreciseOutcome(t *testing.T) {
 			t.Errorf("%s: %v", file, got)
 		}
 
+		// With those mended, each is still a course, or is taken as needed, or is not counted.
 		fitExample(example)
+		got = insist(func() httpAnswer { return s.curl("POST", url, example) })
+		blamedElements(t, file, got)
+
+		for _, clinical := range []string{"dosageInstruction", "note", "category", "courseOfTherapyType", "priorPrescription", "detectedIssue"} {
+			delete(example, clinical)
+		}
 		got = insist(func() httpAnswer { return s.curl("POST", url, example) })
 		if got.Status == http.StatusUnprocessableEntity && bytes.Contains(got.Body, []byte("not_on_formulary")) {
 			fitted["an order"]++

@@ -25,6 +25,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | Front and back doors | |
 | --- | --- |
 | [hl7](hl7.md), [fhir](fhir.md) | From a message to an order |
+| [intake](intake.md) | Doors that are allow-lists: units, timing, free text and namespaces |
 | [connectors](connectors.md) | HTTP and MLLP that never resend |
 | [access](access.md), [console](console.md) | Tokens, and watching a cell |
 

@@ -256,3 +256,20 @@ the new rule, and a dispensed order read `rejected`. Each entry now names the bu
 A leader wrote its own file's settings into the log whenever they differed from the cell's, so one edited file changed the
 cell at some later election, and changed it back at the next. They now change only by `unidose settings --apply`.
 `TestSettingsChangeOnlyByARecordedCommand` fails at 8cd06f5.
+
+## The doors misread orders
+
+Found by sending public HL7 samples, and variations of them, to 8cd06f5. The cause was the same each time: a door read the few
+fields that it wanted and ignored the rest. Each door is now an allow-list, as [intake](intake.md) explains.
+
+| what happened | the fix | test |
+| --- | --- | --- |
+| 4 mg released 4 items, 700 UNT released 700, and 2 BOX released 2. | A unit must count, or be converted by the site's table. | `TestAnAmountThatIsNotACountOfItemsIsRefused` |
+| An NW whose ORC-5 was HD, CA, DC, CM or ER was dispensed. | Only IP, SC and a site's own statuses pass. | `TestAnOrderThatIsHeldStoppedOrDoneIsRefused` |
+| A seven-day course and an as-needed order were released whole. | Timing, dose and instructions must all mean one dose. | `TestACourseOrAnAsNeededOrderIsRefused`, `TestAnythingButOneDoseIsRefusedByName` |
+| A dose due tomorrow and an expired order were released at once. | Admission checks the order's period. | `TestAnHL7OrFHIRDoseIsReleasedOnlyWhileItIsDue` |
+| RXC components and DSC continuations were dropped. | They are refused, like every segment that is not listed. | `TestAMixtureOrPartOfAMessageIsRefused` |
+| Reordering PID-3, or respelling an NDC, beat the daily limit. | The patient is chosen by type and authority, and an NDC has one spelling. | `TestNoSpellingOfAPatientOrADrugStartsANewDailyLimit`, `TestAnNDCHasOneSpelling` |
+| `7^ORSYS` after `7^EPIC`, a second FHIR system, and a next dose under one ORC-2 each got a success and no dose. | The namespace, the other order numbers and the period are kept and compared. | `TestASecondHL7OrFHIRDoseUnderOneIDIsRefusedAsTaken` |
+| A JSON order with `"unit": "mg"` was dispensed. | An unknown member is refused. | `TestWhateverIsNotAFieldOfAnOrderIsRefusedByName` |
+| HAPI could not parse our AE for 2.7 and later. | MSA-3, which 2.7 withdrew, is left empty. | `TestHAPIParsesEveryKindOfHL7ACKInEveryVersion` |

@@ -7,7 +7,7 @@ naming each element at fault. Nothing is stored but the order, and what we show 
 | question | chosen | passed over, and why |
 | --- | --- | --- |
 | Which hospital? | The base is `/fhir/HOSPITAL`. | From the token: one token may cover many. From the body: reads have none. |
-| Which order? | The identifier's value, so all doors share one set of ids. | An id of our making: a plain create that is resent would dispense twice. The first of several: a resend may shuffle them. Value and system: the same order through HL7 would be another. The price is that two systems of one hospital must not share values. |
+| Which order? | The identifier's value, so all doors share one set of ids. | An id of our making: a plain create that is resent would dispense twice. The first of several: a resend may shuffle them. Value and system: the same order through HL7 would be another. A second system under one value is refused as taken: see [intake](intake.md). |
 | Conditional create? | Every create is one. Admission decides, in the log, and tells one request that it was first. | Search and then create: fifty at once all find nothing. |
 | The same id, but different? | 422. | FHIR's 200 with the old resource. 39 of the 40 published examples share an identifier, and 38 prescribers would be told that theirs was filled. |
 | No `authoredOn`? | Date it on arrival. If the id is taken, place it again with the first one's date, and let admission compare the rest. | Midnight, or any rounding: a resend can cross the boundary. |
@@ -28,4 +28,5 @@ and decode as leniently as `encoding/json`: `doNotPreform` would pass unseen. So
 and HAPI's validator checks what we write.
 
 **The published examples** are all refused as they stand, since none has a time of day. Given a time and a cabinet, and with their
-repeats and periods removed, one becomes an order, 5 find its identifier taken, and 34 have a status, unit or drug that we refuse.
+repeats and periods removed, all 40 are still refused. With their dosage and notes removed too, one becomes an order, 5 find its
+identifier taken, and 34 have a status, unit or drug that we refuse.

@@ -2,7 +2,11 @@
 // person edits, and the folder around it.
 package config
 
-import "time"
+import (
+	"time"
+
+	"unidose/internal/intake"
+)
 
 // CellSize is the number of replicas in every cell. It is fixed so that the
 // quorum can never shrink.
@@ -21,6 +25,8 @@ type Deployment struct {
 	Cells    []Cell   `toml:"cell"`
 	Systems  []System `toml:"system"`
 	Sites    []Site   `toml:"hl7_site"`
+
+	Vocabularies []intake.Tables `toml:"vocabulary"`
 
 	FHIR    FHIR     `toml:"fhir"`
 	Issuers []Issuer `toml:"issuer"`

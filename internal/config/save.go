@@ -8,6 +8,8 @@ import (
 	"strings"
 	"text/template"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"unidose/internal/durable"
 )
 
@@ -32,6 +34,7 @@ func (d *Deployment) render() ([]byte, error) {
 	tmpl, err := template.New("").Funcs(template.FuncMap{
 		"quote":    quote,
 		"path":     func(path string) string { return quote(d.relative(path)) },
+		"tables":   tables,
 		"duration": func(d Duration) string { return quote(compact(d)) },
 	}).Parse(fileTemplate)
 	if err != nil {
@@ -47,6 +50,12 @@ func (d *Deployment) relative(path string) string {
 		return rel
 	}
 	return path
+}
+
+// tables writes a list of tables, whose keys are the site's own and may need quoting.
+func tables(name string, list any) (string, error) {
+	text, err := toml.Marshal(map[string]any{name: list})
+	return strings.TrimSpace(string(text)), err
 }
 
 // compact writes 24h0m0s as 24h.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"unidose/internal/intake"
 )
 
 // Names end up in certificates, file names and argument lists.
@@ -48,6 +50,8 @@ func (d *Deployment) Validate() error {
 	for _, site := range d.Sites {
 		v.site(site)
 	}
+	_, err := intake.Compile(d.Vocabularies)
+	v.require(err == nil, "%v", err)
 	v.folders(d)
 	v.issuers(d.Issuers)
 	return errors.Join(v.problems...)

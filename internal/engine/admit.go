@@ -20,7 +20,6 @@ type Receipt struct {
 	Owner string
 	// Why explains Declined to the person who gave the act.
 	Why string
-	// TimelyUS is when the request will stop being TooNew.
 	// TimelyUS is when the request will stop being TooNew or NotDue.
 	TimelyUS int64
 }

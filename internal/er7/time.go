@@ -1,6 +1,7 @@
 package er7
 
 import (
+	"cmp"
 	"errors"
 	"regexp"
 	"time"
@@ -24,4 +25,22 @@ func ParseTime(text string, zone *time.Location) (time.Time, error) {
 		}
 	}
 	return time.Time{}, errors.New("must be a time of the form YYYYMMDDHHMM[SS[.SSSS]][+/-ZZZZ]")
+}
+
+var coarsePattern = regexp.MustCompile(`^(\d{8})(\d\d)?([+-]\d{4})?$`)
+
+// ParseSpan reads a time that is given to the day or better, and returns the first and
+// the last moment that it stands for: an order that ends on a day lasts all that day.
+func ParseSpan(text string, zone *time.Location) (first, last time.Time, err error) {
+	if parts := coarsePattern.FindStringSubmatch(text); parts != nil {
+		if first, err = ParseTime(parts[1]+cmp.Or(parts[2], "00")+"00"+parts[3], zone); parts[2] == "" {
+			return first, first.AddDate(0, 0, 1).Add(-time.Nanosecond), err
+		}
+		return first, first.Add(time.Hour - time.Nanosecond), err
+	}
+	first, err = ParseTime(text, zone)
+	if err == nil && timePattern.FindStringSubmatch(text)[1] == "" {
+		return first, first.Add(time.Minute - time.Nanosecond), nil
+	}
+	return first, first, err
 }

@@ -81,5 +81,8 @@ func Acknowledge(header Segment, code, text string) []byte {
 		Type:      Text("ACK", header.Component(9, 2), "ACK"),
 		ControlID: NewControlID(), ProcessingID: header.Field(11), Version: header.Field(12),
 	}.Start()
+	if header.Field(12) >= "2.7" { // That withdrew MSA-3, and a strict parser refuses it.
+		text = ""
+	}
 	return Append(ack, "MSA", Field(code), Text(header.Field(10)), Text(text))
 }

@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"errors"
 	"mime"
 	"net/http"
 	"net/url"
@@ -26,8 +27,13 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant access.Grant
 		return err
 	}
 	order.Undated = order.OrderedAt == ""
-	record, err := d.desk.Place(r.Context(), grant, order, httpdoor.PreferredWait(r))
-	if err != nil {
+	record, err := d.desk.Place(r.Context(), grant, order.Order, httpdoor.PreferredWait(r))
+	switch {
+	case errors.Is(err, desk.ErrNotDue):
+		return unprocessable(r4.IssueTypeBusinessRule, order.period.NotBeforeWhere, "says that "+err.Error())
+	case errors.Is(err, desk.ErrExpired):
+		return unprocessable(r4.IssueTypeExpired, order.period.NotAfterWhere, "says that "+err.Error())
+	case err != nil:
 		return err
 	}
 	w.Header().Set("Location", baseURL(r)+"/MedicationRequest/"+resourceID(record.OrderID))
@@ -51,21 +57,24 @@ func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error 
 	return o
 }
 
-func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (pharmacy.Order, error) {
+func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translated, err error) {
+	if query, err := parseQuery(r.URL.RawQuery); err != nil || len(query) > 0 {
+		return order, errQuery
+	}
 	body, err := readBody(w, r)
-	if err != nil {
-		return pharmacy.Order{}, err
-	}
-	request, err := decode(body)
-	if err != nil {
-		return pharmacy.Order{}, err
-	}
-	order, identifier, err := translate(r.PathValue("hospital"), request, d.settings)
 	if err != nil {
 		return order, err
 	}
+	request, err := decode(body)
+	if err != nil {
+		return order, err
+	}
+	hospital := r.PathValue("hospital")
+	if order, err = translate(hospital, request, d.settings, d.vocabularies.Of(hospital)); err != nil {
+		return order, err
+	}
 	for _, condition := range r.Header.Values("If-None-Exist") {
-		if !names(condition, identifier) {
+		if !names(condition, r4.Identifier{System: &order.Namespace, Value: &order.OrderID}) {
 			return order, errCondition
 		}
 	}
@@ -89,6 +98,5 @@ func names(condition string, identifier r4.Identifier) bool {
 	if err != nil || len(query) != 1 || len(query["identifier"]) != 1 {
 		return false
 	}
-	token, value := query.Get("identifier"), text(identifier.Value)
-	return token == value || token == text(identifier.System)+"|"+value
+	return query.Get("identifier") == text(identifier.Value) || query.Get("identifier") == token(&identifier)
 }

@@ -15,6 +15,7 @@ import (
 	"unidose/internal/config"
 	"unidose/internal/desk"
 	"unidose/internal/httpdoor"
+	"unidose/internal/intake"
 )
 
 // Path is the root of this door. A hospital's FHIR base is Path and its id.
@@ -23,15 +24,17 @@ const Path = "/fhir/"
 const mediaType = "application/fhir+json"
 
 type door struct {
-	node     httpdoor.Node
-	desk     desk.Desk
-	tokens   httpdoor.Guard
-	settings config.FHIR
+	node         httpdoor.Node
+	desk         desk.Desk
+	tokens       httpdoor.Guard
+	settings     config.FHIR
+	vocabularies intake.Vocabularies
 }
 
 // New returns the handler of every path under Path.
 func New(node httpdoor.Node, keeper *access.Keeper) http.Handler {
 	d := &door{node: node, desk: desk.Desk{Replica: node}, tokens: httpdoor.Guard{Keeper: keeper}, settings: node.Deployment().FHIR}
+	d.vocabularies, _ = intake.Compile(node.Deployment().Vocabularies) // Loading the configuration has checked them.
 	mux := http.NewServeMux()
 	// Clients read these to learn how to log in, so they need no token.
 	mux.HandleFunc("GET /fhir/metadata", serveCapabilities)

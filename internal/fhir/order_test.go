@@ -10,6 +10,8 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"unidose/internal/config"
+	"unidose/internal/engine"
+	"unidose/internal/intake"
 	"unidose/internal/pharmacy"
 )
 
@@ -30,13 +32,24 @@ var goodOrder = pharmacy.Order{
 	Hospital: "h1", OrderID: "o_1", Patient: "p1", Cabinet: "c1", Drug: "d0003", Quantity: 2, OrderedAt: "2027-01-04T08:30:00+01:00",
 }
 
-func orderOf(body string, settings config.FHIR) (pharmacy.Order, error) {
+// orderOf returns the order's own fields, without its origin and validity.
+func orderOf(body string, settings config.FHIR, tables ...intake.Tables) (pharmacy.Order, error) {
+	order, err := wholeOrderOf(body, settings, tables...)
+	order.Origin, order.Validity = pharmacy.Origin{}, engine.Validity{}
+	return order, err
+}
+
+func wholeOrderOf(body string, settings config.FHIR, tables ...intake.Tables) (pharmacy.Order, error) {
+	vocabularies, err := intake.Compile(tables)
+	if err != nil {
+		return pharmacy.Order{}, err
+	}
 	request, err := decode([]byte(body))
 	if err != nil {
 		return pharmacy.Order{}, err
 	}
-	order, _, err := translate("h1", request, settings)
-	return order, err
+	order, err := translate("h1", request, settings, vocabularies.Of("h1"))
+	return order.Order, err
 }
 
 // An edit replaces a part of the good request.
@@ -52,7 +65,7 @@ func containing(members string) edit {
 
 const placer = `{"type":{"coding":[{"code":"PLAC"}]},"value":"o_1"}`
 
-var harmless = []edit{
+var equivalent = []edit{
 	{},
 	{two, `"value":2.00,"unit":"Tablets","code":"TAB"`},
 	{identifier, `"identifier":[{"value":"other"},` + placer + `]`},
@@ -65,15 +78,15 @@ var harmless = []edit{
 }
 
 func TestWaysOfSayingTheSameOrder(t *testing.T) {
-	for _, e := range harmless {
+	for _, e := range equivalent {
 		if order, err := orderOf(e.body(), config.FHIR{}); err != nil || order != goodOrder {
 			t.Errorf("%s: got %+v, %v", e.new, order, err)
 		}
 	}
 }
 
-// refused gives, for each edit, the one element that the outcome must blame.
-var refused = map[edit]string{
+// flawed gives, for each edit, the one element that the outcome must blame.
+var flawed = map[edit]string{
 	{active, `"status":"cancelled"`}:                                   ".status",
 	{active, `"Status":"active"`}:                                      ".Status",
 	{active, `"status":"stopped",` + active}:                           ".status",
@@ -104,7 +117,7 @@ var refused = map[edit]string{
 	adding(performer, `"numberOfRepeatsAllowed":1`):              ".dispenseRequest.numberOfRepeatsAllowed",
 	adding(performer, `"initialFill":{"quantity":{"value":1}}`):  ".dispenseRequest.initialFill",
 	adding(performer, `"dispenseInterval":{"value":1}`):          ".dispenseRequest.dispenseInterval",
-	adding(performer, `"validityPeriod":{"start":"2030-01-01"}`): ".dispenseRequest.validityPeriod",
+	adding(performer, `"validityPeriod":{"start":"2030"}`):       ".dispenseRequest.validityPeriod",
 	{two, `"unit":"tab"`}:                                        ".dispenseRequest.quantity",
 	adding(two, `"unit":"mL"`):                                   ".dispenseRequest.quantity",
 	adding(two, `"unit":"units"`):                                ".dispenseRequest.quantity",
@@ -118,7 +131,7 @@ var refused = map[edit]string{
 }
 
 func TestWhateverCouldChangeTheMeaningIsRefusedByName(t *testing.T) {
-	for e, want := range refused {
+	for e, want := range flawed {
 		_, err := orderOf(e.body(), config.FHIR{})
 		if err == nil {
 			t.Errorf("%s: was accepted", e.new)
@@ -156,10 +169,10 @@ func TestConditionMustNameTheRequestsOwnIdentifier(t *testing.T) {
 // FuzzRequest holds that a body is refused with a 4xx, or else is an order that
 // can be admitted, that a plain reading agrees with, and that we show as itself.
 func FuzzRequest(f *testing.F) {
-	for _, e := range harmless {
+	for _, e := range equivalent {
 		f.Add(e.body())
 	}
-	for e := range refused {
+	for e := range flawed {
 		f.Add(e.body())
 	}
 	f.Fuzz(func(t *testing.T, body string) {

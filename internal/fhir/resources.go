@@ -61,7 +61,7 @@ type (
 func showRequest(record *pharmacy.Record, settings config.FHIR) any {
 	orderedAt, _ := time.Parse(time.RFC3339, strings.ToUpper(record.OrderedAt)) // checked at admission
 	return shownRequest{ResourceType: "MedicationRequest", OtherMedicationRequest: r4.OtherMedicationRequest{
-		Id: new(resourceID(record.OrderID)), Identifier: []r4.Identifier{{Value: &record.OrderID}},
+		Id: new(resourceID(record.OrderID)), Identifier: identifiers(record),
 		Status: statuses[record.State].request, StatusReason: reason(record), Intent: "order",
 		MedicationCodeableConcept: drug(record, settings),
 		Subject:                   patient(record),
@@ -74,7 +74,7 @@ func showRequest(record *pharmacy.Record, settings config.FHIR) any {
 func showDispense(record *pharmacy.Record, settings config.FHIR) any {
 	id := resourceID(record.OrderID)
 	dispense := r4.OtherMedicationDispense{
-		Id: &id, Identifier: []r4.Identifier{{Value: &record.OrderID}},
+		Id: &id, Identifier: identifiers(record),
 		Status: statuses[record.State].dispense, StatusReasonCodeableConcept: reason(record),
 		MedicationCodeableConcept: drug(record, settings),
 		Subject:                   new(patient(record)),
@@ -86,6 +86,15 @@ func showDispense(record *pharmacy.Record, settings config.FHIR) any {
 		dispense.Quantity = quantity(record)
 	}
 	return shownDispense{ResourceType: "MedicationDispense", OtherMedicationDispense: dispense}
+}
+
+// identifiers shows a namespace only if it came as a system. HL7's are not URIs.
+func identifiers(record *pharmacy.Record) []r4.Identifier {
+	identifier := r4.Identifier{Value: &record.OrderID}
+	if record.Door == doorName && record.Namespace != "" {
+		identifier.System = &record.Namespace
+	}
+	return []r4.Identifier{identifier}
 }
 
 func reason(record *pharmacy.Record) *r4.CodeableConcept {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
@@ -29,7 +30,7 @@ var (
 	byID = parameter{name: "_id", kind: r4.SearchParamTypeToken, doc: "The resource's id.", id: orderID}
 
 	byIdentifier = parameter{
-		name: "identifier", kind: r4.SearchParamTypeToken, doc: "The order's id. A hospital has one set of them, whatever the system.",
+		name: "identifier", kind: r4.SearchParamTypeToken, doc: "The order's id. A hospital has one set of them. An order that was placed under another system does not match.",
 		id: func(token string) string { return token[strings.LastIndex(token, "|")+1:] },
 	}
 	byPrescription = parameter{
@@ -71,6 +72,12 @@ func (d *door) search(v view) httpdoor.Handler {
 		if err != nil {
 			return err
 		}
+		if system, _, found := strings.Cut(value, "|"); found && by.name == byIdentifier.name {
+			// Shown another system's order, a client would believe that its own was filled.
+			records = slices.DeleteFunc(records, func(r *pharmacy.Record) bool {
+				return system != "" && r.Namespace != "" && r.Namespace != system
+			})
+		}
 		bundle, err := d.bundle(v, records, baseURL(r)+"/"+v.kind.Code(), url.Values{by.name: {value}})
 		if err != nil {
 			return err
@@ -79,12 +86,18 @@ func (d *door) search(v view) httpdoor.Handler {
 	}
 }
 
-// parseSearch refuses a parameter that it does not know. FHIR would let it pass,
-// but a client that asked for status=completed would then count a declined dose.
-func (v view) parseSearch(rawQuery string) (by parameter, value string, err error) {
+// parseQuery leaves out the parameters that only say how to write the answer.
+func parseQuery(rawQuery string) (url.Values, error) {
 	query, err := url.ParseQuery(rawQuery)
 	query.Del("_format")
 	query.Del("_pretty")
+	return query, err
+}
+
+// parseSearch refuses a parameter that it does not know. FHIR would let it pass,
+// but a client that asked for status=completed would then count a declined dose.
+func (v view) parseSearch(rawQuery string) (by parameter, value string, err error) {
+	query, err := parseQuery(rawQuery)
 	var known []string
 	for _, p := range v.searchBy {
 		if err == nil && len(query) == 1 && len(query[p.name]) == 1 && !strings.Contains(query.Get(p.name), ",") {

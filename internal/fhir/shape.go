@@ -22,14 +22,17 @@ type medicationRequest struct {
 	r4.MedicationRequest
 	ResourceType string      `json:"resourceType"`
 	Contained    []contained `json:"contained"`
+	// members has the same again, by name, for the allow-list.
+	members members
 }
 
-// contained may be any resource, and is read only as far as a Medication's code.
+// contained may be any resource, and is read only as far as a Medication is.
 type contained struct {
 	ResourceType string              `json:"resourceType"`
 	ID           string              `json:"id"`
 	Status       string              `json:"status"`
 	Code         *r4.CodeableConcept `json:"code"`
+	Ingredient   []json.RawMessage   `json:"ingredient"`
 }
 
 // decode is strict where encoding/json is not. That would pass over a misspelt
@@ -48,7 +51,7 @@ func decode(body []byte) (*medicationRequest, error) {
 		return nil, err
 	}
 	var request medicationRequest
-	if json.Unmarshal(body, &request) != nil {
+	if json.Unmarshal(body, &request) != nil || json.Unmarshal(body, &request.members) != nil {
 		return nil, refuse(http.StatusBadRequest, r4.IssueTypeStructure, "an extension or a contained resource is malformed")
 	}
 	return &request, nil
@@ -76,7 +79,8 @@ func (s *shapeCheck) check(value json.RawMessage, want reflect.Type, path string
 		for i, item := range items {
 			s.check(item, want, fmt.Sprintf("%s[%d]", path, i), depth+1)
 		}
-	case want != nil && (value[0] == 'n' || json.Unmarshal(value, reflect.New(want).Interface()) != nil):
+	case want == reflect.TypeFor[json.Number]() && value[0] == '"',
+		want != nil && (value[0] == 'n' || json.Unmarshal(value, reflect.New(want).Interface()) != nil):
 		s.add(r4.IssueTypeStructure, path, "is not of the type, or among the codes, that R4 gives it")
 	}
 }
@@ -99,7 +103,7 @@ func (s *shapeCheck) object(value json.RawMessage, want reflect.Type, path strin
 		case seen[folded]:
 			s.add(r4.IssueTypeStructure, at, "is given twice")
 		case strings.EqualFold(name, "modifierExtension") || strings.EqualFold(name, "implicitRules"):
-			s.add(r4.IssueTypeNotSupported, at, "changes the meaning in a way that this service does not know")
+			s.add(r4.IssueTypeNotSupported, at, unknownMeaning)
 		case !known:
 			s.add(r4.IssueTypeStructure, at, "is not an element of R4")
 		case extends && (name == "doNotPerform" || name == "comparator" || name == "authoredOn"):

@@ -47,9 +47,9 @@ type Door struct {
 	sites  sites
 }
 
-// New returns a door that reads messages as the sites say.
-func New(desk Desk, keeper *access.Keeper, settings []config.Site) (*Door, error) {
-	sites, err := newSites(settings)
+// New returns a door that reads messages as the deployment's sites and vocabularies say.
+func New(desk Desk, keeper *access.Keeper, deployment *config.Deployment) (*Door, error) {
+	sites, err := newSites(deployment)
 	if err != nil {
 		return nil, err
 	}

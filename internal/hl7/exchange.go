@@ -10,6 +10,7 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/er7"
+	"unidose/internal/intake"
 	"unidose/internal/pharmacy"
 )
 
@@ -40,6 +41,7 @@ type order struct {
 	pharmacy.Order
 	// sequence counts the message's ORC segments from 1.
 	sequence int
+	period   intake.Period
 	// problem is why it has not dispensed. It is also nil until it is placed.
 	problem *problem
 }
@@ -149,7 +151,7 @@ func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
 	case errors.Is(err, access.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
 		// The token ended while the order ran. A refusal would say that nothing was placed.
 	default:
-		o.problem = explainError(err)
+		o.problem = explainRefusal(err, o.period)
 	}
 }
 

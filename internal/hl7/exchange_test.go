@@ -13,6 +13,7 @@ func edit(text string, oldNew ...string) string { return strings.NewReplacer(old
 
 var usualOrder = pharmacy.Order{
 	Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
+	Origin: pharmacy.Origin{Door: "hl7", Sender: "cpoe", Namespace: "cpoe"},
 }
 
 func TestEverySpellingIsTheSameOrder(t *testing.T) {
@@ -27,7 +28,6 @@ func TestEverySpellingIsTheSameOrder(t *testing.T) {
 		"OMP":                 edit(usual, "RDE^O11^RDE_O11", "OMP^O09", "RXE||d1^name^L", "RXO|d1||"),
 		"RXE overrules RXO":   edit(usual, "RXE", "RXO|d9||||||||||9\rRXE"),
 		"decimal quantity":    edit(usual, "|2\r", "|2.00\r"),
-		"ORC-15":              edit(usual, "|20270104083000", "|||||||20270104083000"),
 		"own offset":          edit(usual, "083000", "033000-0500", "083100", "083100+0100"),
 		"MSH-7's offset":      edit(usual, "083000", "033000", "083100", "033100-0500"),
 	} {
@@ -35,6 +35,16 @@ func TestEverySpellingIsTheSameOrder(t *testing.T) {
 		if got := f.exchange(t, text); got != "AA" || !slices.Equal(f.placed, []pharmacy.Order{usualOrder}) {
 			t.Errorf("%s: got %s, and placed %v", name, got, f.placed)
 		}
+	}
+}
+
+func TestORC15DatesAnOrderThatHasNoORC9(t *testing.T) {
+	f := newFixture(t)
+	f.exchange(t, edit(message("d1"), "|20270104083000", "|||||||20270104083000"))
+	want := usualOrder
+	want.Validity = validity("2027-01-04T08:30:00Z", "2027-01-05T08:30:00Z")
+	if !slices.Equal(f.placed, []pharmacy.Order{want}) {
+		t.Errorf("placed %v", f.placed)
 	}
 }
 

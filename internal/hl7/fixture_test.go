@@ -29,6 +29,8 @@ func (d *fakeDesk) Place(_ context.Context, _ access.Grant, order pharmacy.Order
 		return nil, desk.ErrUnavailable
 	case "elsewhere":
 		return nil, &desk.ElsewhereError{Cell: "b"}
+	case "not_due":
+		return nil, desk.ErrNotDue
 	case "taken":
 		return nil, desk.ErrTaken
 	case "rejected", "failed", "in_doubt":
@@ -56,6 +58,10 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, sites ...config.Site) *fixture {
+	return newConfiguredFixture(t, &config.Deployment{Sites: sites})
+}
+
+func newConfiguredFixture(t testing.TB, deployment *config.Deployment) *fixture {
 	f, dir := &fixture{fakeDesk: &fakeDesk{}, tokens: map[string]string{}}, t.TempDir()
 	must(t, access.Init(dir))
 	issue := func(name, hospital string, role access.Role) {
@@ -72,7 +78,7 @@ func newFixture(t testing.TB, sites ...config.Site) *fixture {
 	must(t, err)
 	keeper, err := access.Load(dir)
 	must(t, err)
-	f.Door, err = New(f.fakeDesk, keeper, sites)
+	f.Door, err = New(f.fakeDesk, keeper, deployment)
 	must(t, err)
 	return f
 }
@@ -86,7 +92,7 @@ func must(t testing.TB, err error) {
 
 const (
 	head = "MSH|^~\\&|cpoe|h1|unidose||20270104083100|TOKEN|RDE^O11^RDE_O11|m1|P|2.5.1|||MODE\r" +
-		"PID|1||p1^^^h1^MR~other||Doe^Jane\rPV1|1|I|c1^room4^bed2\r"
+		"PID|1||p1^^^h1^MR~other^^^ssa^SS||Doe^Jane\rPV1|1|I|c1^room4^bed2\r"
 	original = "|"
 )
 

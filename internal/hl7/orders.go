@@ -4,8 +4,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
-	"strconv"
-	"time"
+	"strings"
 
 	"unidose/internal/access"
 	"unidose/internal/desk"
@@ -17,7 +16,6 @@ var (
 	// Version 2.3 gives an RDE the event O01.
 	messageTypes   = []string{"RDE^O11", "RDE^O01", "OMP^O09"}
 	versionPattern = regexp.MustCompile(`^2\.[3-8](\.\d)?$`)
-	wholeNumber    = regexp.MustCompile(`^\+?(\d+)(?:\.0*)?$`)
 )
 
 // read returns a message's orders. If any is malformed or forbidden, then every
@@ -37,9 +35,9 @@ func (s *site) read(message er7.Message, grant access.Grant) ([]*order, *problem
 	var orders []*order
 	for i, group := range groups {
 		o := &order{sequence: i + 1}
-		o.problem = s.fill(o, slices.Concat(head, group))
-		if group[0].Field(1) != "NW" {
-			o.problem = errControl
+		o.problem = s.readOrder(o, slices.Concat(head, group))
+		if !slices.Contains(s.controls, group[0].Field(1)) {
+			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+": an order cannot be changed, held or cancelled here")
 		}
 		if o.problem == nil {
 			o.problem = s.check(o, orders, grant)
@@ -79,60 +77,6 @@ func split(message er7.Message) (head er7.Message, groups []er7.Message) {
 		*current = append(*current, segment)
 	}
 	return head, groups
-}
-
-// fill sets an order's fields from the segments that apply to it.
-func (s *site) fill(o *order, scope er7.Message) (p *problem) {
-	var quantity string
-	o.Hospital = s.hospital
-	for _, field := range []struct {
-		name  string
-		value *string
-	}{
-		{"order_id", &o.OrderID}, {"hospital", &o.Hospital}, {"patient", &o.Patient},
-		{"cabinet", &o.Cabinet}, {"drug", &o.Drug}, {"quantity", &quantity},
-	} {
-		if *field.value != "" {
-			continue
-		}
-		from := s.sources[field.name]
-		if *field.value, p = from.find(scope); p != nil {
-			return p
-		}
-		if *field.value == "" {
-			return final(missingField, "malformed", from.name+" is required")
-		}
-	}
-	// Whatever is not a whole number becomes one that check refuses.
-	if parts := wholeNumber.FindStringSubmatch(quantity); parts != nil {
-		o.Quantity, _ = strconv.ParseInt(parts[1], 10, 64)
-	}
-	return s.date(o, scope)
-}
-
-// date leaves an order with no time for the cell to date. It passes on MSH-7, so that a
-// message that is replayed after its record was forgotten is too old to be admitted.
-func (s *site) date(o *order, scope er7.Message) *problem {
-	from, sent := s.sources["ordered_at"], scope.Header().Field(7)
-	text, p := from.find(scope)
-	if p != nil {
-		return p
-	}
-	if o.Undated = text == ""; o.Undated {
-		text, from.name = sent, "MSH-7, for want of "+from.name+","
-	}
-	zone := s.zone
-	if zone == nil {
-		// HL7 makes MSH-7's offset the message's. Without one, this gives UTC.
-		sentAt, _ := er7.ParseTime(sent, time.UTC)
-		zone = sentAt.Location()
-	}
-	orderedAt, err := er7.ParseTime(text, zone)
-	if err != nil {
-		return final(badField, "malformed", from.name+" "+err.Error())
-	}
-	o.OrderedAt = orderedAt.UTC().Format(time.RFC3339Nano)
-	return nil
 }
 
 // check foresees each refusal that doesn't depend on the cell's state.

@@ -8,6 +8,7 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/engine"
+	"unidose/internal/intake"
 	"unidose/internal/pharmacy"
 )
 
@@ -43,7 +44,6 @@ var (
 	errType    = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
 	errVersion = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
 	errCount   = final(segmentError, "malformed", fmt.Sprintf("a message must have 1 to %d ORC segments", maxOrders))
-	errControl = final(unknownValue, "unsupported", "ORC-1 must be NW: an order cannot be changed, held or cancelled here")
 	errStray   = final(segmentError, "malformed", "an RXE or RXO must follow its ORC")
 	errTwice   = final(duplicateKey, "malformed", "order_id is that of another order in this message")
 	errBeside  = final(otherError, "not_placed", "this message placed nothing, because of another of its orders")
@@ -64,6 +64,8 @@ var deskProblems = map[error]problem{
 	desk.ErrTaken:       {condition: duplicateKey, reason: "taken"},
 	desk.ErrTooOld:      {condition: otherError, reason: "too_old"},
 	desk.ErrTooNew:      {condition: otherError, reason: "too_new"},
+	desk.ErrNotDue:      {condition: otherError, reason: "not_due"},
+	desk.ErrExpired:     {condition: otherError, reason: "expired"},
 	desk.ErrOverloaded:  {condition: otherError, reason: "overloaded", again: true},
 	desk.ErrUnavailable: {condition: otherError, reason: "unavailable", again: true},
 }
@@ -86,6 +88,25 @@ func explainError(err error) *problem {
 	}
 	slog.Error("could not answer an HL7 sender", "error", err)
 	return explainError(desk.ErrUnavailable)
+}
+
+func explainProblem(p intake.Problem) *problem {
+	if p.Malformed {
+		return final(badField, "malformed", p.Where+" "+p.Why)
+	}
+	return final(unknownValue, "unsupported", p.Where+" "+p.Why)
+}
+
+// explainRefusal is explainError, with the name of the field that set the order's time.
+func explainRefusal(err error, period intake.Period) *problem {
+	p := explainError(err)
+	switch {
+	case errors.Is(err, desk.ErrNotDue):
+		p.text = period.NotBeforeWhere + ": " + p.text
+	case errors.Is(err, desk.ErrExpired):
+		p.text = period.NotAfterWhere + ": " + p.text
+	}
+	return p
 }
 
 // explainRecord returns nil only for an order that has dispensed.

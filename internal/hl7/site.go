@@ -8,6 +8,7 @@ import (
 
 	"unidose/internal/config"
 	"unidose/internal/er7"
+	"unidose/internal/intake"
 )
 
 // sites has a site for each facility in the configuration, and for config.AnyFacility.
@@ -18,6 +19,10 @@ type site struct {
 	hospital, processingID string
 	zone                   *time.Location // nil unless set
 	sources                map[string]source
+	// controls and statuses are the values of ORC-1 and ORC-5 that release a dose.
+	controls, statuses []string
+	requireOrderedAt   bool
+	vocabularies       intake.Vocabularies
 }
 
 // A source is where one field of an order is.
@@ -27,20 +32,32 @@ type source struct {
 	name string
 }
 
-func newSites(settings []config.Site) (sites, error) {
+func newSites(deployment *config.Deployment) (sites, error) {
+	vocabularies, err := intake.Compile(deployment.Vocabularies)
+	if err != nil {
+		return nil, err
+	}
 	all := sites{}
-	for _, setting := range append([]config.Site{{Facility: config.AnyFacility}}, settings...) {
+	for _, setting := range append([]config.Site{{Facility: config.AnyFacility}}, deployment.Sites...) {
 		s, err := newSite(setting)
 		if err != nil {
 			return nil, err
 		}
+		s.vocabularies = vocabularies
 		all[setting.Facility] = s
 	}
 	return all, nil
 }
 
 func newSite(setting config.Site) (s *site, err error) {
-	s = &site{hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, "P"), sources: map[string]source{}}
+	s = &site{
+		hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, "P"), sources: map[string]source{},
+		controls: setting.OrderControls, statuses: append([]string{"IP", "SC"}, setting.OrderStatuses...),
+		requireOrderedAt: setting.RequireOrderedAt,
+	}
+	if len(s.controls) == 0 {
+		s.controls = []string{"NW"}
+	}
 	if setting.TimeZone != "" {
 		if s.zone, err = time.LoadLocation(setting.TimeZone); err != nil {
 			return nil, err
@@ -68,8 +85,9 @@ func (s sites) of(header er7.Segment) *site {
 
 // find looks only in the first of its segments that is there. An RDE carries the
 // prescriber's RXO beside the pharmacist's RXE, and a quantity that is missing
-// from one must not be filled in from the other.
-func (from source) find(scope er7.Message) (string, *problem) {
+// from one must not be filled in from the other. It returns the zero field if
+// there is no value.
+func (from source) find(scope er7.Message) (field, *problem) {
 	chosen := ""
 	for _, path := range from.paths {
 		segments := scope.All(path.Segment)
@@ -77,12 +95,16 @@ func (from source) find(scope er7.Message) (string, *problem) {
 			continue
 		}
 		if len(segments) > 1 {
-			return "", final(segmentError, "malformed", from.name+" is ambiguous: the order has more than one "+path.Segment)
+			return field{}, final(segmentError, "malformed", from.name+" is ambiguous: the order has more than one "+path.Segment)
 		}
-		if value := strings.TrimSpace(segments[0].At(path)); value != "" {
-			return value, nil
+		f := field{segment: segments[0]}.sibling(path.Field)
+		if f.path = path; path.Repetition > 1 {
+			f.Value, f.repeated = segments[0].Repetition(path), false
+		}
+		if f.repeated || f.Part(path.Component).Part(path.Subcomponent).String() != "" {
+			return f, nil
 		}
 		chosen = path.Segment
 	}
-	return "", nil
+	return field{}, nil
 }

@@ -15,11 +15,11 @@ import (
 
 // serveMLLP opens the HL7 door, if the replica has an address for it. A sender
 // whom stop cuts off has had no ACK, and so sends again.
-func serveMLLP(address string, sites []config.Site, desk desk.Desk, keeper *access.Keeper, tlsConfig *tls.Config) (stop func(), err error) {
+func serveMLLP(address string, deployment *config.Deployment, desk desk.Desk, keeper *access.Keeper, tlsConfig *tls.Config) (stop func(), err error) {
 	if address == "" {
 		return func() {}, nil
 	}
-	door, err := hl7.New(desk, keeper, sites)
+	door, err := hl7.New(desk, keeper, deployment)
 	if err != nil {
 		return nil, err
 	}

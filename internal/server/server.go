@@ -49,7 +49,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	keeper.Follow(started)
 	go keeper.Watch(ctx)
 	node := observedNode{started, metrics.NewAnswers(), tracer}
-	stopMLLP, err := serveMLLP(member.MLLP, deployment.Sites, desk.Desk{Replica: node}, keeper, identity.Serving())
+	stopMLLP, err := serveMLLP(member.MLLP, deployment, desk.Desk{Replica: node}, keeper, identity.Serving())
 	if err != nil {
 		return errors.Join(err, node.Close())
 	}

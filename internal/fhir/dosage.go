@@ -1,0 +1,109 @@
+package fhir
+
+import (
+	"cmp"
+	"time"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+)
+
+// readDosage takes a dosage that means one dose, of the quantity to release.
+func (t *translation) readDosage() {
+	if len(t.DosageInstruction) > 1 {
+		t.Refuse(root+".dosageInstruction", "is given more than once, and an order is one dose")
+	}
+	if len(t.DosageInstruction) != 1 {
+		return
+	}
+	dosage, where := t.DosageInstruction[0], root+".dosageInstruction[0]"
+	t.Instruction(where+".text", text(dosage.Text))
+	t.Instruction(where+".patientInstruction", text(dosage.PatientInstruction))
+	for i, instruction := range dosage.AdditionalInstruction {
+		at := indexed(where+".additionalInstruction", i)
+		t.Instruction(at, text(instruction.Text))
+		for _, coding := range instruction.Coding {
+			t.Instruction(at, cmp.Or(text(coding.Display), text(coding.Code)))
+		}
+	}
+	if isTrue(dosage.AsNeededBoolean) {
+		t.Refuse(where+".asNeededBoolean", asNeeded)
+	}
+	for i, dose := range dosage.DoseAndRate {
+		if dose.DoseQuantity != nil {
+			t.Dose(t.amount(*dose.DoseQuantity, indexed(where+".doseAndRate", i)+".doseQuantity"))
+		}
+	}
+	if dosage.Timing != nil {
+		t.readTiming(*dosage.Timing, where+".timing")
+	}
+}
+
+func (t *translation) readTiming(timing r4.Timing, where string) {
+	switch len(timing.Event) {
+	case 0:
+	case 1:
+		t.Once()
+		t.readPeriod(&r4.Period{Start: &timing.Event[0]}, where+".event", t.Start, t.End)
+	default:
+		t.Refuse(where+".event", aCourse)
+	}
+	if code := timing.Code; code != nil {
+		for _, coding := range code.Coding {
+			t.Frequency(where+".code", text(coding.Code))
+		}
+		if len(code.Coding) == 0 {
+			t.Frequency(where+".code", text(code.Text))
+		} else {
+			t.Instruction(where+".code.text", text(code.Text))
+		}
+	}
+	if timing.Repeat != nil {
+		t.readRepeat(*timing.Repeat, where+".repeat")
+	}
+}
+
+func (t *translation) readRepeat(repeat r4.TimingRepeat, where string) {
+	switch {
+	case repeat.Count != nil && *repeat.Count != 1:
+		t.Refuse(where+".count", aCourse)
+	case repeat.Frequency != nil && *repeat.Frequency != 1:
+		t.Refuse(where+".frequency", aCourse)
+	case repeat.Count != nil:
+		t.Once()
+	case repeat.Period != nil || repeat.PeriodUnit != nil:
+		t.Refuse(where+".period", aCourse)
+	}
+	t.readPeriod(repeat.BoundsPeriod, where+".boundsPeriod", t.Start, t.End)
+}
+
+// readPeriod passes on the first moment of a period's start, and the last of its end.
+func (t *translation) readPeriod(period *r4.Period, where string, from, until func(where string, at time.Time)) {
+	if period == nil {
+		return
+	}
+	if period.Start != nil {
+		if first, _, ok := t.span(*period.Start, where); ok {
+			from(where, first)
+		}
+	}
+	if period.End != nil {
+		if _, last, ok := t.span(*period.End, where); ok {
+			until(where, last)
+		}
+	}
+}
+
+// span reads a dateTime. A date alone has no zone, so it is taken in authoredOn's.
+func (t *translation) span(dateTime, where string) (first, last time.Time, ok bool) {
+	if at, err := time.Parse(time.RFC3339, dateTime); err == nil {
+		return at, at, true
+	}
+	if authored, err := time.Parse(time.RFC3339, text(t.AuthoredOn)); err == nil {
+		_, offset := authored.Zone() // Its Location could be this machine's own.
+		if day, err := time.ParseInLocation(time.DateOnly, dateTime, time.FixedZone("", offset)); err == nil {
+			return day, day.AddDate(0, 0, 1).Add(-time.Nanosecond), true
+		}
+	}
+	t.Malformed(where, "must have a time and a zone, or be a whole date beside an authoredOn that has them")
+	return first, last, false
+}

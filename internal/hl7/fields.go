@@ -1,0 +1,126 @@
+package hl7
+
+import (
+	"cmp"
+	"slices"
+
+	"unidose/internal/intake"
+)
+
+// findFields finds the order's own fields, and reads the hospital, on which the
+// meaning of the others depends.
+func (r *reading) findFields() *problem {
+	for _, name := range []string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity", "unit", "ordered_at"} {
+		if name == "hospital" && r.site.hospital != "" {
+			continue
+		}
+		from := r.site.sources[name]
+		f, p := from.find(r.scope)
+		switch optional := name == "unit" || name == "ordered_at" && !r.site.requireOrderedAt; {
+		case p != nil:
+			return p
+		case f.where == "" && !optional:
+			return final(missingField, "malformed", from.name+" is required")
+		case f.repeated && name != "patient":
+			return final(badField, "malformed", from.name+" must not be repeated")
+		}
+		r.found[name] = f
+		r.order.OrderID = r.text("order_id") // An ERR names the order, whatever else is wrong.
+	}
+	r.order.Hospital = cmp.Or(r.site.hospital, r.text("hospital"))
+	return nil
+}
+
+// text returns one of the order's own fields as the message spells it.
+func (r *reading) text(name string) string {
+	f := r.found[name]
+	return f.Part(f.path.Component).Part(f.path.Subcomponent).String()
+}
+
+// readPatient reads a list of identifiers, of the type CX, unless the site points at one value.
+func (r *reading) readPatient() {
+	f := r.found["patient"]
+	if f.path.Repetition > 1 || f.path.Component > 1 || f.path.Subcomponent > 1 {
+		r.single(f)
+		r.order.Patient = r.text("patient")
+		return
+	}
+	var identifiers []intake.Identifier
+	for _, id := range f.segment.Values(f.number) {
+		if !id.Part(1).Simple() {
+			r.Malformed(f.where, "must not have subcomponents in an identifier")
+		}
+		authority := id.Part(4)
+		identifiers = append(identifiers, intake.Identifier{
+			Value: id.String(), Type: id.Part(5).String(), Authority: []string{authority.String(), authority.Part(2).String()},
+		})
+	}
+	r.order.Patient = r.Patient(f.where, identifiers...)
+}
+
+// codeComponents are where a coded field has its codes. Each one's system is two further on.
+var codeComponents = []int{1, 4, 10}
+
+// codes returns the code at the site's path, and with a table of drugs the others too.
+func (r *reading) codes(f field) (codes []intake.Code) {
+	path := r.found["drug"].path
+	if !slices.Contains(codeComponents, path.Component) || path.Subcomponent > 1 {
+		return []intake.Code{{Value: f.Part(path.Component).Part(path.Subcomponent).String()}}
+	}
+	for _, at := range codeComponents {
+		if code := f.Part(at); !code.Empty() && (at == path.Component || r.HasDrugTable()) {
+			if !code.Simple() {
+				r.Malformed(f.where, "must not have subcomponents in a code")
+			}
+			codes = append(codes, intake.Code{System: f.Part(at + 2).String(), Value: code.String()})
+		}
+	}
+	return codes
+}
+
+// unitFields gives the field that has the unit of each standard amount, so that a
+// site which moves the quantity cannot leave its unit behind.
+var unitFields = map[string]int{"RXE-3": 5, "RXE-10": 11, "RXO-2": 4, "RXO-11": 12}
+
+// strengthFields gives where a segment has its strength, and the volume that it is of.
+var strengthFields = map[string]struct{ strength, unit, volume int }{"RXE": {25, 26, 33}, "RXO": {18, 19, 25}}
+
+func (r *reading) readQuantity() {
+	f := r.found["quantity"]
+	if unit, standard := unitFields[f.where]; standard {
+		r.order.Quantity = r.Quantity(r.amount(f, f.sibling(unit)))
+	} else {
+		r.order.Quantity = r.Quantity(intake.Amount{
+			Value: r.text("quantity"), Unit: r.text("unit"), Where: f.where, UnitWhere: r.site.sources["unit"].name,
+		})
+	}
+	drug := r.found["drug"]
+	if at, has := strengthFields[drug.segment.Name()]; has && !drug.sibling(at.strength).Empty() && drug.sibling(at.volume).Empty() {
+		r.Strength(r.amount(drug.sibling(at.strength), drug.sibling(at.unit)))
+	}
+}
+
+// amount joins a number to its coded unit. A number such as 4^mg hides a unit.
+func (r *reading) amount(number, unit field) intake.Amount {
+	if number.repeated || !number.Simple() {
+		r.Malformed(number.where, "must be one number and nothing else")
+	}
+	if !unit.Part(1).Simple() || unit.Part(1).Empty() && unit.Part(2).Empty() && !unit.Empty() {
+		r.Malformed(unit.where, "must have a unit's code or name in its first two components")
+	}
+	return intake.Amount{
+		Value: number.String(), Unit: unit.String(), Label: unit.Part(2).String(), Where: number.where, UnitWhere: unit.where,
+	}
+}
+
+// dose reads an amount whose unit is in another field of its segment.
+func dose(unit int) reader {
+	return func(r *reading, f field) { r.Dose(r.amount(f, f.sibling(unit))) }
+}
+
+// maximum reads the field that follows a minimum give amount.
+func (r *reading) maximum(f field) {
+	if f.String() != f.sibling(f.number-1).String() {
+		r.Refuse(f.where, "makes the dose a range, and which end is meant is not ours to guess")
+	}
+}

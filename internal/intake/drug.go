@@ -1,0 +1,77 @@
+package intake
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A Code names a drug in a code system. The formulary's own codes have no System.
+type Code struct{ System, Value string }
+
+const ndc = "NDC"
+
+// systems gives HL7's name for the code systems that FHIR knows by a URI.
+var systems = map[string]string{
+	"ndc": ndc, "http://hl7.org/fhir/sid/ndc": ndc, "urn:oid:2.16.840.1.113883.6.69": ndc,
+	"rxnorm": "RXNORM", "http://www.nlm.nih.gov/research/umls/rxnorm": "RXNORM", "urn:oid:2.16.840.1.113883.6.88": "RXNORM",
+}
+
+var (
+	hyphenatedNDC = regexp.MustCompile(`^(\d{4,5})-(\d{3,4})-(\d{1,2})$`)
+	numeric       = regexp.MustCompile(`^[\d-]+$`)
+	elevenDigits  = regexp.MustCompile(`^\d{11}$`)
+)
+
+// canonical gives a code its one spelling, since a daily limit is kept by code. A US
+// National Drug Code is printed as 4-4-2, 5-3-2 or 5-4-1 digits, and is the same code
+// when a leading zero pads it to 5-4-2, with or without the hyphens.
+func (c Code) canonical() Code {
+	c.System = cmp.Or(systems[fold(c.System)], c.System)
+	if parts := hyphenatedNDC.FindStringSubmatch(c.Value); parts != nil && len(c.Value) >= len("4444-4444-22") {
+		pad := func(digits string, width int) string { return strings.Repeat("0", width-len(digits)) + digits }
+		c.Value = pad(parts[1], 5) + pad(parts[2], 4) + pad(parts[3], 2)
+	}
+	return c
+}
+
+// HasDrugTable reports whether the site lists its drugs. If it does, a door should give
+// Drug every code that the message has, and otherwise only the formulary's.
+func (d *Draft) HasDrugTable() bool { return len(d.vocabulary.drugs) > 0 }
+
+// Drug returns the formulary's code for the drug to release, or "" after a problem.
+func (d *Draft) Drug(where string, codes ...Code) string {
+	drug := d.LookUpDrug(where, codes...)
+	d.perItem = d.vocabulary.perItem[drug]
+	return drug
+}
+
+// LookUpDrug is Drug for a field that is only compared with the drug to release.
+func (d *Draft) LookUpDrug(where string, codes ...Code) string {
+	var drugs []string
+	for _, code := range codes {
+		code = code.canonical()
+		switch {
+		case d.HasDrugTable():
+			if drug, listed := d.vocabulary.drugs[code]; listed {
+				drugs = append(drugs, drug)
+			}
+		case code.System == ndc && numeric.MatchString(code.Value) && !elevenDigits.MatchString(code.Value):
+			// Ten bare digits could be any of three drugs.
+			d.Malformed(where, "must be an NDC of 11 digits, or of 10 with its hyphens")
+			return ""
+		default:
+			drugs = append(drugs, code.Value)
+		}
+	}
+	switch drugs = slices.Compact(drugs); {
+	case len(drugs) == 1:
+		return drugs[0]
+	case len(drugs) == 0 && d.HasDrugTable():
+		d.Refuse(where, "has no code that is in the site's table of drugs")
+	default:
+		d.Refuse(where, "must name exactly one drug of the formulary")
+	}
+	return ""
+}

@@ -1,0 +1,69 @@
+package intake
+
+import (
+	"maps"
+	"slices"
+)
+
+// An Identifier is one of the numbers by which a message knows its patient.
+type Identifier struct {
+	Value string
+	// Type is a code of HL7's table 0203, such as MR for a medical record number.
+	Type string
+	// Authority has each name that the message gives to whoever assigned it.
+	Authority []string
+}
+
+// ownIDTypes are the types that a hospital's own number for a patient may have.
+var ownIDTypes = []string{"", "MR", "MRN", "PI", "PT"}
+
+// Patient returns the hospital's id for the patient, or "" after a problem. It never
+// chooses by place in the list. A daily limit is kept by id, so a sender that listed
+// the same identifiers in another order would start the patient's day afresh.
+func (d *Draft) Patient(where string, identifiers ...Identifier) string {
+	var values []string
+	for _, id := range identifiers {
+		if id.Value != "" && d.vocabulary.isOwn(id) {
+			values = append(values, id.Value)
+		}
+	}
+	switch values = slices.Compact(values); len(values) {
+	case 1:
+		return values[0]
+	case 0:
+		d.Refuse(where, "has no identifier of the type and authority by which this hospital knows a patient")
+	default:
+		d.Refuse(where, "has several identifiers that could be the hospital's own, and the site's vocabulary does not say which")
+	}
+	return ""
+}
+
+func (v *Vocabulary) isOwn(id Identifier) bool {
+	wantType, authorities := v.tables.PatientIDType, v.tables.PatientIDAuthorities
+	if len(authorities) > 0 {
+		if !slices.ContainsFunc(id.Authority, func(name string) bool { return name != "" && slices.Contains(authorities, name) }) {
+			return false
+		}
+		if id.Type == "" { // FHIR's senders seldom give a type beside the system.
+			return true
+		}
+	}
+	if wantType != "" {
+		return id.Type == wantType
+	}
+	return slices.Contains(ownIDTypes, id.Type)
+}
+
+// Cabinet returns the cabinet that serves a ward, or "" after a problem. A cabinet's
+// own id stands for itself.
+func (d *Draft) Cabinet(where, ward string) string {
+	wards := d.vocabulary.tables.Wards
+	if cabinet, listed := wards[ward]; listed {
+		return cabinet
+	}
+	if len(wards) > 0 && !slices.Contains(slices.Collect(maps.Values(wards)), ward) {
+		d.Refuse(where, "is not in the site's table of wards")
+		return ""
+	}
+	return ward
+}

@@ -1,0 +1,118 @@
+package intake
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// maxLateness is how long after it was due a dose with no end of its own may be released.
+	maxLateness = 24 * time.Hour
+	// minPeriod is for the senders that give a single dose the same start and end.
+	minPeriod = 5 * time.Minute
+	// maxSinglePeriod is the longest dosing period that is taken for one dose when the
+	// message does not say "once". A longer one is a course whose frequency we were not told.
+	maxSinglePeriod = 24 * time.Hour
+)
+
+// onceCodes mean a single dose. The number is SNOMED CT's "single event".
+var onceCodes = []string{"once", "one time", "stat", "now", "x1", "307486002"}
+
+// A bound is a time, and where the message gives it. The zero bound is none.
+type bound struct {
+	at    time.Time
+	where string
+}
+
+func (b bound) given() bool { return b.where != "" }
+
+func latest(a, b bound) bound {
+	if !a.given() || b.given() && b.at.After(a.at) {
+		return b
+	}
+	return a
+}
+
+func earliest(a, b bound) bound {
+	if !a.given() || b.given() && b.at.Before(a.at) {
+		return b
+	}
+	return a
+}
+
+// nanoseconds saturates where UnixNano would wrap, and is 0 only for no bound.
+func (b bound) nanoseconds() int64 {
+	if !b.given() {
+		return 0
+	}
+	return cmp.Or(int64(b.at.Sub(time.Unix(0, 0))), 1)
+}
+
+// A schedule is what a message says about when. It may say so in several places, and
+// all of them hold.
+type schedule struct {
+	// start and end are those of the dosing, and validFrom and validUntil those of the
+	// permission to dispense.
+	start, end, validFrom, validUntil bound
+	once                              bool
+}
+
+// Frequency refuses any timing code but one that means a single dose.
+func (d *Draft) Frequency(where, code string) {
+	if !among(onceCodes, code) && !among(d.vocabulary.tables.Once, code) {
+		d.Refuse(where, "must mean a single dose, as ONCE or STAT do: each dose of a course, or as needed, is an order of its own")
+	}
+	d.Once()
+}
+
+// Once notes that the message says in so many words that there is a single dose.
+func (d *Draft) Once() { d.schedule.once = true }
+
+// Start notes when the dose is due.
+func (d *Draft) Start(where string, at time.Time) {
+	d.schedule.start = latest(d.schedule.start, bound{at, where})
+}
+
+// End notes the last moment at which the dose may be given.
+func (d *Draft) End(where string, at time.Time) {
+	d.schedule.end = earliest(d.schedule.end, bound{at, where})
+}
+
+// ValidFrom notes a time before which nothing may be dispensed. It may be long past.
+func (d *Draft) ValidFrom(where string, at time.Time) {
+	d.schedule.validFrom = latest(d.schedule.validFrom, bound{at, where})
+}
+
+// ValidUntil notes a time after which nothing may be dispensed.
+func (d *Draft) ValidUntil(where string, at time.Time) {
+	d.schedule.validUntil = earliest(d.schedule.validUntil, bound{at, where})
+}
+
+// Period is when an order may be admitted. Admission compares it with the cell's time.
+type Period struct {
+	// These are Unix nanoseconds, and 0 is no bound.
+	NotBeforeNS, NotAfterNS int64
+	// These name the fields that set the bounds.
+	NotBeforeWhere, NotAfterWhere string
+}
+
+// Period returns what the times that were noted come to. Call it last.
+func (d *Draft) Period() Period {
+	s := d.schedule
+	if s.start.given() && s.end.given() {
+		switch length := s.end.at.Sub(s.start.at); {
+		case length > maxSinglePeriod && !s.once:
+			d.Refuse(s.end.where, "is over a day after the start, and nothing says that there is only one dose")
+		case length >= 0 && length < minPeriod:
+			s.end.at = s.start.at.Add(minPeriod)
+		}
+	}
+	from, until := latest(s.start, s.validFrom), earliest(s.end, s.validUntil)
+	if s.start.given() {
+		until = earliest(until, bound{s.start.at.Add(maxLateness), s.start.where})
+	}
+	if from.given() && until.given() && until.at.Before(from.at) {
+		d.Malformed(until.where, "ends the order before "+from.where+" starts it")
+	}
+	return Period{from.nanoseconds(), until.nanoseconds(), from.where, until.where}
+}

@@ -1,0 +1,135 @@
+package intake
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"strings"
+)
+
+// AnyHospital stands for the hospitals that have no vocabulary of their own.
+const AnyHospital = "*"
+
+// Tables is one [[vocabulary]] of unidose.toml: what some hospitals call their
+// patients, wards, drugs and units, in HL7 and in FHIR alike.
+type Tables struct {
+	Hospitals []string `toml:"hospitals"`
+	// PatientIDType and PatientIDAuthorities choose among a patient's identifiers.
+	PatientIDType        string   `toml:"patient_id_type,omitempty"`
+	PatientIDAuthorities []string `toml:"patient_id_authorities,omitempty"`
+	// Units are further units that count a bin's items, such as VIAL.
+	Units []string `toml:"units,omitempty"`
+	// Once has further timing codes that mean a single dose.
+	Once []string `toml:"once,omitempty"`
+	// HarmlessPhrases are further phrases that an instruction or a note may hold.
+	HarmlessPhrases []string `toml:"harmless_phrases,omitempty"`
+	// IgnoreInstructions and IgnoreNotes are the site's word that its senders never put
+	// in that free text anything about the dose that the coded fields lack.
+	IgnoreInstructions bool `toml:"ignore_instructions,omitempty"`
+	IgnoreNotes        bool `toml:"ignore_notes,omitempty"`
+	// Wards gives the cabinet of each ward. If there are any, no other is accepted.
+	Wards map[string]string `toml:"wards,omitempty"`
+	// Drugs, if there are any, are the only ones accepted.
+	Drugs []Drug `toml:"drug,omitempty"`
+}
+
+// Drug is one drug of the formulary.
+type Drug struct {
+	// ID is the formulary's code for it.
+	ID string `toml:"id"`
+	// Codes are what messages call it, each as SYSTEM|CODE.
+	Codes []string `toml:"codes,omitempty"`
+	// PerItem is how much of each unit one item in the bin is: "500" for mg, or "1/10"
+	// for a box of ten. If there are any, no other unit counts this drug.
+	PerItem map[string]string `toml:"per_item,omitempty"`
+}
+
+// Vocabulary is Tables, made quick to look things up in.
+type Vocabulary struct {
+	tables  Tables
+	drugs   map[Code]string
+	perItem map[string]map[string]*big.Rat
+	phrases [][]string
+}
+
+// Vocabularies has one for each hospital that is named in the configuration.
+type Vocabularies map[string]*Vocabulary
+
+// plain is the vocabulary of a hospital with no configuration.
+var plain = &Vocabulary{phrases: phrasesOf(nil)}
+
+// Of returns a hospital's vocabulary.
+func (all Vocabularies) Of(hospital string) *Vocabulary {
+	return cmp.Or(all[hospital], all[AnyHospital], plain)
+}
+
+// Compile reports every entry of the tables that is malformed or ambiguous.
+func Compile(settings []Tables) (Vocabularies, error) {
+	var problems []error
+	complain := func(format string, args ...any) {
+		problems = append(problems, fmt.Errorf("vocabulary."+format, args...))
+	}
+	all := Vocabularies{}
+	for _, tables := range settings {
+		v := &Vocabulary{
+			tables: tables, phrases: phrasesOf(tables.HarmlessPhrases),
+			drugs: map[Code]string{}, perItem: map[string]map[string]*big.Rat{},
+		}
+		if len(tables.Hospitals) == 0 {
+			complain("hospitals: is missing; %q stands for any", AnyHospital)
+		}
+		for _, hospital := range tables.Hospitals {
+			if all[hospital] != nil {
+				complain("hospitals: %q is named twice", hospital)
+			}
+			all[hospital] = v
+		}
+		for _, unit := range tables.Units {
+			if _, measured := measures[fold(unit)]; measured {
+				complain("units: %q measures and does not count; give it in a drug's per_item", unit)
+			}
+		}
+		for _, drug := range tables.Drugs {
+			v.addDrug(drug, complain)
+		}
+	}
+	return all, errors.Join(problems...)
+}
+
+func (v *Vocabulary) addDrug(drug Drug, complain func(format string, args ...any)) {
+	if _, twice := v.perItem[drug.ID]; twice || drug.ID == "" {
+		complain("drug.id: %q is missing or given twice", drug.ID)
+	}
+	for _, text := range append([]string{"|" + drug.ID}, drug.Codes...) {
+		system, value, found := strings.Cut(text, "|")
+		code := Code{system, value}.canonical()
+		if other := v.drugs[code]; !found || other != "" && other != drug.ID {
+			complain("drug %s: codes: %q is not SYSTEM|CODE, or is another drug's too", drug.ID, text)
+		}
+		v.drugs[code] = drug.ID
+	}
+	perItem := map[string]*big.Rat{}
+	for _, unit := range slices.Sorted(maps.Keys(drug.PerItem)) {
+		held, ok := new(big.Rat).SetString(drug.PerItem[unit])
+		if !ok || held.Sign() <= 0 {
+			complain("drug %s: per_item.%s: must be a number or a fraction above 0", drug.ID, unit)
+			continue
+		}
+		held, base := inBaseUnit(held, unit)
+		if other := perItem[base]; other != nil && other.Cmp(held) != 0 {
+			complain("drug %s: per_item.%s: contradicts another unit of its kind", drug.ID, unit)
+		}
+		perItem[base] = held
+	}
+	v.perItem[drug.ID] = perItem
+}
+
+func fold(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
+
+// among ignores case, which senders choose freely for units and timing codes.
+func among(list []string, text string) bool {
+	return slices.ContainsFunc(list, func(listed string) bool { return fold(listed) == fold(text) })
+}
