@@ -58,7 +58,7 @@ var elements = []element{
 	honoured(repeat+".boundsPeriod.end", "Nothing is admitted after it."),
 	honoured(repeat+".count", "Must be 1."),
 	refused(repeat+".countMax", aCourse),
-	harmless(repeat + ".duration"), harmless(repeat + ".durationMax"), harmless(repeat + ".durationUnit"),
+	refused(repeat+".duration", aDuration), refused(repeat+".durationMax", aDuration), refused(repeat+".durationUnit", aDuration),
 	honoured(repeat+".frequency", "Must be 1."),
 	refused(repeat+".frequencyMax", aCourse),
 	honoured(repeat+".period", "Needs a count of 1, since the dose would otherwise recur."),
@@ -131,6 +131,7 @@ const (
 	aReport        = "marks the report of an order, not the order itself"
 	aCourse        = "describes a course of treatment, and an order is one release"
 	aRate          = "describes an infusion, and an order is one release"
+	aDuration      = "gives the dose a duration, as an infusion or a course has"
 	aLimit         = "sets a limit that is not kept here"
 	asNeeded       = "makes the dose depend on a need, which cannot be checked here"
 	noMoment       = "ties the dose to a time that names no date"

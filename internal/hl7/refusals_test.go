@@ -67,6 +67,7 @@ func TestAnAmountThatIsNotACountOfItemsIsRefused(t *testing.T) {
 		{"RXE-11", "EA^box of 10"},
 		{"RXE-11", "TAB~BOX"},
 		{"RXE-11", "", "RXE-10", "4", "RXE-3", "4", "RXE-5", "mg"},
+		{"RXE-11", "", "RXE-10", "120", "RXE-3", "5", "RXE-5", "mL"},
 		{"RXE-10", "4^mg"},
 		{"RXE-10", "2~20"},
 		{"RXE-28", "30"},

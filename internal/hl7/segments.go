@@ -70,7 +70,7 @@ var segments = []segmentRules{
 		refused(10, 10, "condition", aCondition),
 		instruction(11, "text instruction"),
 		refused(12, 12, "conjunction", aSequence),
-		harmless(13, 13, "occurrence duration"),
+		refused(13, 13, "occurrence duration", aDuration),
 		honoured(14, "total occurrences", "Must be 1.", (*reading).occurrences),
 	),
 	fieldByField("RXO", "the prescriber's order",
@@ -190,7 +190,7 @@ var timingComponents = rules{
 	refused(7, 7, "condition", aCondition),
 	instruction(8, "text"),
 	refused(9, 10, "conjunction, order sequencing", aSequence),
-	harmless(11, 11, "occurrence duration"),
+	refused(11, 11, "occurrence duration", aDuration),
 	honoured(12, "total occurrences", "Must be 1.", (*reading).occurrences),
 }
 
@@ -209,6 +209,7 @@ const (
 const (
 	aCourse         = "describes a course of treatment, and an order is one release"
 	aRate           = "describes an infusion, and an order is one release"
+	aDuration       = "gives the dose a duration, as an infusion or a course has"
 	aCondition      = "makes the dose depend on a condition, which cannot be checked here"
 	aSequence       = "ties the dose to another order or timing"
 	anotherPlace    = "names a place that is not a cabinet"

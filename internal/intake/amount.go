@@ -135,7 +135,7 @@ func (d *Draft) Dose(a Amount) {
 		}
 	case !measured:
 		d.Refuse(a.UnitWhere, "is neither a unit that counts nor a plain measure such as mg")
-	case d.stated.unit() == "" && d.quantity > 1 && value.Cmp(quantity) == 0:
-		d.Refuse(d.stated.UnitWhere, "is required, since the amount to release looks like the dose's own measure")
+	case d.stated.unit() == "" && d.quantity > 1 && value.Cmp(quantity) <= 0:
+		d.Refuse(d.stated.UnitWhere, "is required, since the amount to release could be in the dose's own measure")
 	}
 }
