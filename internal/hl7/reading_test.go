@@ -25,7 +25,7 @@ func (f *fixture) orderOf(t *testing.T, text string) pharmacy.Order {
 	t.Helper()
 	f.placed = nil
 	if got := f.exchange(t, text); got != "AA" || len(f.placed) != 1 {
-		t.Fatalf("got %q, and placed %v, for\n%s", f.open(f.complete(text), false).answer(t.Context()), f.placed, edit(text, "\r", "\n"))
+		t.Fatalf("got %q, and placed %v, for\n%s", f.open(nil, f.complete(text), false).answer(t.Context()), f.placed, edit(text, "\r", "\n"))
 	}
 	return f.placed[0]
 }
