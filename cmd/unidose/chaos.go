@@ -33,11 +33,17 @@ root. Where there is no settle, it also plays the operator.
 The run passes if no node exits by itself, the cells serve after every healing,
 every order ends, acknowledged orders can be read back, and the audit is clean.
 With settle, no doubt may outlive a healing by 5 s. With --faults replicas, no
-order may fail. A run that fails keeps its folder.`,
+order may fail. A run that fails keeps its folder.
+
+With --floods there are no such faults. Instead strangers and hostile tokens flood
+every port while honest orders come through every door, and a shim is restarted. No
+honest order may fail or take over 10 s, no election may happen, and each replica
+must stay under 1 GiB. It needs about 16,000 file descriptors.`,
 		Example: `  unidose chaos --rate 3000 --count 200
   unidose chaos --abilities neither --standby --seed 7
   unidose chaos --protocol mllp
-  unidose chaos --faults replicas`,
+  unidose chaos --faults replicas
+  unidose chaos --floods 30s`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
@@ -48,6 +54,7 @@ order may fail. A run that fails keeps its folder.`,
 	flags.IntVar(&f.Round, "round", 25, "heal everything after this many faults")
 	flags.DurationVar(&f.Gap, "gap", time.Second, "the mean time from one fault to the next")
 	flags.StringVar(&f.faults, "faults", "all", "all, or replicas: only two of a cell's replicas at a time")
+	flags.DurationVar(&f.Floods, "floods", 0, "flood every port for this long, in place of faults")
 	flags.StringVar(&f.abilities, "abilities", "both", "of the outside systems: both, ordered, settle or neither")
 	flags.StringVar(&f.Protocol, "protocol", config.ProtocolLines, "of the outside systems: lines, mllp or http, which can't be ordered")
 	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")

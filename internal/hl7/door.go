@@ -18,6 +18,7 @@ import (
 
 	"unidose/internal/access"
 	"unidose/internal/config"
+	"unidose/internal/gate"
 	"unidose/internal/mllp"
 	"unidose/internal/pharmacy"
 )
@@ -34,6 +35,16 @@ const (
 	maxIdle     = time.Hour
 	maxWrite    = 30 * time.Second
 )
+
+// Limits have room for about 1,500 senders, who may all stay connected while idle.
+var Limits = gate.Limits{
+	Strangers: 1024, StrangerBytes: 16 << 20, Grace: 250 * time.Millisecond, Patience: maxStranger,
+	MemberBytes: 64 << 20,
+}
+
+// exchangeBytes estimates the memory of a message that has been parsed, and of the
+// goroutine that waits for its orders.
+func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 
 // Desk is what the door needs of desk.Desk.
 type Desk interface {
@@ -57,7 +68,7 @@ func New(desk Desk, keeper *access.Keeper, deployment *config.Deployment) (*Door
 }
 
 // Serve takes messages until ctx ends, and closes the listener. The listener must
-// add TLS, because messages carry tokens.
+// add TLS, because messages carry tokens, and should have a gate with Limits beneath it.
 func (d *Door) Serve(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var connections sync.WaitGroup
@@ -85,6 +96,8 @@ func (d *Door) attend(ctx context.Context, socket net.Conn) {
 	owed.SetLimit(maxOwed)
 	defer owed.Wait()
 
+	gated := gate.Of(socket)
+	ctx = gate.WithConn(ctx, socket)
 	reader := mllp.NewReader(socket, maxMessageBytes)
 	for patience := maxStranger; ; patience = maxIdle {
 		_ = socket.SetDeadline(time.Now().Add(patience)) // It fails only if the read will.
@@ -93,12 +106,22 @@ func (d *Door) attend(ctx context.Context, socket net.Conn) {
 			return
 		}
 		x := d.open(socket, frame, err != nil)
+		if gated.Digested(); x.known {
+			gated.Admit(x.grant.Name)
+		}
 		if x.header.Field(9) == "ACK" && patience == maxIdle {
 			continue // Senders acknowledge our ACKs, and to answer could start a loop.
 		}
-		send(socket, x.answer(ctx))
-		if x.owesOutcome {
-			owed.Go(func() error { send(socket, x.outcome(ctx)); return nil })
+		held := exchangeBytes(frame)
+		gated.Hold(held)
+		if send(socket, x.answer(ctx)); x.owesOutcome {
+			owed.Go(func() error {
+				defer gated.Release(held)
+				send(socket, x.outcome(ctx))
+				return nil
+			})
+		} else {
+			gated.Release(held)
 		}
 		if !x.known {
 			return

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"unidose/internal/access"
+	"unidose/internal/gate"
 )
 
 // Guard lets through to a door's handlers those who show a valid bearer token.
@@ -20,6 +21,7 @@ func (g Guard) Serve(w http.ResponseWriter, r *http.Request, handle Handler) err
 	}
 	grant, err := g.Keeper.Check(token)
 	if err == nil {
+		gate.From(r.Context()).Admit(grant.Name)
 		err = handle(w, r, grant)
 	}
 	if errors.Is(err, access.ErrUnauthorized) {

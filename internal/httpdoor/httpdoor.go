@@ -13,10 +13,14 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/desk"
+	"unidose/internal/gate"
 )
 
 // MaxBodyBytes is the limit on any body but a step of a move.
 const MaxBodyBytes = 64 << 10
+
+// smallBodyBytes are part of what the gate charges for any request.
+const smallBodyBytes = 2 << 10
 
 // These are ReadBody's errors.
 var (
@@ -48,6 +52,16 @@ func CleanPaths(mux *http.ServeMux, unclean http.HandlerFunc) http.Handler {
 
 // ReadBody returns the whole body, or ErrTooLarge, ErrCutShort or desk.ErrUnavailable.
 func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte, error) {
+	conn, expected := gate.From(r.Context()), limitBytes
+	if r.ContentLength >= 0 {
+		expected = min(r.ContentLength, limitBytes)
+	}
+	// A client can stop just short of the end, and leave us holding the rest.
+	if held := 2 * int(expected); held > smallBodyBytes {
+		conn.Hold(held)
+		defer conn.Release(held)
+	}
+	defer conn.Digested()
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limitBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, ErrTooLarge

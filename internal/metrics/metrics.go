@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -20,7 +21,12 @@ import (
 // Paths lists what the handlers of this package serve.
 func Paths() []string { return []string{"/metrics", "/healthz", "/readyz"} }
 
-const maxScrapes = 8
+const (
+	maxScrapes = 8
+	// With a timeout, a scrape is written to a buffer. So a client that never reads its
+	// answer does not keep one of the maxScrapes places.
+	scrapeTimeout = 10 * time.Second
+)
 
 // A scrape turns a reading into metrics as they are asked for.
 type scrape chan<- prometheus.Metric
@@ -76,7 +82,7 @@ func (m monitor[T]) handler(labels prometheus.Labels, more ...prometheus.Collect
 	prometheus.WrapRegistererWith(labels, registry).MustRegister(append(more, m)...)
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, Timeout: scrapeTimeout}))
 	mux.Handle("GET /healthz", m.check(func(*T) string { return "" }))
 	mux.Handle("GET /readyz", m.check(m.unready))
 	return mux

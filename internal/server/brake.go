@@ -60,6 +60,9 @@ type brakingConn struct {
 	owed atomic.Int64
 }
 
+// NetConn is for gate.Of.
+func (c *brakingConn) NetConn() net.Conn { return c.Conn }
+
 func (c *brakingConn) Read(p []byte) (int, error) {
 	for owed := min(c.owed.Swap(0), maxOwed); owed > 0; owed -= instalment {
 		time.Sleep(c.refusals.ReserveN(time.Now(), int(min(owed, instalment))).Delay())

@@ -30,6 +30,9 @@ type hangUpConn struct {
 	interrupted atomic.Bool
 }
 
+// NetConn is for gate.Of.
+func (c *hangUpConn) NetConn() net.Conn { return c.Conn }
+
 func (c *hangUpConn) SetReadDeadline(deadline time.Time) error {
 	c.interrupted.Store(deadline.Year() == time.Unix(0, 0).Year())
 	return c.Conn.SetReadDeadline(deadline)

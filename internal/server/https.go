@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"log"
@@ -10,23 +11,34 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"unidose/internal/access"
 	"unidose/internal/api"
 	"unidose/internal/config"
 	"unidose/internal/console"
 	"unidose/internal/desk"
 	"unidose/internal/fhir"
+	"unidose/internal/gate"
 	"unidose/internal/metrics"
 	"unidose/internal/vitals"
 )
 
 const (
-	// An HTTP/1.1 client needs a connection for each order that it waits on.
-	maxConnections = 16384
-	maxStreams     = 8192
+	maxStreams = 8192
+	// maxUnreadBytes is HTTP/2's flow-control window, for a connection and for a stream.
+	maxUnreadBytes = 128 << 10
+	// maxFrameBytes is the least that HTTP/2 allows.
+	maxFrameBytes = 16 << 10
+	maxIdle       = 5 * time.Minute
 )
+
+// httpsLimits let in thousands at once, since an HTTP/1.1 client needs a connection for
+// each order that it waits on. One token can have about 3,500 orders waiting that way,
+// or 8,000 over HTTP/2. A client may connect long before its first request, so a
+// stranger may idle for as long as anybody.
+var httpsLimits = gate.Limits{
+	Strangers: 3072, StrangerBytes: 96 << 20, Grace: 500 * time.Millisecond, Patience: maxIdle + 10*time.Second,
+	MemberBytes: 256 << 20,
+}
 
 // routes puts every door that speaks HTTP on one port. It is no ServeMux, because
 // that would redirect paths that the doors must refuse.
@@ -51,15 +63,22 @@ func routes(deployment *config.Deployment, cell *config.Cell, member config.Repl
 }
 
 // guard is the listener that newHTTPS's server must be given.
-func guard(listener net.Listener) net.Listener {
-	return newBrakingListener(hangUpListener{netutil.LimitListener(listener, maxConnections)})
+func guard(port *gate.Listener) net.Listener {
+	return newBrakingListener(hangUpListener{port})
 }
 
 func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 	server := &http.Server{
-		Handler: handler, TLSConfig: tlsConfig, ConnContext: withBrake,
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 32 << 10,
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second},
+		Handler: gate.Meter(handler), TLSConfig: tlsConfig,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return withBrake(gate.WithConn(ctx, conn), conn)
+		},
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: maxIdle, MaxHeaderBytes: 32 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameBytes,
+			MaxReceiveBufferPerConnection: maxUnreadBytes, MaxReceiveBufferPerStream: maxUnreadBytes,
+			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
+		},
 		// Anyone who can reach the port could otherwise fill the log with bad handshakes.
 		ErrorLog: log.New(io.Discard, "", 0),
 	}

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"unidose/internal/gate"
 )
 
 // A door is a server in memory, which counts its writes.
@@ -30,7 +32,7 @@ func withDoor(t *testing.T, handler http.HandlerFunc, test func(*testing.T, *doo
 	synctest.Test(t, func(t *testing.T) {
 		d := &door{listener: make(pipeListener)}
 		server := newHTTPS(handler, &tls.Config{Certificates: lender.TLS.Certificates})
-		go server.ServeTLS(guard(d.listener), "", "")
+		go server.ServeTLS(guard(gate.Guard(d.listener, httpsLimits)), "", "")
 		test(t, d)
 		server.Close()
 		time.Sleep(time.Minute)
@@ -101,6 +103,7 @@ func put(t *testing.T, client *http.Client, path, body string, header http.Heade
 }
 
 func echo(w http.ResponseWriter, r *http.Request) {
+	gate.From(r.Context()).Admit("somebody")
 	if r.URL.Path == "/refused" {
 		chargeRefusal(r.Context())
 	}

@@ -5,11 +5,10 @@ import (
 	"crypto/tls"
 	"net"
 
-	"golang.org/x/net/netutil"
-
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/desk"
+	"unidose/internal/gate"
 	"unidose/internal/hl7"
 )
 
@@ -28,7 +27,7 @@ func serveMLLP(address string, deployment *config.Deployment, desk desk.Desk, ke
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	go door.Serve(ctx, tls.NewListener(netutil.LimitListener(listener, 1024), askingForCertificates(tlsConfig)))
+	go door.Serve(ctx, tls.NewListener(gate.Guard(listener, hl7.Limits), askingForCertificates(tlsConfig)))
 	return stop, nil
 }
 

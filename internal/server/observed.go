@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"unidose/internal/engine"
+	"unidose/internal/gate"
 	"unidose/internal/metrics"
 	"unidose/internal/replica"
 	"unidose/internal/replicad"
@@ -12,7 +13,7 @@ import (
 )
 
 // observedNode is the replica as every front door gets it, so that none can forget
-// to count or trace an order, or to charge for a refusal.
+// to count or trace an order, to keep a token within its memory, or to charge for a refusal.
 type observedNode struct {
 	*replicad.Node
 	answers *metrics.Answers
@@ -21,7 +22,10 @@ type observedNode struct {
 
 func (n observedNode) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
 	started := time.Now()
-	answer := n.Node.Do(ctx, request, wait)
+	answer := replica.Answer{Request: request, Refusal: engine.Overloaded}
+	if !waitsLong(request) || !gate.From(ctx).Crowded() {
+		answer = n.Node.Do(ctx, request, wait)
+	}
 	if answer.Unavailable || answer.Refusal == engine.Overloaded {
 		chargeRefusal(ctx)
 	}
@@ -30,4 +34,10 @@ func (n observedNode) Do(ctx context.Context, request *replica.Request, wait tim
 		n.tracer.Order(ctx, answer, started)
 	}
 	return answer
+}
+
+// waitsLong reports whether the request is a hospital's order or read. Those are what
+// pile up, and an operator must be able to act even with a token that has too many.
+func waitsLong(request *replica.Request) bool {
+	return request.Command.GetAdmit() != nil || request.OwnedOnly
 }

@@ -12,6 +12,7 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/desk"
+	"unidose/internal/gate"
 	"unidose/internal/keys"
 	"unidose/internal/metrics"
 	"unidose/internal/replicad"
@@ -63,7 +64,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	defer https.Close()
 	served := make(chan error, 1)
 	go func() {
-		served <- https.ServeTLS(guard(listener), "", "")
+		served <- https.ServeTLS(guard(gate.Guard(listener, httpsLimits)), "", "")
 	}()
 	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.MLLP, "peer", member.Peer)
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"unidose/internal/desk"
+	"unidose/internal/gate"
 	"unidose/internal/httpdoor"
 )
 
@@ -31,7 +32,7 @@ func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 func exchange(request string, handler http.HandlerFunc) (response string, err error) {
 	server, listener := newHTTPS(handler, nil), make(pipeListener)
 	defer server.Close()
-	go server.Serve(guard(listener))
+	go server.Serve(guard(gate.Guard(listener, httpsLimits)))
 	ours, theirs := net.Pipe()
 	listener <- theirs
 	if err := ours.SetDeadline(time.Now().Add(time.Hour)); err != nil {

@@ -7,15 +7,15 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"unidose/internal/config"
+	"unidose/internal/gate"
 	"unidose/internal/keys"
 	"unidose/internal/metrics"
 	"unidose/internal/vitals"
 )
 
-const maxMonitorConnections = 64
+// Nobody authenticates at the monitor, so all who come are strangers.
+var monitorLimits = gate.Limits{Strangers: 512, StrangerBytes: 8 << 20, Grace: 100 * time.Millisecond, Patience: 2 * time.Minute}
 
 // serveMonitor serves metrics and health until the shim stops. A port that is
 // taken is no reason to keep doses from a ward, so it is only reported.
@@ -29,11 +29,12 @@ func (n *node) serveMonitor(member *config.Shim, identity *keys.Identity) {
 		return
 	}
 	server := &http.Server{
-		Handler:     metrics.ForShim(n.system.Name, member.Name, vitals.NewWatch(n.read), metrics.ForKeys(identity)),
+		Handler:     gate.Meter(metrics.ForShim(n.system.Name, member.Name, vitals.NewWatch(n.read), metrics.ForKeys(identity))),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		MaxHeaderBytes: 8 << 10, ConnContext: gate.WithConn,
 	}
 	context.AfterFunc(n.ctx, func() { server.Close() })
-	go server.Serve(netutil.LimitListener(listener, maxMonitorConnections))
+	go server.Serve(gate.Guard(listener, monitorLimits))
 }
 
 func (n *node) read() *metrics.Shim {

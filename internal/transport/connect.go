@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"unidose/internal/gate"
 	"unidose/internal/keys"
 	"unidose/internal/sleep"
 	"unidose/internal/wire"
@@ -36,10 +37,12 @@ func (p Protocol) idle() time.Duration {
 
 const (
 	handshakeTimeout = 2 * time.Second
-	maxHandshakes    = 256
 	minRedialGap     = 20 * time.Millisecond
 	maxRedialGap     = 200 * time.Millisecond
 )
+
+// limits cover only the handshake. After it a node has one link, and at most one snapshot.
+var limits = gate.Limits{Strangers: 1024, StrangerBytes: 16 << 20, Grace: 250 * time.Millisecond, Patience: handshakeTimeout}
 
 // Dial connects to the node with that name, at that address.
 func Dial(ctx context.Context, identity *keys.Identity, name, address string, protocol Protocol) (*Conn, error) {
@@ -73,9 +76,9 @@ func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, 
 	context.AfterFunc(ctx, func() { listener.Close() })
 	config := identity.Accepting()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot)}, true
-	handshakes := make(chan struct{}, maxHandshakes)
+	port := gate.Guard(listener, limits)
 	for {
-		raw, err := listener.Accept()
+		raw, err := port.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -83,11 +86,10 @@ func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, 
 			time.Sleep(minRedialGap) // Out of file descriptors, most likely.
 			continue
 		}
-		handshakes <- struct{}{}
 		go func() {
 			conn, err := handshake(ctx, tls.Server(&socket{Conn: raw}, config), identity)
-			<-handshakes
 			if err == nil {
+				conn.socket.Conn = gate.Of(raw).Leave()
 				conn.use(ctx, handle)
 			}
 		}()

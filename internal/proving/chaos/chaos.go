@@ -31,6 +31,9 @@ type Options struct {
 	// Minority confines the faults to two replicas of a cell at a time.
 	Minority bool
 
+	// Floods, unless zero, is how long to flood the ports, in place of any fault.
+	Floods time.Duration
+
 	// Ordered and Settle are the outside systems' abilities.
 	Ordered, Settle bool
 	// Protocol is what they speak.
@@ -57,6 +60,8 @@ type Report struct {
 	Performed int `json:"performed"`
 	Void      int `json:"void"`
 	ReadBack  int `json:"read_back"`
+	// Floods is nil unless they were asked for.
+	Floods *FloodReport `json:"floods,omitempty"`
 	// Audit is nil if the run did not get that far.
 	Audit *audit.Report `json:"audit"`
 }
@@ -95,6 +100,20 @@ func (r *rig) exercise(ctx context.Context) error {
 	}
 	defer traffic.abandon()
 
+	attack := r.inflictFaults
+	if r.Floods > 0 {
+		attack = r.floodPorts
+	}
+	if err := attack(ctx, traffic); err != nil {
+		return err
+	}
+	if err := r.checkOrdersEnd(ctx, traffic); err != nil {
+		return err
+	}
+	return r.readBack(ctx)
+}
+
+func (r *rig) inflictFaults(ctx context.Context, traffic *traffic) error {
 	storm := newStorm(ctx, r)
 	defer storm.close()
 	for done := 0; done < r.Faults; done += r.Round {
@@ -106,10 +125,7 @@ func (r *rig) exercise(ctx context.Context) error {
 		}
 		r.logf("%v", traffic.lastLine.Load())
 	}
-	if err := r.checkOrdersEnd(ctx, traffic); err != nil {
-		return err
-	}
-	return r.readBack(ctx)
+	return nil
 }
 
 func (r Report) String() string {
@@ -122,6 +138,9 @@ func (r Report) String() string {
 	fmt.Fprintf(&text, "%5d  faults, up to %d at once\n", total, r.MostAtOnce)
 	for _, outcome := range slices.Sorted(maps.Keys(r.Moves)) {
 		fmt.Fprintf(&text, "%5d  moves %s\n", r.Moves[outcome], outcome)
+	}
+	if r.Floods != nil {
+		fmt.Fprint(&text, r.Floods)
 	}
 	if len(r.DoubtsLasted) > 0 {
 		fmt.Fprintf(&text, "doubts outlived each healing by %v\n", r.DoubtsLasted)

@@ -156,6 +156,8 @@ func (r *rig) audit() error {
 		return errors.New("the audit did not pass")
 	case counts.Unfinished()+counts.Refused > 0:
 		return fmt.Errorf("%d orders never ended", counts.Unfinished()+counts.Refused)
+	case counts.Failed > 0 && r.Floods > 0:
+		return fmt.Errorf("%d honest orders failed", counts.Failed)
 	case counts.Failed > 0 && r.Minority:
 		return fmt.Errorf("%d orders failed, though only a minority of replicas was ever faulty", counts.Failed)
 	}

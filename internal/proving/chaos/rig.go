@@ -32,6 +32,8 @@ type rig struct {
 	client *client.Client
 	// abort fails the run.
 	abort context.CancelCauseFunc
+	// hostile has the tokens that floods use.
+	hostile hostileTokens
 	// corrupted has the names of the replicas that have a reason to stop.
 	corrupted sync.Map
 
@@ -74,6 +76,11 @@ func (r *rig) deploy(basePort int) (err error) {
 	if err := r.deployment.Save(); err != nil {
 		return err
 	}
+	if r.Floods > 0 {
+		if err := r.issueHostileTokens(); err != nil {
+			return err
+		}
+	}
 	for _, node := range r.deployment.Nodes("") {
 		if err := r.furnish(node); err != nil {
 			return err
@@ -98,6 +105,9 @@ func (r *rig) furnish(node config.Node) error {
 	own.Dir, own.MarkerDir = r.machine(node.Name), r.markerDir(node.Name)
 	errs := []error{r.shareFiles(own.Dir)}
 	reroute := func(to string, address *string, replies framing) {
+		if r.Floods > 0 {
+			return // The proxies would share this process with the floods, and be starved.
+		}
 		*address, err = r.network.proxy(route{node.Name, to}, *address, replies)
 		errs = append(errs, err)
 	}
