@@ -21,6 +21,9 @@ type Doubt struct {
 	Position uint64 `json:"position"`
 	// Behind has the first few orders that wait for it.
 	Behind []string `json:"behind"`
+	// Stranded says that a history which the cell has forgotten may have made the call,
+	// under this id or that of a later attempt.
+	Stranded bool `json:"stranded,omitempty"`
 }
 
 // Resolution settles one call in doubt. It has either the reply that the call

@@ -87,6 +87,21 @@ type Status struct {
 	Halt string `json:"halt,omitempty"`
 	// DiskLoss is "set_aside", "blank" or "rolled_back" until a replica that has lost its disk has caught up.
 	DiskLoss string `json:"disk_loss,omitempty"`
+	// Fence is nil unless the cell has forgotten something.
+	Fence *Fence `json:"fence,omitempty"`
+}
+
+// Fence is the evidence that a cell has forgotten something.
+type Fence struct {
+	// Position is that of the newest order that the cell had when it was fenced.
+	Position uint64 `json:"position"`
+	// Witnesses has the last that each saw of the history which the cell lacks.
+	Witnesses []struct {
+		Name     string    `json:"name"`
+		Entry    uint64    `json:"entry"`
+		Position uint64    `json:"position"`
+		At       time.Time `json:"at"`
+	} `json:"witnesses"`
 }
 
 // Problem is an error that a replica answered with (RFC 9457).

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -95,4 +96,69 @@ func TestAnUndecodableEntryFromAPeerCostsNoDisk(t *testing.T) {
 		}
 	}
 	c.proveWhole("a1")
+}
+
+func TestACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt(t *testing.T) {
+	for name, blank := range map[string]bool{"old disks, and shims that keep running": false, "blank disks, and shims that restart": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCell(t)
+			kept, lost := newOrder("kept", "ann", "d0003", 1), newOrder("lost", "bob", "d0003", 1)
+			c.caller.place("a1", kept)
+			backups := t.TempDir()
+			c.kill(replicas...)
+			for _, name := range replicas {
+				must(t, os.CopyFS(filepath.Join(backups, name), os.DirFS(c.member(name).Data)))
+			}
+			c.restart(replicas...)
+			c.awaitServing()
+			seen := c.caller.place("a1", lost).record().Position
+
+			shims := []string{"shim-formulary", "shim-cabinet", "shim-billing", "shim-register"}
+			c.kill(replicas...)
+			for _, name := range replicas {
+				if must(t, os.RemoveAll(c.member(name).Data)); !blank {
+					must(t, os.Rename(filepath.Join(backups, name), c.member(name).Data))
+				}
+			}
+			if blank {
+				c.kill(shims...)
+				c.restart(shims...)
+			}
+			c.restart(replicas...)
+			eventually(t, func() error {
+				var got answer
+				for _, got = range []answer{c.caller.get("a2", lost), c.caller.put("a1", lost)} {
+					if got.status != 0 && got.status != http.StatusServiceUnavailable {
+						t.Fatalf("the cell answered %v", got)
+					}
+				}
+				if !strings.Contains(string(got.body), "fenced") {
+					return fmt.Errorf("the cell answered %v", got)
+				}
+				return nil
+			})
+			c.awaitStatus("shim-cabinet saw entry")
+			for _, path := range []string{
+				"/v1/hospitals/h900/patients/ann/doses", "/v1/doubts", "/v1/export", "/v1/moves/h900", "/fhir/h900/MedicationDispense?prescription=kept",
+			} {
+				if got := c.caller.send("a3", http.MethodGet, path, nil); got.status != http.StatusServiceUnavailable {
+					t.Errorf("%s got %v", path, got)
+				}
+			}
+			if output, err := c.outputOf("acts"); err != nil {
+				t.Errorf("the acts of a fenced cell can't be listed: %s", output)
+			}
+			c.audit()
+
+			if output, err := c.outputOf("unfence", "a", "--why", "restored"); err != nil {
+				t.Fatal(output)
+			}
+			if next := c.caller.place("a4", newOrder("next", "cat", "d0003", 1)).record(); next.State != "dispensed" || next.Position <= seen {
+				t.Errorf("after position %d was lost, a new order ended as %+v", seen, next)
+			}
+			if acts, _ := c.outputOf("acts", "--json"); !strings.Contains(acts, "shim-cabinet") {
+				t.Errorf("the act does not keep the evidence: %s", acts)
+			}
+		})
+	}
 }

@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 		newStandinCommand(),
 		newStatusCommand(),
 		newTokenCommand(),
+		newUnfenceCommand(),
 		newUpCommand(),
 		newVouchCommand(),
 		newWaitsCommand(),

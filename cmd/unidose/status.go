@@ -82,7 +82,17 @@ func printStatusTable(w io.Writer, reports []survey.Report) error {
 			fmt.Fprintf(table, "%s\t%d\t%d%s\n", r.Status.Role, r.Status.InFlight, r.Status.InDoubt, diskNote(r.Status.DiskLoss))
 		}
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	shown := map[string]bool{}
+	for _, r := range reports {
+		if r.Status.Fence != nil && !shown[r.Node.Cell] {
+			shown[r.Node.Cell] = true
+			printFence(w, r.Node.Cell, r.Status.Fence)
+		}
+	}
+	return nil
 }
 
 func diskNote(loss string) string {

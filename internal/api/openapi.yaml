@@ -465,6 +465,9 @@ components:
         cell: {type: string}
         position: {type: integer, description: Its place in the serial order of the cell.}
         behind: {type: array, items: {type: string}, description: The first few orders that wait for it.}
+        stranded:
+          type: boolean
+          description: A history that the cell has forgotten may have made the call, under this id or that of a later attempt.
     Export:
       type: object
       required: [cell, orders, through, last, expired]
@@ -492,6 +495,23 @@ components:
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
         trusted: {type: boolean}
+        fence:
+          type: object
+          description: Present while the cell is fenced, because a witness remembers something that it has forgotten.
+          required: [position, witnesses]
+          properties:
+            position: {type: integer, description: The newest position that the cell had when it was fenced.}
+            witnesses:
+              type: array
+              items:
+                type: object
+                description: The last that one witness saw of the lost history.
+                required: [name, entry, position, at]
+                properties:
+                  name: {type: string}
+                  entry: {type: integer}
+                  position: {type: integer}
+                  at: {type: string, format: date-time}
         disk_loss:
           type: string
           enum: [set_aside, blank, rolled_back]

@@ -9,6 +9,7 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/desk"
 	"unidose/internal/replica"
+	"unidose/internal/vitals"
 )
 
 func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, _ access.Grant) error {
@@ -17,19 +18,20 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, _ access.Grant) 
 		return desk.ErrUnavailable
 	}
 	return writeJSON(w, http.StatusOK, struct {
-		Name     string `json:"name"`
-		Cell     string `json:"cell"`
-		Zone     string `json:"zone"`
-		Role     string `json:"role"`
-		Serving  bool   `json:"serving"`
-		Halt     string `json:"halt,omitempty"`
-		Trusted  bool   `json:"trusted"`
-		DiskLoss string `json:"disk_loss,omitempty"`
-		Term     uint64 `json:"term"`
-		Applied  uint64 `json:"applied"`
-		InFlight int    `json:"in_flight"`
-		InDoubt  int    `json:"in_doubt"`
-	}{a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, status.Trusted, status.DiskLoss, status.Term, status.Applied, inFlight, inDoubt})
+		Name     string        `json:"name"`
+		Cell     string        `json:"cell"`
+		Zone     string        `json:"zone"`
+		Role     string        `json:"role"`
+		Serving  bool          `json:"serving"`
+		Halt     string        `json:"halt,omitempty"`
+		Fence    *vitals.Fence `json:"fence,omitempty"`
+		Trusted  bool          `json:"trusted"`
+		DiskLoss string        `json:"disk_loss,omitempty"`
+		Term     uint64        `json:"term"`
+		Applied  uint64        `json:"applied"`
+		InFlight int           `json:"in_flight"`
+		InDoubt  int           `json:"in_doubt"`
+	}{a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, vitals.DescribeFence(status.Fence), status.Trusted, status.DiskLoss, status.Term, status.Applied, inFlight, inDoubt})
 }
 
 func (a *api) listDoubts(w http.ResponseWriter, r *http.Request, grant access.Grant) error {

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -53,11 +54,8 @@ func checkWhy(why string) error {
 
 // Acts returns the cell's latest acts, oldest first.
 func (d Desk) Acts(ctx context.Context, grant access.Grant) ([]*wire.Act, error) {
-	if !grant.Operates() {
-		return nil, ErrForbidden
-	}
 	acts := []*wire.Act{}
-	err := d.scan(ctx, grant, "", nil, func(view *engine.View) error {
+	err := d.inspectAtLength(ctx, grant, func(view *engine.View) error {
 		for _, encoded := range view.Acts(maxListedActs) {
 			act := &wire.Act{}
 			if err := act.UnmarshalVT(encoded); err != nil {
@@ -96,8 +94,18 @@ func (d Desk) inspect(ctx context.Context, grant access.Grant, read func(*engine
 	if !grant.Operates() {
 		return ErrForbidden
 	}
-	return refusal(d.Replica.Do(ctx, &replica.Request{Group: operating, By: grant.Name, Read: func(e *engine.Engine, _ uint64) bool {
+	return refusal(d.Replica.Do(ctx, &replica.Request{Group: operating, By: grant.Name, EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
 		read(e)
 		return true
 	}}, DefaultWait))
+}
+
+// inspectAtLength is to inspect what scan is to read.
+func (d Desk) inspectAtLength(ctx context.Context, grant access.Grant, scan func(*engine.View) error) error {
+	if !grant.Operates() {
+		return ErrForbidden
+	}
+	var failed error
+	err := d.ask(ctx, grant, replica.Request{EvenHalted: true, Scan: func(view *engine.View) { failed = scan(view) }}, DefaultWait)
+	return cmp.Or(err, failed)
 }

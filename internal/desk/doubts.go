@@ -20,6 +20,9 @@ type Doubt struct {
 	Position uint64 `json:"position"`
 	// Behind has the first few orders that wait for it.
 	Behind []string `json:"behind"`
+	// Stranded says that a history which the cell has forgotten may have made the call,
+	// under this id or that of a later attempt.
+	Stranded bool `json:"stranded,omitempty"`
 }
 
 // Doubts lists this cell's calls in doubt at the grant's hospitals, oldest first.
@@ -49,7 +52,7 @@ func decodeDoubts(all []engine.Doubt, grant access.Grant, system string) ([]Doub
 			return nil, err
 		}
 		if grant.Covers(record.Hospital) && (system == "" || system == doubt.System) {
-			doubts = append(doubts, Doubt{doubt.Call, doubt.System, record.Order, record.Cell, record.Position, append([]string{}, doubt.Behind...)})
+			doubts = append(doubts, Doubt{doubt.Call, doubt.System, record.Order, record.Cell, record.Position, append([]string{}, doubt.Behind...), doubt.Stranded})
 		}
 	}
 	return doubts, nil

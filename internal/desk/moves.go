@@ -29,7 +29,11 @@ func (d Desk) Standing(ctx context.Context, grant access.Grant, hospital string)
 		return nil, err
 	}
 	var encoded []byte
-	if err := d.inspect(ctx, grant, func(e *engine.Engine) { encoded = e.Standing(hospital) }); err != nil {
+	err := d.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
+		encoded = e.Standing(hospital)
+		return true
+	})
+	if err != nil {
 		return nil, err
 	}
 	standing := &wire.Standing{}

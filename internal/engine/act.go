@@ -37,6 +37,10 @@ func (e *Engine) carryOut(act *wire.Act) error {
 		return e.changeSettings(kind.ChangeSettings)
 	case *wire.Act_RevokeKeys:
 		return nil // Its record is all the state that it needs. Each replica's shell reads that.
+	case *wire.Act_Unfence:
+		var err error
+		kind.Unfence, err = e.liftFence()
+		return err
 	}
 	return errors.New("this build knows no such act")
 }

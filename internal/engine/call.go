@@ -117,11 +117,17 @@ func (c *call) answer(reply []byte) {
 // void takes back an attempt that is proven never to happen, which is the only
 // way that a call is ever made again. It keeps its place in its lane, if it has one.
 func (c *call) void() {
+	if c.Stranded {
+		return
+	}
 	c.change(func() {
 		c.Stage, c.Binding = wire.Call_NEEDED, nil
 		c.Voids++
 		c.Overtaken = c.Overtaken || c.LeftLane
 	})
+	if c.task.Stranded {
+		c.skipAttempts()
+	}
 	c.task.engine.wake(c.task)
 }
 
@@ -130,7 +136,7 @@ func (c *call) drop() { c.finish(wire.Call_DROPPED) }
 
 func (c *call) finish(stage wire.Call_Stage) {
 	c.task.engine.table.digest.addNumber(c.task.Position<<8 | uint64(stage))
-	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane = stage, nil, false, false })
+	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane, c.Stranded = stage, nil, false, false, false })
 	c.task.engine.leave(&c.claim)
 }
 

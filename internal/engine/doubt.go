@@ -6,7 +6,7 @@ import "unidose/internal/wire"
 // and now is the time.
 func (e *Engine) trySettle(call *call) {
 	system, binding := call.system, call.Binding
-	if !call.inDoubt() || !system.Open || !system.Settle || len(system.Stream) >= e.window() || e.Halt() != "" {
+	if !call.inDoubt() || call.Stranded || !system.Open || !system.Settle || len(system.Stream) >= e.window() || e.Halt() != "" {
 		return
 	}
 	if binding.SettleEpoch == system.Number && !e.timeIsUp(binding.SettleTick) {
@@ -51,6 +51,9 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	body := resolve.Reply.Body
 	if len(body) > 0 && !call.task.program.Understands(call.system.index, body) {
 		return Receipt{Refusal: Malformed}
+	}
+	if len(body) == 0 && call.Stranded {
+		call.neverMade()
 	}
 	if len(body) == 0 && call.Binding.Owner == call.system.Owner {
 		// Its epoch may yet forward the attempt, and has calls out behind it.

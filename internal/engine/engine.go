@@ -67,6 +67,8 @@ type Ended struct {
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
 	e.stampUS = entry.StampUs
+	e.extendLineage(entry.Stretch)
+	e.callRoll(entry.Stretch, entry.RollCall)
 	if e.state.Settings == nil {
 		e.state.Settings = entry.Settings
 	}
@@ -105,6 +107,8 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 		return e.resolve(kind.Resolve)
 	case *wire.Command_Act:
 		return e.act(kind.Act)
+	case *wire.Command_Testimony:
+		e.takeTestimony(kind.Testimony)
 	case *wire.Command_Move:
 		return Receipt{Refusal: e.moveStep(kind.Move)}
 	}

@@ -19,6 +19,9 @@ import (
 const maxFrozenTicks = 50
 
 func (e *Engine) moveStep(step *wire.MoveStep) Refusal {
+	if e.Halt() != "" {
+		return Halted
+	}
 	switch kind := step.GetKind().(type) {
 	case *wire.MoveStep_Offer:
 		return e.offer(kind.Offer)

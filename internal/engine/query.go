@@ -68,6 +68,8 @@ type Doubt struct {
 	// Behind has the ids of its group's tasks that wait behind it in its lane. In
 	// total ordering other groups' wait there too, and are none of its business.
 	Behind []string
+	// Stranded says that a forgotten history may have made the call, under this id or a later attempt's.
+	Stranded bool
 }
 
 // maxBehind keeps a long lane from making the list of doubts quadratic.
@@ -82,7 +84,7 @@ func (e *Engine) Doubts() []Doubt {
 			if !call.inDoubt() {
 				continue
 			}
-			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Record: wire.Marshal(&task.Task)}
+			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Record: wire.Marshal(&task.Task), Stranded: call.Stranded}
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Group == task.Group {
 					doubt.Behind = append(doubt.Behind, c.task.Id)

@@ -54,7 +54,9 @@ func (t *Task) Call(system int, request func() []byte) (reply []byte, answered b
 	case wire.Call_ANSWERED:
 		return call.Reply, true
 	case wire.Call_PLANNED, wire.Call_NEEDED:
-		if call.Overtaken && t.canFail() {
+		if call.Stranded {
+			call.doubtUnsent()
+		} else if call.Overtaken && t.canFail() {
 			t.hopeless = call.system
 		} else if t.mayBind(call) {
 			if !call.system.Harmless && t.canFail() {
@@ -135,7 +137,7 @@ func (t *Task) reachable(call *call) bool {
 func (t *Task) canFail() bool {
 	for i := range t.calls {
 		call := &t.calls[i]
-		if !call.system.Harmless && (call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED) {
+		if call.Stranded || !call.system.Harmless && (call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED) {
 			return false
 		}
 	}
@@ -144,6 +146,10 @@ func (t *Task) canFail() bool {
 
 func (t *Task) run() {
 	if t.Result != "" {
+		return
+	}
+	if t.Stranded && t.canFail() {
+		t.decide(strandedFailure)
 		return
 	}
 	// A tick fails every late task that can fail. This one could not then: its cell was

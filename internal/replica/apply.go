@@ -96,6 +96,7 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 func (r *Replica) applyProposal(proposal *wire.Proposal) {
 	ours := proposal.Replica == r.ID && proposal.Life == r.Life
 	if ours {
+		r.joined = true
 		r.becomeTrusted()
 	}
 	if proposal.Replica > Size || proposal.Seq <= r.applier.seqs[proposal.Replica] {

@@ -19,6 +19,7 @@ import (
 type cell struct {
 	t        *testing.T
 	replicas [replica.Size + 1]*replica.Replica
+	disks    [replica.Size + 1]enginetest.Disk
 	now      time.Duration
 	// stopped has why each replica that has stopped did so.
 	stopped [replica.Size + 1]error
@@ -32,12 +33,13 @@ func newCell(t *testing.T) *cell {
 	c := &cell{t: t}
 	for id := uint64(1); id <= replica.Size; id++ {
 		var err error
+		c.disks[id] = enginetest.Disk{}
 		c.replicas[id], err = replica.New(replica.Config{
 			ID: id, Cell: "a", Rules: pharmacy.Rules{}, Life: 100 + id,
 			Settings: &wire.Settings{WindowMs: 1000, DeadlineMs: 1000, RetentionMs: 10_000, MaxInFlight: 100, CallTicks: 10},
 			Election: 400 * time.Millisecond, Silence: time.Second, KeepLogBytes: 1 << 20,
 			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
-		}, replica.Saved{Disk: enginetest.Disk{}})
+		}, replica.Saved{Disk: c.disks[id]})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -78,7 +80,8 @@ func (c *cell) step(id uint64) []replica.Answer {
 		c.writing[id] = false
 		r.LogWritten()
 	}
-	for range effects.Checkpoints {
+	for _, checkpoint := range effects.Checkpoints {
+		c.disks[id].Write(checkpoint.Writes)
 		r.CheckpointWritten()
 	}
 	return effects.Answers

@@ -40,6 +40,8 @@ type Request struct {
 	By string
 	// OwnedOnly refuses the Read, as an Admit would be, unless the cell owns Group.
 	OwnedOnly bool
+	// EvenHalted lets the Read of a halted cell be answered. It must read no patient's data.
+	EvenHalted bool
 	// Owner is for whoever submitted it.
 	Owner any
 
@@ -209,6 +211,9 @@ func (r *Replica) read(request *Request, position uint64) (answer Answer, done b
 		answer.Refusal = engine.Barred
 	} else if request.OwnedOnly {
 		answer.Refusal, answer.Cell = r.engine.Serves(request.Group), r.engine.Owner(request.Group)
+	}
+	if r.engine.Halt() != "" && !request.EvenHalted {
+		answer.Refusal = engine.Halted
 	}
 	if answer.Refusal != engine.Accepted || request.Read == nil {
 		return answer, true

@@ -32,6 +32,8 @@ type leader struct {
 	// timed is the entry, proposed at timedAt, whose commit the pacer will be told of.
 	timed   uint64
 	timedAt time.Duration
+	// begun says that it has proposed its first entry.
+	begun bool
 	// outreached counts the pulses in a row at which a peer had the greater reach.
 	outreached int
 	// span is the one at the end of the log, or nil until it is looked up.
@@ -77,6 +79,9 @@ func (r *Replica) lead() {
 			entry.Placement = r.Placement
 		}
 	}
+	if !l.begun {
+		r.beginStretch(entry)
+	}
 	taken := 0
 	for bytes := 0; taken < len(l.queue) && bytes < maxEntryBytes; taken++ {
 		bytes += l.queue[taken].SizeVT()
@@ -85,6 +90,7 @@ func (r *Replica) lead() {
 	if !r.append(entry) {
 		return
 	}
+	l.begun = true
 	l.queue = slices.Delete(l.queue, 0, taken)
 	l.pacer.Sent(r.now)
 	if l.timed == 0 {

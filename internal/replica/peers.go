@@ -22,6 +22,8 @@ type peer struct {
 	pulseAt time.Duration
 	// shunnedUntil follows an entry of its that could not be decoded.
 	shunnedUntil time.Duration
+	// fork is nil unless its history is not ours.
+	fork *fork
 	// decided is how far it has applied, and its engine's digest there.
 	decided *wire.Digest
 
@@ -66,6 +68,9 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	if peer.life != message.Life {
 		r.withdrawVotes(id)
 		peer.life, peer.pulse, peer.decided = message.Life, nil, nil
+	}
+	if r.hasForked(peer, message) {
+		return
 	}
 	if message.Decided != nil {
 		peer.decided = message.Decided
@@ -129,17 +134,18 @@ func (r *Replica) pulse() {
 		r.giveWay()
 	}
 	r.compareDigests()
+	r.watchForks()
 	r.askToRejoin()
 
 	last, silent, shims, reach := r.log.last(), r.silentOwners(), r.linkedShims(), r.reach()
-	digests := slices.Clone(r.applier.digests)
+	digests, point := slices.Clone(r.applier.digests), r.engine.Point()
 	barred := r.barredTokens()
 	for _, peer := range r.others() {
 		peer.outgoing().Decided = r.decided()
 		peer.outgoing().Pulse = &wire.Pulse{
 			ClockMs: r.clockUS / 1000, Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
-			Build: r.Build, Stopping: r.stopping(),
+			Build: r.Build, Stopping: r.stopping(), Joined: r.joined, Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(), BarredTokens: barred,
 			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach, QuickDisk: r.quickDisk(),
 		}
@@ -162,6 +168,8 @@ func (r *Replica) addressPeers() {
 		}
 		if out := peer.out; out != nil {
 			out.Life, out.ForLife = r.Life, peer.life
+			lineage := r.engine.Lineage()
+			out.Stretch, out.Index, out.Forked = lineage.Stretch, lineage.Index, peer.fork != nil && peer.fork.proven
 			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
 		}
 		clear(peer.raft)

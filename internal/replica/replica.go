@@ -42,6 +42,8 @@ type Config struct {
 	Placement *wire.Placement
 	// Build identifies the executable, and so the rules. See build.go.
 	Build uint64
+	// Witnesses names the shims, which a cell that has just started waits to hear.
+	Witnesses []string
 	// Life must be random, and new at every start.
 	Life uint64
 	// Election is how long a leader may be silent, and Silence how long a shim may.
@@ -93,6 +95,8 @@ type Replica struct {
 	clients  clients
 	shims    []*shimLink
 
+	// joined says that it has applied a proposal of this life.
+	joined bool
 	// inspector decodes entries as they arrive.
 	inspector wire.EntryDecoder
 
@@ -213,6 +217,8 @@ type Status struct {
 	Halt string
 	// AwaitedBuild is the build that HaltBuild waits for.
 	AwaitedBuild uint64
+	// Fence is nil unless the cell is fenced. It must not be changed.
+	Fence *wire.Fence
 	// Crawling says that it would not, because its disk is far slower than its peers'.
 	Crawling bool
 	Trusted  bool
@@ -226,14 +232,14 @@ type Status struct {
 // Status returns the replica's own view.
 func (r *Replica) Status() Status {
 	status := Status{
-		Role: Follower, Halt: r.engine.Halt(), Crawling: r.crawling(), Trusted: r.trust.trusted, DiskLoss: r.trust.loss,
+		Role: Follower, Halt: r.engine.Halt(), Fence: r.engine.Fence(), Crawling: r.crawling(), Trusted: r.trust.trusted, DiskLoss: r.trust.loss,
 		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead,
 	}
 	if status.AwaitedBuild = r.awaitedBuild(); status.AwaitedBuild != 0 {
 		status.Halt = HaltBuild
 	}
 	status.Serving = r.serving() && status.Halt == ""
-	if !r.trust.trusted || r.behind() {
+	if !r.trust.trusted || r.behind() || r.engine.InRollCall() {
 		status.Role = Recovering
 	} else if r.leading() {
 		status.Role = Leader

@@ -26,8 +26,8 @@ type shimLink struct {
 }
 
 type shimNews struct {
-	leading, open bool
-	epoch         uint64
+	leading, open   bool
+	epoch, rollCall uint64
 }
 
 // FromShim takes a message from the shim with that name in its certificate, which
@@ -48,7 +48,7 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 
 	p := &r.proposer
 	for _, report := range message.Reports {
-		foreign := slices.ContainsFunc(report.Commands, func(command *wire.Command) bool { return !speaksFor(system, command) })
+		foreign := slices.ContainsFunc(report.Commands, func(command *wire.Command) bool { return !speaksFor(name, system, command) })
 		if !foreign && r.serving() && !p.reports[report.Id] && p.reported < maxReported {
 			p.reports[report.Id] = true
 			p.reported += len(report.Commands)
@@ -58,7 +58,7 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 }
 
 // speaksFor reports whether the command is one that the system's shim may give.
-func speaksFor(system string, command *wire.Command) bool {
+func speaksFor(name, system string, command *wire.Command) bool {
 	switch kind := command.Kind.(type) {
 	case *wire.Command_Reply:
 		_, _, called := engine.ParseCall(kind.Reply.Call)
@@ -70,6 +70,8 @@ func speaksFor(system string, command *wire.Command) bool {
 		return kind.OpenEpoch.System == system
 	case *wire.Command_CloseEpoch:
 		return kind.CloseEpoch.System == system
+	case *wire.Command_Testimony:
+		return kind.Testimony.Witness == name && kind.Testimony.System == system
 	case *wire.Command_Forwarded:
 		return kind.Forwarded.System == system
 	}
@@ -90,18 +92,22 @@ func (r *Replica) vote(pulse bool) {
 	for _, link := range r.shims {
 		epoch := r.engine.Epoch(link.system)
 		var votes []*wire.Vote
-		if epoch.Open && epoch.Owner == link.owner {
+		if epoch.Open && epoch.Owner == link.owner && !r.engine.InRollCall() {
 			link.voted = max(link.voted, epoch.Forwarded)
 			votes = epoch.Stream[min(link.voted-epoch.Forwarded, uint64(len(epoch.Stream))):]
 		}
-		news := shimNews{r.leading(), epoch.Open, epoch.Number}
+		news := shimNews{r.leading(), epoch.Open, epoch.Number, r.engine.Summons(link.name)}
 		if !pulse && len(votes) == 0 && news == link.told {
 			continue
 		}
+		lineage := r.engine.Lineage()
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
 			Epoch: epoch.Number, Owner: epoch.Owner, Shim: epoch.Shim, Open: epoch.Open,
 			First: link.voted + 1, Votes: votes, Committed: link.committed,
+			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
+			Position: r.engine.LastPosition(), AtMs: r.engine.CellTimeMS(),
+			Fresh: r.now < r.applier.freshUntil, Fenced: r.engine.Fence() != nil, RollCall: news.rollCall,
 		}})
 		link.voted += uint64(len(votes))
 		link.committed, link.told = nil, news

@@ -35,6 +35,9 @@ func (r *Replica) SnapshotSent(to uint64, delivered bool) {
 // wanted, install is called. That must durably put it in place of the Disk, and
 // see to it that CheckpointWritten is not called for any earlier checkpoint.
 func (r *Replica) SnapshotReceived(from uint64, offer *wire.SnapshotOffer, checkpoint *wire.Checkpoint, install func() error) {
+	if r.peers[from].fork != nil {
+		return
+	}
 	r.drainRaft()
 	before := r.log.saved
 	r.step(&raftpb.Message{

@@ -62,9 +62,10 @@ func (r *Replica) becomeTrusted() {
 	}
 }
 
-// askToRejoin proposes nothing, in the name of this life.
+// askToRejoin makes an empty proposal in the name of this life. Applying it proves that
+// the replica has caught up, and is part of a cell that is running.
 func (r *Replica) askToRejoin() {
-	if !r.trust.trusted && r.status.Lead != raft.None && r.now >= r.trust.rejoinAt {
+	if !r.joined && r.status.Lead != raft.None && r.now >= r.trust.rejoinAt {
 		r.trust.rejoinAt = r.now + TickInterval
 		r.sendProposal(r.newProposal(nil))
 	}

@@ -21,6 +21,7 @@ import (
 	"unidose/internal/replica"
 	"unidose/internal/store"
 	"unidose/internal/transport"
+	"unidose/internal/vitals"
 	"unidose/internal/wire"
 )
 
@@ -140,7 +141,7 @@ func (n *Node) openCore() error {
 	}
 	d := n.deployment
 	n.core, err = replica.New(replica.Config{
-		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Settings: Settings(d), Placement: founding, Build: build, Life: rand.Uint64(),
+		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Life: rand.Uint64(),
 		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
 	}, saved)
@@ -148,6 +149,18 @@ func (n *Node) openCore() error {
 		return errors.Join(advise(err), n.store.Condemn(err), n.store.Close())
 	}
 	return nil
+}
+
+// witnesses names the shims of the cell, its standbys too.
+func (n *Node) witnesses() (names []string) {
+	for _, system := range n.deployment.Systems {
+		for _, shim := range system.Shims {
+			if system.Serves(n.cell.Name) {
+				names = append(names, shim.Name)
+			}
+		}
+	}
+	return names
 }
 
 // flush carries out the core's effects, and waits for none of them.
@@ -183,6 +196,10 @@ func (n *Node) flush() (more bool, err error) {
 
 func (n *Node) logChanges(status replica.Status) {
 	status.Applied = n.logged.Applied
+	if fence := status.Fence; fence != nil && fence != n.logged.Fence {
+		slog.Error("the cell has forgotten something that a witness saw, and is fenced",
+			"position", fence.Position, "witnesses", vitals.DescribeFence(fence).Witnesses)
+	}
 	if status != n.logged {
 		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "disk_loss", status.DiskLoss, "serving", status.Serving, "halt", status.Halt)
 		if status.Halt == replica.HaltBuild && n.logged.Halt != status.Halt {

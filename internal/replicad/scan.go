@@ -35,7 +35,7 @@ func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Dur
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 
-	barrier := &replica.Request{Reader: request.Reader, Read: func(*engine.Engine, uint64) bool { return true }}
+	barrier := &replica.Request{Reader: request.Reader, EvenHalted: request.EvenHalted, Read: func(*engine.Engine, uint64) bool { return true }}
 	if passed := n.Do(ctx, barrier, wait); passed.Unavailable || passed.Refusal != engine.Accepted {
 		passed.Request = request
 		return passed

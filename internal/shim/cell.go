@@ -24,6 +24,7 @@ type cell struct {
 	// announce says that the replicas have not heard which epoch it holds.
 	announce bool
 	outbox   outbox
+	witness  witness
 }
 
 type replica struct {
@@ -31,16 +32,22 @@ type replica struct {
 	heardAt time.Duration
 	leading bool
 	term    uint64
+	// recognized says that its history includes all that the shim has seen.
+	recognized bool
 }
 
 // FromReplica takes a message from the replica whose certificate has that id.
 func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	c := s.cells[cellIndex]
-	c.replicas[id] = replica{heard: true, heardAt: s.now, leading: message.Leading, term: message.Term}
+	recognized := c.check(id, message)
+	c.replicas[id] = replica{heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized}
+	c.outbox.forget(message.Committed, s.now)
+	if !recognized {
+		return
+	}
 	if latest := &c.latest; message.Epoch > latest.number || message.Epoch == latest.number && !message.Open {
 		latest.number, latest.owner, latest.shim, latest.open = message.Epoch, message.Owner, message.Shim, message.Open
 	}
-	c.outbox.forget(message.Committed, s.now)
 	if c.epoch != nil && message.Open && message.Owner == c.epoch.owner {
 		c.count(id, message.First, message.Votes)
 	}
@@ -55,14 +62,18 @@ func (c *cell) hears(id uint64) bool {
 	return c.replicas[id].heard && c.shim.now-c.replicas[id].heardAt <= c.shim.Silence
 }
 
-func (c *cell) hearsQuorum() bool {
-	heard := 0
+func (c *cell) hearsQuorum() bool { return c.quorumOf(c.hears) }
+
+func (c *cell) heeds(id uint64) bool { return c.hears(id) && c.replicas[id].recognized }
+
+func (c *cell) quorumOf(counts func(id uint64) bool) bool {
+	counted := 0
 	for id := range c.replicas {
-		if c.hears(uint64(id)) {
-			heard++
+		if counts(uint64(id)) {
+			counted++
 		}
 	}
-	return heard >= quorum
+	return counted >= quorum
 }
 
 // tendEpoch closes an epoch that can't go on, and opens one when none is open.
@@ -79,7 +90,7 @@ func (c *cell) tendEpoch() {
 	// An epoch in our name that we didn't open is that of our last life.
 	vacant := !latest.open || latest.shim == s.Name && c.opened == 0
 	// Until our last attempt shows in the log, another would lose to it.
-	if !able || !vacant || latest.number < c.opened {
+	if !able || !vacant || latest.number < c.opened || !c.quorumOf(c.heeds) {
 		return
 	}
 	c.opened, c.announce = latest.number+1, true

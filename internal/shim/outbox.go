@@ -50,6 +50,14 @@ func (o *outbox) add(command *wire.Command) { o.unsent = append(o.unsent, comman
 
 func (o *outbox) empty() bool { return len(o.unsent) == 0 && len(o.sent) == 0 }
 
+// isAmong reports whether the testimony went in one of those reports.
+func (o *outbox) isAmong(testimony *wire.Testimony, reports []uint64) bool {
+	is := func(command *wire.Command) bool { return command.GetTestimony() == testimony }
+	return slices.ContainsFunc(o.sent, func(sent sentReport) bool {
+		return slices.Contains(reports, sent.Id) && slices.ContainsFunc(sent.Commands, is)
+	})
+}
+
 func (o *outbox) forget(committed []uint64, now time.Duration) {
 	for _, id := range committed {
 		if i := slices.IndexFunc(o.sent, func(sent sentReport) bool { return sent.Id == id }); i >= 0 {

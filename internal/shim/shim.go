@@ -53,6 +53,8 @@ type Effects struct {
 	Replicas []ToReplica
 	// Journal, unless nil, is to replace the one on the disk. Nothing waits for it.
 	Journal []*wire.Journal_Cell
+	// Memory, unless nil, is to replace the one on the disk, for Remember. Nothing waits for it.
+	Memory []*wire.Testimony
 	// Dissent is for a person to look into.
 	Dissent []Dissent
 	// More asks for another Flush as soon as there is nothing new to tell.
@@ -128,6 +130,7 @@ func (s *Shim) Flush() Effects {
 	}
 	if pulse {
 		s.journal()
+		s.saveMemory()
 	}
 	effects := s.effects
 	s.effects = Effects{}

@@ -29,6 +29,7 @@ type node struct {
 	deployment *config.Deployment
 	system     *config.System
 	journal    *journal
+	memory     *memory
 
 	loop        *loop.Loop
 	core        *shim.Shim
@@ -67,15 +68,21 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		return err
 	}
 	defer journal.close()
+	memory, remembered, err := openMemory(member.Data, deployment.ID)
+	if err != nil {
+		return err
+	}
+	defer memory.close()
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	n := &node{
-		ctx: running, deployment: deployment, system: system, journal: journal,
+		ctx: running, deployment: deployment, system: system, journal: journal, memory: memory,
 		core:  shim.New(coreConfig(deployment, system, name), saved),
 		links: transport.Links{}, connections: map[uint64]connector.Connection{}, dissents: map[string]uint64{},
 		complaints: newComplaints(),
 	}
+	n.core.Remember(remembered)
 	started := time.Now()
 	n.loop = loop.New(func() { n.core.Advance(time.Since(started)) }, n.flush)
 	defer identity.Remember(filepath.Join(member.Data, "revoked.json"))()
@@ -127,6 +134,9 @@ func (n *node) flush() (more bool, err error) {
 	}
 	if effects.Journal != nil {
 		n.journal.replace(effects.Journal)
+	}
+	if effects.Memory != nil {
+		n.memory.replace(effects.Memory)
 	}
 	for _, dissent := range effects.Dissent {
 		n.dissents[n.replicaName(dissent.Cell, dissent.Replica)]++

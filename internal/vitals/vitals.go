@@ -24,6 +24,8 @@ type Vitals struct {
 	Applied uint64 `json:"applied"`
 	// Halt, unless empty, says why the whole cell serves nobody.
 	Halt string `json:"halt"`
+	// Fence is nil unless the cell is fenced.
+	Fence *Fence `json:"fence,omitempty"`
 	// DiskLoss, unless empty, says how it lost its disk. It has not caught up since.
 	DiskLoss string `json:"disk_loss"`
 	// Crawling says that it is not serving because its disk is far slower than its peers'.
@@ -79,7 +81,7 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Vi
 	status, contacts, engine := core.Status(), core.Contacts(), core.Engine()
 	v := &Vitals{
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
-		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Crawling: status.Crawling,
+		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status.Fence), Crawling: status.Crawling,
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
 		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),

@@ -28,6 +28,10 @@ type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The leader's own clock. It dates timelines and decides nothing.
 	StampUs int64 `protobuf:"varint,1,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
+	// Random, and only in a leader's first entry, where it begins a stretch of the log.
+	Stretch uint64 `protobuf:"fixed64,50,opt,name=stretch,proto3" json:"stretch,omitempty"`
+	// The witnesses to wait for before the cell serves, if it has just started.
+	RollCall []string `protobuf:"bytes,51,rep,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	// The settings and the placement that the cell is founded with. Only the first of
 	// each in the log counts. After that, settings change only by an Act.
 	Settings  *Settings  `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -80,6 +84,20 @@ func (x *Entry) GetStampUs() int64 {
 		return x.StampUs
 	}
 	return 0
+}
+
+func (x *Entry) GetStretch() uint64 {
+	if x != nil {
+		return x.Stretch
+	}
+	return 0
+}
+
+func (x *Entry) GetRollCall() []string {
+	if x != nil {
+		return x.RollCall
+	}
+	return nil
 }
 
 func (x *Entry) GetSettings() *Settings {
@@ -359,6 +377,7 @@ type Command struct {
 	//	*Command_Resolve
 	//	*Command_Act
 	//	*Command_Move
+	//	*Command_Testimony
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -482,6 +501,15 @@ func (x *Command) GetMove() *MoveStep {
 	return nil
 }
 
+func (x *Command) GetTestimony() *Testimony {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Testimony); ok {
+			return x.Testimony
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -522,6 +550,10 @@ type Command_Move struct {
 	Move *MoveStep `protobuf:"bytes,12,opt,name=move,proto3,oneof"`
 }
 
+type Command_Testimony struct {
+	Testimony *Testimony `protobuf:"bytes,50,opt,name=testimony,proto3,oneof"`
+}
+
 func (*Command_Admit) isCommand_Kind() {}
 
 func (*Command_Reply) isCommand_Kind() {}
@@ -540,6 +572,8 @@ func (*Command_Act) isCommand_Kind() {}
 
 func (*Command_Move) isCommand_Kind() {}
 
+func (*Command_Testimony) isCommand_Kind() {}
+
 // Act is a command that a person gives to a cell. The cell keeps it for good, with
 // who gave it, why and when.
 type Act struct {
@@ -553,6 +587,7 @@ type Act struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Act_ChangeSettings
+	//	*Act_Unfence
 	//	*Act_RevokeKeys
 	//	*Act_MergeTokens
 	Kind          isAct_Kind `protobuf_oneof:"kind"`
@@ -634,6 +669,15 @@ func (x *Act) GetChangeSettings() *Settings {
 	return nil
 }
 
+func (x *Act) GetUnfence() *Fence {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_Unfence); ok {
+			return x.Unfence
+		}
+	}
+	return nil
+}
+
 func (x *Act) GetRevokeKeys() *Revocations {
 	if x != nil {
 		if x, ok := x.Kind.(*Act_RevokeKeys); ok {
@@ -660,6 +704,11 @@ type Act_ChangeSettings struct {
 	ChangeSettings *Settings `protobuf:"bytes,5,opt,name=change_settings,json=changeSettings,proto3,oneof"`
 }
 
+type Act_Unfence struct {
+	// The engine fills in the evidence.
+	Unfence *Fence `protobuf:"bytes,50,opt,name=unfence,proto3,oneof"`
+}
+
 type Act_RevokeKeys struct {
 	RevokeKeys *Revocations `protobuf:"bytes,80,opt,name=revoke_keys,json=revokeKeys,proto3,oneof"`
 }
@@ -669,6 +718,8 @@ type Act_MergeTokens struct {
 }
 
 func (*Act_ChangeSettings) isAct_Kind() {}
+
+func (*Act_Unfence) isAct_Kind() {}
 
 func (*Act_RevokeKeys) isAct_Kind() {}
 
@@ -1159,9 +1210,11 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\n" +
-	"keys.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\"\xaf\x02\n" +
+	"keys.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\rwitness.proto\"\xe6\x02\n" +
 	"\x05Entry\x12\x19\n" +
-	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12-\n" +
+	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
+	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
+	"\troll_call\x183 \x03(\tR\brollCall\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12/\n" +
@@ -1187,7 +1240,7 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xad\x03\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xe1\x03\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -1199,14 +1252,16 @@ const file_log_proto_rawDesc = "" +
 	"\tforwarded\x18\x05 \x01(\v2\x12.unidose.ForwardedH\x00R\tforwarded\x12,\n" +
 	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12 \n" +
 	"\x03act\x18\a \x01(\v2\f.unidose.ActH\x00R\x03act\x12'\n" +
-	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04moveB\x06\n" +
-	"\x04kind\"\x81\x02\n" +
+	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x122\n" +
+	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimonyB\x06\n" +
+	"\x04kind\"\xad\x02\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12<\n" +
-	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettings\x127\n" +
+	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettings\x12*\n" +
+	"\aunfence\x182 \x01(\v2\x0e.unidose.FenceH\x00R\aunfence\x127\n" +
 	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
 	"revokeKeys\x124\n" +
 	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokensB\x06\n" +
@@ -1278,8 +1333,10 @@ var file_log_proto_goTypes = []any{
 	(*Resolve)(nil),     // 12: unidose.Resolve
 	(*Placement)(nil),   // 13: unidose.Placement
 	(*MoveStep)(nil),    // 14: unidose.MoveStep
-	(*Revocations)(nil), // 15: unidose.Revocations
-	(*Tokens)(nil),      // 16: unidose.Tokens
+	(*Testimony)(nil),   // 15: unidose.Testimony
+	(*Fence)(nil),       // 16: unidose.Fence
+	(*Revocations)(nil), // 17: unidose.Revocations
+	(*Tokens)(nil),      // 18: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -1296,15 +1353,17 @@ var file_log_proto_depIdxs = []int32{
 	12, // 11: unidose.Command.resolve:type_name -> unidose.Resolve
 	5,  // 12: unidose.Command.act:type_name -> unidose.Act
 	14, // 13: unidose.Command.move:type_name -> unidose.MoveStep
-	2,  // 14: unidose.Act.change_settings:type_name -> unidose.Settings
-	15, // 15: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	16, // 16: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	7,  // 17: unidose.Resolve.reply:type_name -> unidose.Reply
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 14: unidose.Command.testimony:type_name -> unidose.Testimony
+	2,  // 15: unidose.Act.change_settings:type_name -> unidose.Settings
+	16, // 16: unidose.Act.unfence:type_name -> unidose.Fence
+	17, // 17: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	18, // 18: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	7,  // 19: unidose.Resolve.reply:type_name -> unidose.Reply
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1315,6 +1374,7 @@ func file_log_proto_init() {
 	file_keys_proto_init()
 	file_placement_proto_init()
 	file_tokens_proto_init()
+	file_witness_proto_init()
 	file_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Command_Admit)(nil),
 		(*Command_Reply)(nil),
@@ -1325,9 +1385,11 @@ func file_log_proto_init() {
 		(*Command_Resolve)(nil),
 		(*Command_Act)(nil),
 		(*Command_Move)(nil),
+		(*Command_Testimony)(nil),
 	}
 	file_log_proto_msgTypes[5].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
+		(*Act_Unfence)(nil),
 		(*Act_RevokeKeys)(nil),
 		(*Act_MergeTokens)(nil),
 	}

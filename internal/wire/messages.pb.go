@@ -34,6 +34,11 @@ type PeerMessage struct {
 	Raft      [][]byte    `protobuf:"bytes,3,rep,name=raft,proto3" json:"raft,omitempty"`
 	Proposals []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	Pulse     *Pulse      `protobuf:"bytes,5,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	// The last entry that the sender has applied, as in a Point.
+	Stretch uint64 `protobuf:"fixed64,6,opt,name=stretch,proto3" json:"stretch,omitempty"`
+	Index   uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	// The receiver has applied an entry that can't be in one log with the sender's.
+	Forked bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	// The engine's digest after the last entry that the sender has applied.
 	Decided       *Digest `protobuf:"bytes,13,opt,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -105,6 +110,27 @@ func (x *PeerMessage) GetPulse() *Pulse {
 	return nil
 }
 
+func (x *PeerMessage) GetStretch() uint64 {
+	if x != nil {
+		return x.Stretch
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
+}
+
 func (x *PeerMessage) GetDecided() *Digest {
 	if x != nil {
 		return x.Decided
@@ -141,8 +167,12 @@ type Pulse struct {
 	// How well the sender is placed to lead.
 	Reach uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
 	// The sender's syncs are quick, and it is not crawling.
-	QuickDisk bool   `protobuf:"varint,16,opt,name=quick_disk,json=quickDisk,proto3" json:"quick_disk,omitempty"`
-	Build     uint64 `protobuf:"fixed64,25,opt,name=build,proto3" json:"build,omitempty"`
+	QuickDisk bool `protobuf:"varint,16,opt,name=quick_disk,json=quickDisk,proto3" json:"quick_disk,omitempty"`
+	// The sender has applied a proposal of its present life.
+	Joined bool `protobuf:"varint,50,opt,name=joined,proto3" json:"joined,omitempty"`
+	// How far the sender has applied.
+	Point *Point `protobuf:"bytes,51,opt,name=point,proto3" json:"point,omitempty"`
+	Build uint64 `protobuf:"fixed64,25,opt,name=build,proto3" json:"build,omitempty"`
 	// The sender has left, and its process is about to end.
 	Stopping      bool `protobuf:"varint,26,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -298,6 +328,20 @@ func (x *Pulse) GetQuickDisk() bool {
 	return false
 }
 
+func (x *Pulse) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
+}
+
+func (x *Pulse) GetPoint() *Point {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
 func (x *Pulse) GetBuild() uint64 {
 	if x != nil {
 		return x.Build
@@ -371,7 +415,20 @@ type ToShim struct {
 	First uint64  `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	Votes []*Vote `protobuf:"bytes,8,rep,name=votes,proto3" json:"votes,omitempty"`
 	// Reports that are now committed.
-	Committed     []uint64 `protobuf:"fixed64,9,rep,packed,name=committed,proto3" json:"committed,omitempty"`
+	Committed []uint64 `protobuf:"fixed64,9,rep,packed,name=committed,proto3" json:"committed,omitempty"`
+	// How far this replica has applied, as in a Point and a Lineage. They are not nested,
+	// which would cost every vote an allocation at each end.
+	Stretch   uint64 `protobuf:"fixed64,10,opt,name=stretch,proto3" json:"stretch,omitempty"`
+	Index     uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
+	Position  uint64 `protobuf:"varint,12,opt,name=position,proto3" json:"position,omitempty"`
+	AtMs      int64  `protobuf:"varint,50,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Parent    uint64 `protobuf:"fixed64,51,opt,name=parent,proto3" json:"parent,omitempty"`
+	ParentEnd uint64 `protobuf:"varint,52,opt,name=parent_end,json=parentEnd,proto3" json:"parent_end,omitempty"`
+	// The replica has applied a tick lately.
+	Fresh  bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Fenced bool `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Unless zero, the roll call that waits for this shim's testimony.
+	RollCall      uint64 `protobuf:"fixed64,55,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +524,69 @@ func (x *ToShim) GetCommitted() []uint64 {
 		return x.Committed
 	}
 	return nil
+}
+
+func (x *ToShim) GetStretch() uint64 {
+	if x != nil {
+		return x.Stretch
+	}
+	return 0
+}
+
+func (x *ToShim) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ToShim) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ToShim) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *ToShim) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *ToShim) GetParentEnd() uint64 {
+	if x != nil {
+		return x.ParentEnd
+	}
+	return 0
+}
+
+func (x *ToShim) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
+}
+
+func (x *ToShim) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *ToShim) GetRollCall() uint64 {
+	if x != nil {
+		return x.RollCall
+	}
+	return 0
 }
 
 // FromShim goes from a shim to a replica, with reports or just as a pulse.
@@ -594,7 +714,7 @@ func (x *Report) GetCommands() []*Command {
 	return nil
 }
 
-// Journal is a shim's disk: what it had to report, and had not heard committed.
+// Journal is a shim's file of what it had to report, and had not heard committed.
 type Journal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -711,14 +831,17 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\"\xd2\x01\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\x1a\rwitness.proto\"\x9a\x02\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x19\n" +
 	"\bfor_life\x18\x02 \x01(\x06R\aforLife\x12\x12\n" +
 	"\x04raft\x18\x03 \x03(\fR\x04raft\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12$\n" +
-	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\x12)\n" +
-	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\"\xa0\x04\n" +
+	"\x05pulse\x18\x05 \x01(\v2\x0e.unidose.PulseR\x05pulse\x12\x18\n" +
+	"\astretch\x18\x06 \x01(\x06R\astretch\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
+	"\x06forked\x182 \x01(\bR\x06forked\x12)\n" +
+	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\"\xde\x04\n" +
 	"\x05Pulse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
@@ -739,11 +862,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x05shims\x18\x0e \x01(\rR\x05shims\x12\x14\n" +
 	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x1d\n" +
 	"\n" +
-	"quick_disk\x18\x10 \x01(\bR\tquickDisk\x12\x14\n" +
+	"quick_disk\x18\x10 \x01(\bR\tquickDisk\x12\x16\n" +
+	"\x06joined\x182 \x01(\bR\x06joined\x12$\n" +
+	"\x05point\x183 \x01(\v2\x0e.unidose.PointR\x05point\x12\x14\n" +
 	"\x05build\x18\x19 \x01(\x06R\x05build\x12\x1a\n" +
 	"\bstopping\x18\x1a \x01(\bR\bstopping\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\xe3\x01\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xc6\x03\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -753,7 +878,18 @@ const file_messages_proto_rawDesc = "" +
 	"\x04open\x18\x06 \x01(\bR\x04open\x12\x14\n" +
 	"\x05first\x18\a \x01(\x04R\x05first\x12#\n" +
 	"\x05votes\x18\b \x03(\v2\r.unidose.VoteR\x05votes\x12\x1c\n" +
-	"\tcommitted\x18\t \x03(\x06R\tcommitted\"\x89\x01\n" +
+	"\tcommitted\x18\t \x03(\x06R\tcommitted\x12\x18\n" +
+	"\astretch\x18\n" +
+	" \x01(\x06R\astretch\x12\x14\n" +
+	"\x05index\x18\v \x01(\x04R\x05index\x12\x1a\n" +
+	"\bposition\x18\f \x01(\x04R\bposition\x12\x13\n" +
+	"\x05at_ms\x182 \x01(\x03R\x04atMs\x12\x16\n" +
+	"\x06parent\x183 \x01(\x06R\x06parent\x12\x1d\n" +
+	"\n" +
+	"parent_end\x184 \x01(\x04R\tparentEnd\x12\x14\n" +
+	"\x05fresh\x185 \x01(\bR\x05fresh\x12\x16\n" +
+	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x1b\n" +
+	"\troll_call\x187 \x01(\x06R\brollCall\"\x89\x01\n" +
 	"\bFromShim\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x1f\n" +
 	"\vrevote_from\x18\x02 \x01(\x04R\n" +
@@ -797,24 +933,26 @@ var file_messages_proto_goTypes = []any{
 	(*Journal_Cell)(nil),  // 7: unidose.Journal.Cell
 	(*Proposal)(nil),      // 8: unidose.Proposal
 	(*Digest)(nil),        // 9: unidose.Digest
-	(*Vote)(nil),          // 10: unidose.Vote
-	(*Command)(nil),       // 11: unidose.Command
+	(*Point)(nil),         // 10: unidose.Point
+	(*Vote)(nil),          // 11: unidose.Vote
+	(*Command)(nil),       // 12: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
 	8,  // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
 	1,  // 1: unidose.PeerMessage.pulse:type_name -> unidose.Pulse
 	9,  // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
 	9,  // 3: unidose.Pulse.digests:type_name -> unidose.Digest
-	10, // 4: unidose.ToShim.votes:type_name -> unidose.Vote
-	5,  // 5: unidose.FromShim.reports:type_name -> unidose.Report
-	11, // 6: unidose.Report.commands:type_name -> unidose.Command
-	7,  // 7: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	11, // 8: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 4: unidose.Pulse.point:type_name -> unidose.Point
+	11, // 5: unidose.ToShim.votes:type_name -> unidose.Vote
+	5,  // 6: unidose.FromShim.reports:type_name -> unidose.Report
+	12, // 7: unidose.Report.commands:type_name -> unidose.Command
+	7,  // 8: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	12, // 9: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -824,6 +962,7 @@ func file_messages_proto_init() {
 	}
 	file_log_proto_init()
 	file_state_proto_init()
+	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

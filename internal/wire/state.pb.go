@@ -197,7 +197,11 @@ type EngineState struct {
 	// The number of acts that have taken effect.
 	Acts uint64 `protobuf:"varint,10,opt,name=acts,proto3" json:"acts,omitempty"`
 	// Why the cell is halted, oldest reason first.
-	Halts []string `protobuf:"bytes,11,rep,name=halts,proto3" json:"halts,omitempty"`
+	Halts   []string `protobuf:"bytes,11,rep,name=halts,proto3" json:"halts,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Each is there only while it halts the cell.
+	RollCall *RollCall `protobuf:"bytes,51,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Covers all that has been decided so far.
 	Digest        uint64 `protobuf:"fixed64,13,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -314,6 +318,27 @@ func (x *EngineState) GetActs() uint64 {
 func (x *EngineState) GetHalts() []string {
 	if x != nil {
 		return x.Halts
+	}
+	return nil
+}
+
+func (x *EngineState) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *EngineState) GetRollCall() *RollCall {
+	if x != nil {
+		return x.RollCall
+	}
+	return nil
+}
+
+func (x *EngineState) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -615,7 +640,9 @@ type Task struct {
 	Superseded bool `protobuf:"varint,21,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The version of its group's home when it was admitted. A group's tasks are in
 	// serial order by this, and then by position.
-	Moves         uint64 `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
+	Moves uint64 `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
+	// It was in flight when a fence was lifted.
+	Stranded      bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +803,13 @@ func (x *Task) GetMoves() uint64 {
 	return 0
 }
 
+func (x *Task) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage Call_Stage             `protobuf:"varint,1,opt,name=stage,proto3,enum=unidose.Call_Stage" json:"stage,omitempty"`
@@ -790,7 +824,9 @@ type Call struct {
 	// A later call in its lane was performed.
 	Overtaken bool `protobuf:"varint,7,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// It was performed, and let its lane go on without waiting for a readable reply.
-	LeftLane      bool `protobuf:"varint,70,opt,name=left_lane,json=leftLane,proto3" json:"left_lane,omitempty"`
+	LeftLane bool `protobuf:"varint,70,opt,name=left_lane,json=leftLane,proto3" json:"left_lane,omitempty"`
+	// A history that the cell has forgotten may have made it. Only a person can say that it did not.
+	Stranded      bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +913,13 @@ func (x *Call) GetOvertaken() bool {
 func (x *Call) GetLeftLane() bool {
 	if x != nil {
 		return x.LeftLane
+	}
+	return false
+}
+
+func (x *Call) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
 	}
 	return false
 }
@@ -1292,7 +1335,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\tlog.proto\x1a\x0fplacement.proto\"\xad\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\rwitness.proto\"\xad\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1301,7 +1344,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xa8\x03\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xaa\x04\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12\x14\n" +
@@ -1315,7 +1358,10 @@ const file_state_proto_rawDesc = "" +
 	"\x06groups\x18\f \x03(\v2\x0e.unidose.GroupR\x06groups\x12\x12\n" +
 	"\x04acts\x18\n" +
 	" \x01(\x04R\x04acts\x12\x14\n" +
-	"\x05halts\x18\v \x03(\tR\x05halts\x12\x16\n" +
+	"\x05halts\x18\v \x03(\tR\x05halts\x12*\n" +
+	"\alineage\x182 \x01(\v2\x10.unidose.LineageR\alineage\x12.\n" +
+	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
+	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12\x16\n" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\"\xfd\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
@@ -1337,7 +1383,7 @@ const file_state_proto_rawDesc = "" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xfa\x03\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\x96\x04\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -1360,7 +1406,8 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x15 \x01(\bR\n" +
 	"superseded\x12\x14\n" +
-	"\x05moves\x18\x16 \x01(\x04R\x05moves\"\xde\x02\n" +
+	"\x05moves\x18\x16 \x01(\x04R\x05moves\x12\x1a\n" +
+	"\bstranded\x182 \x01(\bR\bstranded\"\xfa\x02\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -1369,7 +1416,8 @@ const file_state_proto_rawDesc = "" +
 	"\x11answered_after_us\x18\x05 \x01(\x03R\x0fansweredAfterUs\x12*\n" +
 	"\abinding\x18\x06 \x01(\v2\x10.unidose.BindingR\abinding\x12\x1c\n" +
 	"\tovertaken\x18\a \x01(\bR\tovertaken\x12\x1b\n" +
-	"\tleft_lane\x18F \x01(\bR\bleftLane\"F\n" +
+	"\tleft_lane\x18F \x01(\bR\bleftLane\x12\x1a\n" +
+	"\bstranded\x182 \x01(\bR\bstranded\"F\n" +
 	"\x05Stage\x12\v\n" +
 	"\aDROPPED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\n" +
@@ -1445,28 +1493,34 @@ var file_state_proto_goTypes = []any{
 	(*LogFrame_Entry)(nil), // 12: unidose.LogFrame.Entry
 	(*Settings)(nil),       // 13: unidose.Settings
 	(*Group)(nil),          // 14: unidose.Group
-	(*Resolve)(nil),        // 15: unidose.Resolve
+	(*Lineage)(nil),        // 15: unidose.Lineage
+	(*RollCall)(nil),       // 16: unidose.RollCall
+	(*Fence)(nil),          // 17: unidose.Fence
+	(*Resolve)(nil),        // 18: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
 	13, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
 	3,  // 1: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	6,  // 2: unidose.EngineState.tasks:type_name -> unidose.Task
 	14, // 3: unidose.EngineState.groups:type_name -> unidose.Group
-	5,  // 4: unidose.Epoch.stream:type_name -> unidose.Vote
-	4,  // 5: unidose.Epoch.health:type_name -> unidose.Health
-	7,  // 6: unidose.Task.calls:type_name -> unidose.Call
-	15, // 7: unidose.Task.resolutions:type_name -> unidose.Resolve
-	0,  // 8: unidose.Call.stage:type_name -> unidose.Call.Stage
-	8,  // 9: unidose.Call.binding:type_name -> unidose.Binding
-	11, // 10: unidose.LogHead.marker:type_name -> unidose.Marker
-	11, // 11: unidose.LogHead.inherited:type_name -> unidose.Marker
-	9,  // 12: unidose.LogFrame.head:type_name -> unidose.LogHead
-	12, // 13: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 4: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	16, // 5: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	17, // 6: unidose.EngineState.fence:type_name -> unidose.Fence
+	5,  // 7: unidose.Epoch.stream:type_name -> unidose.Vote
+	4,  // 8: unidose.Epoch.health:type_name -> unidose.Health
+	7,  // 9: unidose.Task.calls:type_name -> unidose.Call
+	18, // 10: unidose.Task.resolutions:type_name -> unidose.Resolve
+	0,  // 11: unidose.Call.stage:type_name -> unidose.Call.Stage
+	8,  // 12: unidose.Call.binding:type_name -> unidose.Binding
+	11, // 13: unidose.LogHead.marker:type_name -> unidose.Marker
+	11, // 14: unidose.LogHead.inherited:type_name -> unidose.Marker
+	9,  // 15: unidose.LogFrame.head:type_name -> unidose.LogHead
+	12, // 16: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1476,6 +1530,7 @@ func file_state_proto_init() {
 	}
 	file_log_proto_init()
 	file_placement_proto_init()
+	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

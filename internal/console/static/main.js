@@ -71,6 +71,11 @@ async function watch(signal) {
 function warning(answered) {
   const last = cell.readings.at(-1);
   if (!last) return h('p', null, h('strong', null, 'This replica is not answering.'));
+  if (answered && last.fence) {
+    return h('p', null, h('strong', null, `Cell ${last.cell} is fenced, because it has forgotten something.`),
+      ` It answers nothing and releases nothing until its operator acts. It had orders up to position ${number(last.fence.position)}.`,
+      last.fence.witnesses.map((w) => ` ${w.name} saw position ${number(w.position)} at ${moment(Date.parse(w.at))}.`));
+  }
   const trouble = !answered ? `${last.name} has not answered since ${moment(last.at_ms)}.`
     : last.role === 'recovering' ? `${last.name} is still recovering.`
       : `${last.name} is cut off from a majority of its cell.`;

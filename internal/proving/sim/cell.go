@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"unidose/internal/replica"
+	"unidose/internal/wire"
 )
 
 // maxLostDisks is how many of a cell's disks the contract lets be lost at a time.
@@ -20,6 +21,8 @@ type cell struct {
 	digests map[uint64]uint64
 	// applied is the furthest that any replica has got.
 	applied uint64
+	// restored says that it has been given old or blank disks, more than it can survive.
+	restored bool
 	// wrongClock is the one replica whose clock may jump, and liars are the two
 	// that may vote for the wrong bytes.
 	wrongClock *replicaNode
@@ -97,11 +100,18 @@ func (c *cell) checkDurable(index uint64) {
 
 // checkDigest compares every checkpoint of every life of every replica.
 func (c *cell) checkDigest(r *replicaNode, index, digest uint64) {
-	if r.tampered {
+	if r.tampered || r.outlived {
 		return
 	}
 	if first, known := c.digests[index]; known && first != digest {
 		c.w.fail("%s has digest %016x at entry %d, where another had %016x", r, digest, index, first)
 	}
 	c.digests[index] = digest
+}
+
+// checkFence fails unless the cell has forgotten something.
+func (c *cell) checkFence(fence *wire.Fence) {
+	if !c.restored {
+		c.w.fail("cell %s is fenced, though it has met only faults that it must survive: %v", c.name, fence)
+	}
 }

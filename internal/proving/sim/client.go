@@ -61,7 +61,7 @@ func (w *world) attempt(o *order, r *replicaNode, line history.Attempt, request 
 		var body any
 		switch {
 		case answer == nil:
-		case answer.Unavailable, answer.Refusal == engine.Moving:
+		case answer.Unavailable, answer.Refusal == engine.Moving, answer.Refusal == engine.Halted:
 			line.HTTP = http.StatusServiceUnavailable
 		case answer.Refusal == engine.Overloaded:
 			line.HTTP = http.StatusTooManyRequests
@@ -105,6 +105,8 @@ type order struct {
 	record *pharmacy.Record
 	// final says that its client has no more reason to resend it.
 	final bool
+	// dropped says that its client has been told never to send it again.
+	dropped bool
 }
 
 // put makes one attempt to place the order.
@@ -168,6 +170,9 @@ func (w *world) respondToPut(o *order, answer *replica.Answer) (status int, body
 
 // place resends the order, to any replica, until it is final.
 func (w *world) place(o *order) {
+	if o.dropped {
+		return
+	}
 	replicas := slices.DeleteFunc(slices.Clone(o.cell.replicas), func(r *replicaNode) bool { return slices.Contains(o.avoids, r) })
 	w.put(o, oneOf(w.random, replicas...), w.patience(), func() {
 		if !o.final {

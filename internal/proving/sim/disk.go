@@ -63,3 +63,6 @@ func (d *disk) term(index uint64) uint64 {
 	}
 	return d.entries[index-base-1].GetTerm()
 }
+
+// newest returns the highest index that the disk knows of.
+func (d *disk) newest() uint64 { return max(d.head.GetLastIndex(), d.checkpoint.GetIndex()) }

@@ -136,6 +136,7 @@ var shimFaults = []fault{
 		s := w.anyShim()
 		s.crash()
 		s.journals = append(s.journals, oneOf(w.random, s.journals...))
+		s.memory, s.oldMemory = s.oldMemory, s.memory
 		w.undo(s.start)
 	}},
 	{name: "shim pauses", strike: func(w *world) {

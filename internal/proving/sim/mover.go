@@ -82,7 +82,7 @@ func (m *moverRun) ask(ctx context.Context, name string, template replica.Reques
 		switch {
 		case err != nil:
 			return err
-		case answer == nil || answer.Unavailable || answer.Refusal == engine.Overloaded:
+		case answer == nil || answer.Unavailable || answer.Refusal == engine.Overloaded || answer.Refusal == engine.Halted:
 			_ = m.Pause(ctx, 20*ms)
 		case answer.Refusal == engine.OutOfStep:
 			w.reached["move step refused as out of turn"]++

@@ -52,6 +52,8 @@ type replicaNode struct {
 	wrongVoteStands bool
 	// tampered says that a scenario has changed its state, so it should diverge.
 	tampered bool
+	// outlived says that its cell was restored without it, so it should stop when it returns.
+	outlived bool
 }
 
 func (r *replicaNode) boot() {
@@ -59,7 +61,8 @@ func (r *replicaNode) boot() {
 	r.wrongVoteStands, r.refusedBuild = false, false
 	core, err := replica.New(replica.Config{
 		ID: r.id, Cell: r.cell.name, Rules: r.build, Build: r.build.id, Settings: w.setup.settings(), Placement: w.placement(), Life: w.random.Uint64(),
-		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
+		Witnesses: w.shimNames(),
+		Election:  w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker,
 	})
@@ -123,6 +126,8 @@ func (r *replicaNode) stop(why error) {
 	r.stopped = why
 	if r.refusedBuild = errors.Is(why, engine.ErrDecidedDifferently) && len(r.build.rejects) > 0; r.refusedBuild {
 		r.w.reached["replica stopped because its rules differ"]++
+	} else if r.outlived && errors.Is(why, replica.ErrOutlived) {
+		r.w.reached["replica stopped because its cell has forgotten"]++
 	} else if !r.tampered {
 		r.w.fail("%s stopped: %v", r, why)
 	}
@@ -133,7 +138,7 @@ func (r *replicaNode) stop(why error) {
 func (r *replicaNode) observe(status replica.Status) {
 	w, was := r.w, r.last
 	r.last = status
-	if status.Applied > was.Applied {
+	if status.Applied > was.Applied && !r.outlived {
 		r.cell.checkDurable(status.Applied)
 		r.cell.checkProbation(r.core.Engine())
 	}
@@ -142,6 +147,12 @@ func (r *replicaNode) observe(status replica.Status) {
 		if !status.Trusted && r.disk.checkpoint != nil {
 			w.reached["leader elected on a floor, in a cell with a past"]++
 		}
+	}
+	if status.Fence != nil && was.Fence == nil {
+		r.cell.checkFence(status.Fence)
+	}
+	if status.Halt == engine.CallingRoll && was.Halt == "" && status.Leader == r.id {
+		w.reached["roll called"]++
 	}
 	if status.Trusted && !was.Trusted && r.diskLost {
 		w.reached["replica trusted after losing its disk"]++

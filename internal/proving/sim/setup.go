@@ -36,6 +36,8 @@ type setup struct {
 	// healThreeFirst demands progress of three replicas, while the faults of the
 	// other two go on.
 	healThreeFirst bool
+	// restore ends the run with a cell that is restored whole.
+	restore bool
 }
 
 type systemSetup struct {
@@ -77,6 +79,7 @@ func drawSetup(seed uint64) setup {
 		s.cells++
 	}
 	s.drawMoves(seed)
+	s.drawRestore(seed)
 	s.stock = oneOf(random, 5, 30, 1000)
 	s.keepLogBytes = oneOf(random, 1, 2<<10, 16<<10, 1<<20)
 	s.hop, s.sync, s.busy = oneOf(random, 200*us, 2*ms, 10*ms), oneOf(random, 200*us, 2*ms, 20*ms), oneOf(random, 0, 200*us, 3*ms)

@@ -13,6 +13,8 @@ type shimNode struct {
 	connections map[uint64]*connection
 	// journals has every one that it has written, encoded. The last is its disk.
 	journals [][]byte
+	// memory is its other file, and oldMemory one that it held earlier.
+	memory, oldMemory []*wire.Testimony
 }
 
 func (w *world) shim(name string) *shimNode {
@@ -24,6 +26,20 @@ func (w *world) shim(name string) *shimNode {
 		}
 	}
 	panic("no shim is named " + name)
+}
+
+func (w *world) shims() (shims []*shimNode) {
+	for _, system := range w.systems {
+		shims = append(shims, system.shims...)
+	}
+	return shims
+}
+
+func (w *world) shimNames() (names []string) {
+	for _, s := range w.shims() {
+		names = append(names, s.name)
+	}
+	return names
 }
 
 func (s *shimNode) boot() {
@@ -43,6 +59,7 @@ func (s *shimNode) boot() {
 		config.Cells = append(config.Cells, c.name)
 	}
 	s.core, s.connections = shim.New(config, journal.Cells), map[uint64]*connection{}
+	s.core.Remember(s.memory)
 }
 
 func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
@@ -55,6 +72,12 @@ func (s *shimNode) flush() {
 	for _, vote := range effects.Forward {
 		if w.trace != nil {
 			w.logf("%s forwards %s %s on connection %d", s, vote.Call, vote.Request, effects.On)
+		}
+		if len(vote.Request) > 0 {
+			if w.forwarded[vote.Call] {
+				w.fail("%s forwards %s a second time", s, vote.Call)
+			}
+			w.forwarded[vote.Call] = true
 		}
 		s.connections[effects.On].write(vote)
 	}
@@ -71,6 +94,9 @@ func (s *shimNode) flush() {
 	if effects.Journal != nil {
 		journal := wire.Marshal(&wire.Journal{Cells: effects.Journal})
 		s.whileAlive(w.setup.sync, func() { s.journals = append(s.journals, journal) })
+	}
+	if effects.Memory != nil {
+		s.memory = effects.Memory
 	}
 	for _, dissent := range effects.Dissent {
 		s.checkDissent(dissent)

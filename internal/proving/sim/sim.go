@@ -54,7 +54,11 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	w.playMoves()
 	w.strikeAtRandom()
 	w.run(w.setup.storm)
-	w.finish()
+	if w.setup.restore {
+		w.restoreWhole()
+	} else {
+		w.finish()
+	}
 	return result
 }
 

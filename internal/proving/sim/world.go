@@ -37,6 +37,8 @@ type world struct {
 
 	orders   []*order
 	attempts []history.Attempt
+	// forwarded has the id of every call that a shim has sent.
+	forwarded map[string]bool
 	// unanswered counts the attempts under way.
 	unanswered int
 	movers     []*moverRun
@@ -54,7 +56,7 @@ type world struct {
 func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 	w := &world{
 		setup: setup, random: rand.New(rand.NewPCG(seed, 1)),
-		reached: Counts{}, fingerprint: xxhash.New(), trace: trace,
+		forwarded: map[string]bool{}, reached: Counts{}, fingerprint: xxhash.New(), trace: trace,
 	}
 	w.newBuild(false)
 	for i := range setup.cells {
