@@ -16,16 +16,10 @@ import (
 func (w *world) reconcile(c *cell, s *system, restart bool) {
 	var doubts []engine.Doubt
 	list := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
-		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return doubt.System != s.name })
+		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return doubt.System != s.name || doubt.Stranded })
 		return true
 	}}
 	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(answer *replica.Answer) {
-		doubts = slices.DeleteFunc(doubts, func(doubt engine.Doubt) bool {
-			if doubt.Stranded {
-				w.resolveStranded(c, s, doubt)
-			}
-			return doubt.Stranded || s.spec.Settle
-		})
 		if answer == nil || len(doubts) == 0 {
 			return
 		}
@@ -70,7 +64,7 @@ func (w *world) attendToDoubts() {
 	for _, c := range w.cells {
 		doubting := c.count(func(r *replicaNode) bool { return r.up && r.core.Engine().InDoubt() > 0 })
 		for _, s := range w.systems {
-			if (!s.spec.Settle || w.setup.restore) && doubting > 0 {
+			if !s.spec.Settle && doubting > 0 {
 				w.reconcile(c, s, true)
 			} else if s.hasSpoiledDoubts(c) {
 				w.reconcile(c, s, false)

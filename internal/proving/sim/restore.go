@@ -50,6 +50,7 @@ func (w *world) restoreWhole() {
 		w.audit()
 	}
 	r.liftFence()
+	r.cell.attendToStranded()
 	first := len(w.orders)
 	w.demandService(w.unrest, nil)
 	w.demandAgreement()
@@ -260,12 +261,27 @@ func orderOf(call string) string {
 	return group + "/" + id
 }
 
-// resolveStranded looks in the log for any attempt, as the runbook says.
-func (w *world) resolveStranded(c *cell, s *system, doubt engine.Doubt) {
-	var reply []byte
-	if i := slices.IndexFunc(s.log, func(a history.Action) bool { return a.Reply != nil && orderOf(a.Call) == orderOf(doubt.Call) }); i >= 0 {
-		reply = s.log[i].Reply
+// attendToStranded looks in the logs, from now on, for any attempt at each stranded call.
+func (c *cell) attendToStranded() {
+	w := c.w
+	var doubts []engine.Doubt
+	list := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
+		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return !doubt.Stranded })
+		return true
+	}}
+	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(*replica.Answer) {
+		for _, doubt := range doubts {
+			w.reached["stranded call resolved"]++
+			w.resolve(c, doubt.Call, w.shim(doubt.System+"-shim1").system.replyForOrder(orderOf(doubt.Call)))
+		}
+	})
+	w.after(time.Second, c.attendToStranded)
+}
+
+// replyForOrder returns nil if the system has done nothing for the order.
+func (s *system) replyForOrder(order string) []byte {
+	if i := slices.IndexFunc(s.log, func(a history.Action) bool { return a.Reply != nil && orderOf(a.Call) == order }); i >= 0 {
+		return s.log[i].Reply
 	}
-	w.reached["stranded call resolved"]++
-	w.resolve(c, doubt.Call, reply)
+	return nil
 }
