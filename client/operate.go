@@ -24,6 +24,8 @@ type Doubt struct {
 	// Stranded says that a history which the cell has forgotten may have made the call,
 	// under this id or that of a later attempt.
 	Stranded bool `json:"stranded,omitempty"`
+	// ListedUS is when the list was made, by the leader's clock.
+	ListedUS int64 `json:"listed_us"`
 }
 
 // Resolution settles one call in doubt. It has either the reply that the call
@@ -51,12 +53,17 @@ var ErrNotInDoubt = errors.New("that call is not in doubt")
 // Doubts lists a system's calls in doubt, or with "" every system's, cell by
 // cell and oldest first. It respects real time, and so waits for every cell.
 func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {
-	r, err := c.newRequest(http.MethodGet, "/v1/doubts?system="+url.QueryEscape(system), nil)
+	return gather[Doubt](ctx, c, "/v1/doubts?system="+url.QueryEscape(system))
+}
+
+// gather asks every cell for a list, and joins their answers.
+func gather[T any](ctx context.Context, c *Client, path string) ([]T, error) {
+	r, err := c.newRequest(http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}
 	cells := c.directory.Load().cells
-	byCell := make([][]Doubt, len(cells))
+	byCell := make([][]T, len(cells))
 	asking, ctx := errgroup.WithContext(ctx)
 	for i, cell := range cells {
 		asking.Go(func() error { return c.resend(ctx, request{Request: r, repeatable: true, cell: cell}, &byCell[i]) })

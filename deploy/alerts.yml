@@ -11,6 +11,20 @@ groups:
           summary: "{{ $value }} {{ $labels.system }} calls of cell {{ $labels.cell }} are in doubt, and need a pharmacist"
           runbook: a-call-in-doubt
 
+      - alert: UnidoseIncident
+        expr: max by (cell) (unidose_incidents_open and on (cell, node) (unidose_replica_serving == 1 or on (cell, node) unidose_cell_halted == 1)) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has {{ $value }} open incidents: a patient may have had a wrong dose"
+          runbook: an-incident
+
+      - alert: UnidoseReportRefused
+        expr: sum by (cell) (increase(unidose_refused_reports_total[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A shim of cell {{ $labels.cell }} made a report that it had no right to make: its key may have been stolen"
+          runbook: a-refused-report
+
       - alert: UnidoseCellNotServing
         expr: sum by (cell) (unidose_replica_serving) == 0 or (count by (cell) (up{job="unidose-replica"}) unless count by (cell) (unidose_replica_serving))
         for: 15s

@@ -48,3 +48,37 @@ tests:
           - exp_labels: {cell: a, system: billing, severity: page}
             exp_annotations: {summary: "Cell a cannot reach billing, or it has fallen silent", runbook: an-outside-system-out-of-reach}
       - {alertname: UnidoseSystemOutOfReach, eval_time: 2m, exp_alerts: []}
+
+  - name: an incident pages until it is closed, even from a halted cell, but not on a stale replica's word
+    interval: 15s
+    input_series:
+      - {series: 'unidose_replica_serving{cell="a", node="a1"}', values: 1x4}
+      - {series: 'unidose_incidents_open{cell="a", node="a1"}', values: 0 2 2 0 0}
+      - {series: 'unidose_replica_serving{cell="a", node="a2"}', values: 0x4}
+      - {series: 'unidose_incidents_open{cell="a", node="a2"}', values: 2x4}
+      - {series: 'unidose_replica_serving{cell="b", node="b1"}', values: 0 0 1 1 1}
+      - {series: 'unidose_cell_halted{cell="b", node="b1", reason="incidents"}', values: 1 1 0 0 0}
+      - {series: 'unidose_incidents_open{cell="b", node="b1"}', values: 2048 2048 0 0 0}
+    alert_rule_test:
+      - alertname: UnidoseIncident
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {cell: a, severity: page}
+            exp_annotations: {summary: "Cell a has 2 open incidents: a patient may have had a wrong dose", runbook: an-incident}
+          - exp_labels: {cell: b, severity: page}
+            exp_annotations: {summary: "Cell b has 2048 open incidents: a patient may have had a wrong dose", runbook: an-incident}
+      - {alertname: UnidoseIncident, eval_time: 1m, exp_alerts: []}
+
+  - name: one refused report pages
+    interval: 15s
+    input_series:
+      - {series: 'unidose_refused_reports_total{cell="a", node="a1"}', values: 0 0 0 1 1}
+    alert_rule_test:
+      - {alertname: UnidoseReportRefused, eval_time: 30s, exp_alerts: []}
+      - alertname: UnidoseReportRefused
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {cell: a, severity: page}
+            exp_annotations:
+              summary: "A shim of cell a made a report that it had no right to make: its key may have been stolen"
+              runbook: a-refused-report

@@ -48,6 +48,11 @@ var rules = map[string]rule{
 	"POST " + orderRoute + "/resolutions":                   {thatHospital, access.Pharmacist, false},
 	"GET /v1/hospitals/{hospital}/patients/{patient}/doses": {thatHospital, access.Reading, true},
 
+	"POST " + orderRoute + "/evidence": {thatHospital, access.Pharmacist, false},
+	"POST /v1/incidents/closures":      {thatHospital, access.Pharmacist, false},
+
+	"GET /v1/incidents":                {anyHospital, access.Pharmacist, true},
+	"GET /v1/attempts":                 {anyHospital, access.Pharmacist, true},
 	"GET /v1/doubts":                   {anyHospital, access.Pharmacist, true},
 	"GET /v1/export":                   {anyHospital, access.Reading, true},
 	"GET /v1/placement":                {scope: anyToken},
@@ -156,6 +161,12 @@ func requestAbout(route string, order history.Request) (method, path string, bod
 		body = bodyOf(order)
 	case "POST " + orderRoute + "/resolutions":
 		body = []byte(`{"call":"none","void":true,"why":"a test"}`)
+	case "POST " + orderRoute + "/evidence":
+		body = fmt.Appendf(nil, `{"call":"a:1:%s:%s:billing:1","replies":[{"ref":"once"},{"ref":"twice"}]}`, order.Hospital, order.OrderID)
+	case "POST /v1/incidents/closures":
+		body = fmt.Appendf(nil, `{"call":"a:1:%s:%s:cabinet:1","why":"a test"}`, order.Hospital, order.OrderID)
+	case "GET /v1/attempts":
+		path += "?system=cabinet"
 	case "POST /fhir/{hospital}/MedicationRequest":
 		body = medicationRequestOf(order)
 	case "GET /fhir/{hospital}/MedicationRequest", "GET /fhir/{hospital}/MedicationDispense":
@@ -184,6 +195,8 @@ func TestEachTokenIsRefusedWhereverItDoesNotBelong(t *testing.T) {
 	dispensed, inDoubt := newOrder("secret1", "secret", "d0003", 1), newOrder("secret2", "secret2", "d0003", 1)
 	intruder := newOrder("intruder", "intruder", "d0003", 1)
 	c.caller.place("a1", dispensed)
+	method, path, billedTwice := requestAbout("POST "+orderRoute+"/evidence", dispensed)
+	insist(func() answer { return c.caller.send("a1", method, path, billedTwice) })
 	c.leaveInDoubt(inDoubt)
 
 	for route, rule := range rules {

@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newDoubtsCommand(),
 		newExportCommand(),
 		newGrowCommand(),
+		newIncidentsCommand(),
 		newInitCommand(),
 		newKeysCommand(),
 		newLoadCommand(),

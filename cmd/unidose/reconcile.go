@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,12 +19,15 @@ func newReconcileCommand() *cobra.Command {
 		Use:   "reconcile DIR --system SYSTEM --log FILE [--void-absent DOUBTS_FILE]",
 		Short: "Settle a system's calls in doubt from its action log",
 		Long: `Settle every call in doubt that the action log shows as performed or void. That
-is always safe.
+is always safe. Wherever the log contradicts what a cell believes of a call, in doubt
+or not, raise an incident: see the incidents command.
 
 With --void-absent, the calls that DOUBTS_FILE names and the log lacks are settled
 as never performed, and are then made again. You attest that the list was taken,
 then the system was restarted, then the log was read. In any other order, a call
-could still arrive and be performed twice.`,
+could still arrive and be performed twice. A log that lacks calls which were answered
+before it was read is refused. But one that was cut after the last such call looks
+whole, so check your copy against the original.`,
 		Example: `  unidose reconcile run --system cabinet --log cabinet.jsonl
 
   unidose doubts run --system cabinet --json > doubts.json
@@ -39,7 +42,7 @@ could still arrive and be performed twice.`,
 	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("system"))
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
-	operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+	operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
 		logged, err := deployment.SystemOf(*system, *cell)
 		if err != nil {
 			return err
@@ -48,16 +51,14 @@ could still arrive and be performed twice.`,
 		if err != nil {
 			return err
 		}
-		// Another region's calls are absent from this log, and may well have happened.
-		voidAbsent = slices.DeleteFunc(voidAbsent, func(doubt client.Doubt) bool { return !logged.Serves(doubt.Cell) })
 		log, err := os.Open(*logFile)
 		if err != nil {
 			return err
 		}
 		defer log.Close()
-		tally, err := operator.Reconciliation{
-			System: *system, Log: log, VoidAbsent: voidAbsent, Total: deployment.Ordering == config.OrderingTotal,
-		}.Run(ctx, replicas)
+		reconciliation := operator.NewReconciliation(deployment, logged, log, voidAbsent)
+		reconciliation.Patience = patience
+		tally, err := reconciliation.Run(ctx, replicas)
 		if err != nil {
 			return err
 		}

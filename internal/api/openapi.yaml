@@ -138,6 +138,101 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/incidents:
+    get:
+      operationId: listIncidents
+      summary: List this cell's open incidents at the token's hospitals, oldest first
+      description: "Role: pharmacist. An incident is proof that an outside system did other than a record says."
+      parameters:
+        - {name: closed, in: query, description: List the closed ones too., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The incidents.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Incident"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/incidents/closures:
+    post:
+      operationId: closeIncidents
+      summary: Close this cell's incidents of one call
+      description: "Role: pharmacist, at the call's hospital. It is safe to repeat, and the first closure is kept."
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [call, why]
+              properties:
+                call: {type: string}
+                why: {type: string, maxLength: 1000}
+      responses:
+        "204": {description: They are closed.}
+        "409":
+          description: That call has no incident in this cell.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/orders/{order_id}/evidence:
+    post:
+      operationId: submitEvidence
+      summary: Show the cell what an action log says of one call
+      description: "Role: pharmacist. If the cell believed otherwise, it raises an incident. It is safe to repeat."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [call]
+              properties:
+                call: {type: string}
+                replies: {type: array, maxItems: 16, items: {type: object}, description: One for each time that the call was performed.}
+                void: {type: boolean, description: The log has a line that calls it void.}
+      responses:
+        "204": {description: It has been weighed.}
+        "409":
+          description: Too many incidents are open.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/attempts:
+    get:
+      operationId: listAttempts
+      summary: Read the next attempts that this cell has made at one system's calls, to hold against its action log
+      description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight."
+      parameters:
+        - {name: system, in: query, schema: {$ref: "#/components/schemas/System"}}
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Attempts"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/export:
     get:
       operationId: export
@@ -468,6 +563,59 @@ components:
         stranded:
           type: boolean
           description: A history that the cell has forgotten may have made the call, under this id or that of a later attempt.
+        listed_us: {type: integer, description: "When this list was made, in Unix microseconds."}
+    Incident:
+      type: object
+      required: [id, kind, call, system, hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, at, extra_dose, taken]
+      properties:
+        id: {type: string}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, repeated_voids]}
+        call: {type: string}
+        system: {$ref: "#/components/schemas/System"}
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+        cell: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
+        believed: {description: The reply that the order went by. It is left out if the call was taken to be void.}
+        truth: {description: The reply that the system gave. It is left out if the call was void.}
+        extra_dose: {type: boolean, description: A dose was released that the record does not show. It counts toward the patient's limit.}
+        taken: {type: boolean, description: "The proof came in time, and the order went by the true reply."}
+        resolved: {$ref: "#/components/schemas/Signature"}
+        shim: {type: string, description: The shim that brought the proof.}
+        reporter: {type: string, description: The person who brought the proof from an action log.}
+        closed: {$ref: "#/components/schemas/Signature"}
+    Signature:
+      type: object
+      required: [by, why, at]
+      properties:
+        by: {type: string}
+        why: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
+    Attempts:
+      type: object
+      required: [cell, attempts, through, last, now_us]
+      properties:
+        cell: {type: string}
+        attempts:
+          type: array
+          items:
+            type: object
+            required: [call, stage]
+            properties:
+              call: {type: string}
+              stage: {type: string, enum: [sent, answered, void]}
+              why: {type: string, description: "A person's reason, if a person gave the answer."}
+              epoch: {type: integer}
+              sent_us: {type: integer}
+              answered_us: {type: integer}
+        through: {type: integer}
+        last: {type: integer}
+        now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Export:
       type: object
       required: [cell, orders, through, last, expired]

@@ -39,6 +39,7 @@ var statuses = map[error]int{
 	access.ErrUnsure:     http.StatusServiceUnavailable,
 	desk.ErrForbidden:    http.StatusForbidden,
 	desk.ErrNotFound:     http.StatusNotFound,
+	desk.ErrNoIncident:   http.StatusConflict,
 	desk.ErrNotInDoubt:   http.StatusConflict,
 	desk.ErrOutOfStep:    http.StatusConflict,
 	desk.ErrTaken:        http.StatusUnprocessableEntity,

@@ -25,6 +25,7 @@ var (
 	ErrNotDue      = errors.New("the dose is not due yet; send the order when it is")
 	ErrExpired     = errors.New("the time for this dose has passed")
 	ErrNotInDoubt  = errors.New("that call is not in doubt")
+	ErrNoIncident  = errors.New("that call has no incident in this cell")
 	ErrOutOfStep   = errors.New("the move is not at the stage for that")
 	ErrOverloaded  = errors.New("the cell, or this hospital's or this bin's share of it, is full; send it again")
 	ErrUnavailable = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
@@ -173,6 +174,7 @@ var refusals = map[engine.Refusal]error{
 	engine.Expired:    ErrExpired,
 	engine.Overloaded: ErrOverloaded,
 	engine.NotInDoubt: ErrNotInDoubt,
+	engine.NoIncident: ErrNoIncident,
 	engine.Moving:     ErrUnavailable,
 	engine.OutOfStep:  ErrOutOfStep,
 }

@@ -23,6 +23,8 @@ type Doubt struct {
 	// Stranded says that a history which the cell has forgotten may have made the call,
 	// under this id or that of a later attempt.
 	Stranded bool `json:"stranded,omitempty"`
+	// ListedUS is when this list was made, by the leader's clock.
+	ListedUS int64 `json:"listed_us"`
 }
 
 // Doubts lists this cell's calls in doubt at the grant's hospitals, oldest first.
@@ -32,10 +34,11 @@ func (d Desk) Doubts(ctx context.Context, grant access.Grant, system string) ([]
 		return nil, ErrForbidden
 	}
 	var all []engine.Doubt
+	var listedUS int64
 	var doubts []Doubt
 	// The tasks in doubt are in memory, so only the loop can list them.
-	err := d.scan(ctx, grant, "", func(e *engine.Engine) { all = e.Doubts() }, func(*engine.View) (err error) {
-		doubts, err = decodeDoubts(all, grant, system)
+	err := d.scan(ctx, grant, "", func(e *engine.Engine) { all, listedUS = e.Doubts(), e.StampUS() }, func(*engine.View) (err error) {
+		doubts, err = decodeDoubts(all, grant, system, listedUS)
 		return err
 	})
 	if err != nil {
@@ -44,7 +47,7 @@ func (d Desk) Doubts(ctx context.Context, grant access.Grant, system string) ([]
 	return doubts, nil
 }
 
-func decodeDoubts(all []engine.Doubt, grant access.Grant, system string) ([]Doubt, error) {
+func decodeDoubts(all []engine.Doubt, grant access.Grant, system string, listedUS int64) ([]Doubt, error) {
 	doubts := []Doubt{}
 	for _, doubt := range all {
 		record, err := pharmacy.DecodeRecord(doubt.Record)
@@ -52,7 +55,7 @@ func decodeDoubts(all []engine.Doubt, grant access.Grant, system string) ([]Doub
 			return nil, err
 		}
 		if grant.Covers(record.Hospital) && (system == "" || system == doubt.System) {
-			doubts = append(doubts, Doubt{doubt.Call, doubt.System, record.Order, record.Cell, record.Position, append([]string{}, doubt.Behind...), doubt.Stranded})
+			doubts = append(doubts, Doubt{doubt.Call, doubt.System, record.Order, record.Cell, record.Position, append([]string{}, doubt.Behind...), doubt.Stranded, listedUS})
 		}
 	}
 	return doubts, nil

@@ -50,6 +50,9 @@ const (
 	Halted
 	// Declined: the act can't be carried out. The receipt says why.
 	Declined
+	// Unentitled: the shim has no right to make that report.
+	Unentitled
+	NoIncident
 	// NotDue and Expired: the cell's time is before, or after, the request's Validity.
 	NotDue
 	Expired

@@ -14,10 +14,20 @@ const (
 	maxDoublings = 6
 )
 
-func (e *Engine) badReply(bad *wire.BadReply) {
-	if call := e.boundCall(bad.Call); call != nil {
+// unreadable stands in an incident for a reply that was too bad to pass on.
+const unreadable = `"unreadable"`
+
+func (e *Engine) badReply(bad *wire.BadReply) Refusal {
+	switch call := e.boundCall(bad.Call); {
+	case call == nil && bad.Performed:
+		return e.lateReply(&wire.Reply{Call: bad.Call, Body: []byte(unreadable), Shim: bad.Shim})
+	case call == nil:
+	case !entitled(bad.Shim, false, call.Binding):
+		return Unentitled
+	default:
 		call.takeBadReply(bad)
 	}
+	return Accepted
 }
 
 func (c *call) takeBadReply(bad *wire.BadReply) {

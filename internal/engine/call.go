@@ -26,19 +26,27 @@ type call struct {
 func (c *call) attemptID() string { return string(c.scratchID()) }
 
 func (c *call) scratchID() []byte {
-	t := c.task
-	id := strconv.AppendUint(append(append(t.engine.scratch[:0], t.Cell...), ':'), t.Position, 10)
-	for _, name := range [...]string{t.Group, t.Id, c.system.Name} {
+	e := c.task.engine
+	e.scratch = appendAttemptID(e.scratch[:0], &c.task.Task, c.system.Name, c.Voids+1)
+	return e.scratch
+}
+
+// AttemptID returns the id of an attempt, counted from 1, at a task's call.
+func AttemptID(task *wire.Task, system string, attempt uint32) string {
+	return string(appendAttemptID(nil, task, system, attempt))
+}
+
+func appendAttemptID(id []byte, task *wire.Task, system string, attempt uint32) []byte {
+	id = strconv.AppendUint(append(append(id, task.Cell...), ':'), task.Position, 10)
+	for _, name := range [...]string{task.Group, task.Id, system} {
 		id = append(append(id, ':'), name...)
 	}
-	t.engine.scratch = strconv.AppendUint(append(id, ':'), uint64(c.Voids)+1, 10)
-	return t.engine.scratch
+	return strconv.AppendUint(append(id, ':'), uint64(attempt), 10)
 }
 
 // taskOfCall returns the only task in flight that can have made the call, or nil.
 func (e *Engine) taskOfCall(id string) *Task {
-	digits, _, _ := strings.Cut(id[min(len(id), len(e.cell)+1):], ":")
-	position, _ := strconv.ParseUint(digits, 10, 64)
+	_, position := ParseOrigin(id)
 	return e.tasks.get(position)
 }
 
@@ -65,6 +73,14 @@ func ParseCall(call string) (group, id, system string) {
 	return parts[2], parts[3], parts[4]
 }
 
+// ParseOrigin returns the cell that made a call, and the task's position there.
+func ParseOrigin(call string) (cell string, position uint64) {
+	cell, rest, _ := strings.Cut(call, ":")
+	digits, _, _ := strings.Cut(rest, ":")
+	position, _ = strconv.ParseUint(digits, 10, 64)
+	return cell, position
+}
+
 func (c *call) unfinished() bool {
 	return c.Stage != wire.Call_DROPPED && c.Stage != wire.Call_ANSWERED
 }
@@ -74,9 +90,11 @@ func (c *call) inDoubt() bool { return c.Binding.GetInDoubt() }
 func (c *call) bind(request []byte) {
 	e := c.task.engine
 	c.change(func() {
-		c.Stage = wire.Call_BOUND
+		c.Stage, c.Epoch = wire.Call_BOUND, c.system.Number
 		c.BoundAfterUs = e.stampUS - c.task.StampUs
-		c.binding = wire.Binding{Owner: c.system.Owner, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation}
+		c.binding = wire.Binding{
+			Owner: c.system.Owner, Shim: c.system.Shim, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation,
+		}
 		c.Binding = &c.binding
 	})
 	e.expectReply(c.system)
@@ -129,6 +147,7 @@ func (c *call) void() {
 		c.skipAttempts()
 	}
 	c.task.engine.wake(c.task)
+	c.takeProof()
 }
 
 // drop gives up a call that is not needed, or a harmless one that is still out.
@@ -205,27 +224,6 @@ func (b *boundCalls) remove(c *call) {
 	calls, last := *b, len(*b)-1
 	calls[c.boundAt], calls[last].call.boundAt = calls[last], c.boundAt
 	calls[last], *b = boundCall{}, calls[:last]
-}
-
-func (e *Engine) reply(reply *wire.Reply) {
-	call := e.boundCall(reply.Call)
-	if call == nil {
-		return // A copy, or the reply to a harmless call that was dropped.
-	}
-	switch {
-	case len(reply.Body) == 0 && call.Binding.Performed:
-		// The system contradicts itself, and a second attempt could be a second dose.
-		call.takeBadReply(&wire.BadReply{})
-	case len(reply.Body) == 0:
-		// This ends no probation: a system may settle calls and yet perform none.
-		e.conclude(call, nil)
-	case call.task.program.Understands(call.system.index, reply.Body):
-		call.system.Health.BadInARow = 0
-		e.hear(call)
-		e.conclude(call, reply.Body)
-	default:
-		call.takeBadReply(&wire.BadReply{Performed: true})
-	}
 }
 
 // conclude ends an attempt with a reply that its task understands, or with no body as void.

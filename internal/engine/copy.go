@@ -39,7 +39,11 @@ func (e *Engine) BlankPage(name string, after uint64) *wire.Page {
 	if group == nil || after > e.state.LastSlot {
 		return nil
 	}
-	return &wire.Page{Move: proto.CloneOf(group.Move), After: after, ForgottenMs: e.forgottenMS(name), Last: e.drained(name)}
+	page := &wire.Page{Move: proto.CloneOf(group.Move), After: after, ForgottenMs: e.forgottenMS(name), Last: e.drained(name)}
+	if page.Last {
+		page.Incidents = e.copyIncidents(func(incident *wire.Incident) bool { return groupOf(incident) == name })
+	}
+	return page
 }
 
 // Fill adds the records to a BlankPage and returns it. A nil page stays nil.
@@ -54,7 +58,9 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 		}
 		return len(page.Records) < maxPageRecords && bytes < maxPageBytes
 	})
-	page.Last = page.Last && page.Through == v.lastSlot
+	if page.Last = page.Last && page.Through == v.lastSlot; !page.Last {
+		page.Incidents = nil
+	}
 	return page
 }
 
@@ -95,13 +101,14 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 		return OutOfStep
 	}
 	records, programs, ok := e.decodePage(page)
-	if !ok {
+	if !ok || !soundIncidents(page) {
 		return Malformed
 	}
 	for i, record := range records {
 		e.adopt(group, record, programs[i])
 	}
 	e.expire(len(records))
+	e.adoptIncidents(page.Incidents)
 
 	group.CopiedFrom, group.CopiedThrough = move.From, max(copied, page.Through)
 	group.ForgottenMs = max(group.ForgottenMs, page.ForgottenMs)

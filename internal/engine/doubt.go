@@ -1,12 +1,16 @@
 package engine
 
-import "unidose/internal/wire"
+import (
+	"slices"
+
+	"unidose/internal/wire"
+)
 
 // trySettle asks the system what became of a call in doubt, if it can be asked
 // and now is the time.
 func (e *Engine) trySettle(call *call) {
 	system, binding := call.system, call.Binding
-	if !call.inDoubt() || call.Stranded || !system.Open || !system.Settle || len(system.Stream) >= e.window() || e.Halt() != "" {
+	if !call.inDoubt() || call.Stranded || binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.window() || e.Halt() != "" {
 		return
 	}
 	if binding.SettleEpoch == system.Number && !e.timeIsUp(binding.SettleTick) {
@@ -19,6 +23,9 @@ func (e *Engine) trySettle(call *call) {
 		return
 	}
 	binding.SettleEpoch, binding.SettleTick = system.Number, e.state.Ticks
+	if !slices.Contains(binding.Settlers, system.Shim) {
+		binding.Settlers = append(binding.Settlers, system.Shim)
+	}
 	e.vote(call, nil)
 }
 
@@ -59,10 +66,18 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 		// Its epoch may yet forward the attempt, and has calls out behind it.
 		e.shut(call.system, true)
 	}
-	e.conclude(call, body)
+	e.settle(call, body)
 	resolve.AtMs = e.state.NowMs
 	call.task.Resolutions = append(call.task.Resolutions, resolve)
 	return Receipt{}
+}
+
+// settle concludes an attempt on somebody's word. It keeps what is needed to judge
+// the true reply, should that arrive after all.
+func (e *Engine) settle(call *call, body []byte) {
+	settled := &wire.Settled{Call: call.attemptID(), Reply: body, Shim: call.Binding.Shim, Settlers: call.Binding.Settlers}
+	call.task.Settled = append(call.task.Settled, settled)
+	e.conclude(call, body)
 }
 
 func (t *Task) inDoubt() bool {

@@ -94,9 +94,9 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 	case *wire.Command_Admit:
 		return e.admit(kind.Admit)
 	case *wire.Command_Reply:
-		e.reply(kind.Reply)
+		return Receipt{Refusal: e.reply(kind.Reply)}
 	case *wire.Command_BadReply:
-		e.badReply(kind.BadReply)
+		return Receipt{Refusal: e.badReply(kind.BadReply)}
 	case *wire.Command_OpenEpoch:
 		e.openEpoch(kind.OpenEpoch)
 	case *wire.Command_CloseEpoch:
@@ -105,6 +105,10 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 		e.forwarded(kind.Forwarded)
 	case *wire.Command_Resolve:
 		return e.resolve(kind.Resolve)
+	case *wire.Command_Evidence:
+		return e.takeEvidence(kind.Evidence)
+	case *wire.Command_Closure:
+		return e.closeIncidents(kind.Closure)
 	case *wire.Command_Act:
 		return e.act(kind.Act)
 	case *wire.Command_Testimony:

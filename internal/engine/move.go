@@ -101,6 +101,7 @@ func (e *Engine) handOver(move *wire.Move) Refusal {
 		return OutOfStep
 	}
 	endMove(group, move.To)
+	e.handOverIncidents(move.Group)
 	return Accepted
 }
 

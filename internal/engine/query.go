@@ -27,6 +27,17 @@ func (e *Engine) Epoch(system string) *wire.Epoch {
 	return nil
 }
 
+// StampUS is the leader's clock at the latest entry.
+func (e *Engine) StampUS() int64 { return e.stampUS }
+
+// Tasks returns those in flight, each an encoded wire.Task.
+func (e *Engine) Tasks() (tasks [][]byte) {
+	for task := range e.tasks.all() {
+		tasks = append(tasks, wire.Marshal(&task.Task))
+	}
+	return tasks
+}
+
 // InFlight counts the tasks that have not ended.
 func (e *Engine) InFlight() int { return e.tasks.count }
 

@@ -38,6 +38,11 @@ type Program interface {
 	// Adopt puts in the store what the task left in another cell's, going by its
 	// record. Here that counts as done at the position given.
 	Adopt(record *wire.Task, position uint64, store Store)
+	// Agree reports whether the true reply bears out the one that was believed.
+	Agree(system int, believed, truth []byte) bool
+	// Amend makes the store hold, once, what the incident shows that the task did
+	// and its record lacks. It reports whether there is any such thing.
+	Amend(incident *wire.Incident, store Store) bool
 	// Forget removes what the task left in the store, now that its record expires.
 	Forget(store Store)
 }

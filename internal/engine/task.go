@@ -161,6 +161,9 @@ func (t *Task) run() {
 	}
 	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
 	memo := t.Memo
+	if t.StaleMemo && t.canFail() {
+		t.Memo, t.StaleMemo = 0, false
+	}
 	outcome := t.program.Run(t)
 	if t.Memo != memo { // A client can see it before the task ends.
 		t.engine.table.digest.addNumber(uint64(t.Memo))

@@ -43,6 +43,7 @@ func (e *Engine) tick(nowMS int64) {
 	}
 	e.thaw()
 	e.expire(expiriesPerTick)
+	e.expireIncidents()
 }
 
 // due lists, in position order, the tasks that the next tick can affect: those

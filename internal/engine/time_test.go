@@ -88,6 +88,8 @@ func TestAVoidFailsAnOrderThatIsPastItsDeadline(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
 	c.WantSent("cabinet", "o1")
+	c.Open("cabinet", et.Settle)
+	c.WantSent("cabinet", "settle o1")
 	c.Tick(24 * time.Hour)
 	c.Reply("cabinet", "o1", "")
 	c.Want("o1", "failed deadline")

@@ -50,6 +50,8 @@ func collectReplica(s scrape, v *vitals.Vitals) {
 	s.gauge("unidose_orders_in_flight", "The cell's unfinished orders.", float64(v.InFlight))
 	s.gauge("unidose_orders_in_flight_limit", "The unfinished orders at which the cell answers 429.", float64(v.MaxInFlight))
 	s.gauge("unidose_orders_in_doubt", "The cell's orders that have a call in doubt.", float64(v.InDoubt))
+	s.gauge("unidose_incidents_open", "The cell's incidents that no person has closed.", float64(v.Incidents))
+	s.counter("unidose_refused_reports_total", "Reports that a shim had no right to make.", v.RefusedReports)
 	for _, system := range v.Systems {
 		collectSystem(s, system)
 	}

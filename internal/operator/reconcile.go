@@ -9,32 +9,66 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"unidose/client"
+	"unidose/internal/config"
 )
 
 // maxResolving bounds the resolutions that are on their way at once.
 const maxResolving = 1024
 
-// Service is the part of *client.Client that settles doubts.
+// The reasons that reconcile gives for its resolutions.
+const (
+	whyPerformed = "reconcile: the action log shows it performed"
+	whyVoid      = "reconcile: the action log shows it void"
+	whyAbsent    = "reconcile: absent from the action log after a restart"
+)
+
+// Service is the part of *client.Client that settles doubts and raises incidents.
 type Service interface {
 	Doubts(ctx context.Context, system string) ([]client.Doubt, error)
 	Resolve(ctx context.Context, hospital, orderID string, resolution client.Resolution) error
 	Get(ctx context.Context, hospital, orderID string) (client.Record, error)
+	CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (client.CallAttempts, error)
+	Submit(ctx context.Context, hospital, orderID string, evidence client.Evidence) error
+	Incidents(ctx context.Context, closedToo bool) ([]client.Incident, error)
 }
 
-// Reconciliation settles one system's calls in doubt from its action log.
+// Reconciliation holds one system's action log against what the cells believe. It settles
+// the calls in doubt, and raises an incident for each belief that the log contradicts.
 type Reconciliation struct {
 	System string
-	Log    io.Reader
+	Log    io.ReadSeeker
 	// VoidAbsent was listed before the system's last restart, and Log is read
 	// after it. So a call that is here and not in Log can no longer arrive.
 	VoidAbsent []client.Doubt
+	// Cells has the URL of a replica of each cell that the system serves.
+	Cells []string
 	// Total says that the deployment has one lane a system.
 	Total bool
+	// OneConnection says that all of an epoch's calls share one connection.
+	OneConnection bool
+	// Patience, unless zero, is how long each request is tried for.
+	Patience time.Duration
+}
+
+// NewReconciliation returns one for that system of the deployment.
+func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []client.Doubt) Reconciliation {
+	r := Reconciliation{
+		System: system.Name, Log: log,
+		Total: deployment.Ordering == config.OrderingTotal, OneConnection: system.Protocol != config.ProtocolHTTP,
+	}
+	for _, cell := range deployment.CellsOf(system) {
+		r.Cells = append(r.Cells, cell.Replicas[0].URL())
+	}
+	// Another region's calls are absent from this log, and may well have happened.
+	r.VoidAbsent = slices.DeleteFunc(slices.Clone(voidAbsent), func(doubt client.Doubt) bool { return !system.Serves(doubt.Cell) })
+	return r
 }
 
 // Tally says what became of the calls that were in doubt.
@@ -45,10 +79,13 @@ type Tally struct {
 	Meanwhile int `json:"meanwhile"`
 	// Left counts those of which the log proves nothing.
 	Left int `json:"left"`
+	// Incidents counts the system's open incidents, old and new.
+	Incidents int `json:"incidents"`
 }
 
 func (t Tally) String() string {
-	return fmt.Sprintf("%d performed, %d never performed, %d settled meanwhile, %d left in doubt", t.Performed, t.Void, t.Meanwhile, t.Left)
+	return fmt.Sprintf("%d performed, %d never performed, %d settled meanwhile, %d left in doubt, %d open incidents",
+		t.Performed, t.Void, t.Meanwhile, t.Left, t.Incidents)
 }
 
 // A verdict is a resolution for one doubt.
@@ -57,30 +94,60 @@ type verdict struct {
 	resolution client.Resolution
 }
 
-// Run settles nothing unless it can read the whole log.
+// Run settles nothing unless it can read the whole log. If a call is to be void for
+// being absent, it also settles nothing if there is any sign that the log is not whole.
 //
 // A void call is made again, and must not pass a later one of its lane unnoticed.
 // So the performed calls go first, and then each lane's voids from the newest back.
-func (r Reconciliation) Run(ctx context.Context, service Service) (Tally, error) {
-	doubts, err := service.Doubts(ctx, r.System)
+// The contradictions go between: one may show that a call must not be made again.
+func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, err error) {
+	listing, cancel := r.patiently(ctx)
+	defer cancel()
+	doubts, err := service.Doubts(listing, r.System)
 	if err != nil {
-		return Tally{}, err
-	}
-	logged, err := findInLog(r.Log, r.System, callsOf(doubts))
-	if err != nil {
-		return Tally{}, fmt.Errorf("the action log: %w", err)
-	}
-	performed, void := r.judge(doubts, logged)
-	var tally Tally
-	if tally.Performed, err = apply(ctx, service, slices.Collect(slices.Chunk(performed, 1))); err != nil {
 		return tally, err
 	}
-	if tally.Void, err = apply(ctx, service, r.newestFirst(void)); err != nil {
+	counts := countBins(r.VoidAbsent)
+	log, err := readLog(r.Log, r.System, callsOf(doubts), counts.follow)
+	if err != nil {
+		return tally, err
+	}
+	performed, void, absent := r.judge(doubts, log.wanted)
+	// The survey reads every record, so it holds up the performed calls only if it must.
+	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, &log.logIndex) })
+	if len(absent) > 0 {
+		s, err := surveyed()
+		if err == nil {
+			err = r.checkWhole(absent, log, counts, s)
+		}
+		if err != nil {
+			return tally, err
+		}
+	}
+	if tally.Performed, err = r.apply(ctx, service, slices.Collect(slices.Chunk(performed, 1))); err != nil {
+		return tally, err
+	}
+	s, err := surveyed()
+	if err != nil {
+		return tally, err
+	}
+	if err := r.submitDisputed(ctx, service, s.disputed); err != nil {
+		return tally, err
+	}
+	if tally.Void, err = r.apply(ctx, service, r.newestFirst(void)); err != nil {
 		return tally, err
 	}
 	tally.Left = len(doubts) - len(performed) - len(void)
 	tally.Meanwhile = len(doubts) - tally.Left - tally.Performed - tally.Void
-	return tally, nil
+	tally.Incidents, err = r.countIncidents(ctx, service)
+	return tally, err
+}
+
+func (r Reconciliation) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.Patience == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, r.Patience)
 }
 
 func callsOf(doubts []client.Doubt) map[string]bool {
@@ -91,23 +158,21 @@ func callsOf(doubts []client.Doubt) map[string]bool {
 	return calls
 }
 
-func (r Reconciliation) judge(doubts []client.Doubt, logged map[string]entry) (performed, void []verdict) {
+// judge also returns those of the void calls that are void only for being absent.
+func (r Reconciliation) judge(doubts []client.Doubt, logged findings) (performed, void []verdict, absent []client.Doubt) {
 	attested := callsOf(r.VoidAbsent)
 	for _, doubt := range doubts {
-		v := verdict{doubt, client.Resolution{Call: doubt.Call}}
-		switch entry, found := logged[doubt.Call]; {
-		case entry.reply != nil:
-			v.resolution.Reply, v.resolution.Why = entry.reply, "reconcile: the action log shows it performed"
-			performed = append(performed, v)
-		case found:
-			v.resolution.Void, v.resolution.Why = true, "reconcile: the action log shows it void"
-			void = append(void, v)
+		switch evidence := logged[doubt.Call]; {
+		case evidence != nil && len(evidence.Replies) > 0:
+			performed = append(performed, verdict{doubt, client.Resolution{Call: doubt.Call, Reply: evidence.Replies[0], Why: whyPerformed}})
+		case evidence != nil:
+			void = append(void, verdict{doubt, client.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})
 		case attested[doubt.Call]:
-			v.resolution.Void, v.resolution.Why = true, "reconcile: absent from the action log after a restart"
-			void = append(void, v)
+			void = append(void, verdict{doubt, client.Resolution{Call: doubt.Call, Void: true, Why: whyAbsent}})
+			absent = append(absent, doubt)
 		}
 	}
-	return performed, void
+	return performed, void, absent
 }
 
 // newestFirst splits verdicts into a queue for each lane. Any coarser, and a
@@ -130,14 +195,17 @@ func (r Reconciliation) newestFirst(verdicts []verdict) (queues [][]verdict) {
 }
 
 // apply works through the queues side by side, and counts what took effect.
-func apply(ctx context.Context, service Service, queues [][]verdict) (int, error) {
+func (r Reconciliation) apply(ctx context.Context, service Service, queues [][]verdict) (int, error) {
 	var applied atomic.Int64
 	resolving, ctx := errgroup.WithContext(ctx)
 	resolving.SetLimit(maxResolving)
 	for _, queue := range queues {
 		resolving.Go(func() error {
 			for _, v := range queue {
-				switch err := service.Resolve(ctx, v.doubt.Hospital, v.doubt.OrderID, v.resolution); {
+				ctx, cancel := r.patiently(ctx)
+				err := service.Resolve(ctx, v.doubt.Hospital, v.doubt.OrderID, v.resolution)
+				cancel()
+				switch {
 				case err == nil:
 					applied.Add(1)
 				case !errors.Is(err, client.ErrNotInDoubt):

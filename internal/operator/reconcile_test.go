@@ -19,6 +19,9 @@ type fakeService struct {
 	doubts  []client.Doubt
 	settled []string
 	record  client.Record
+	// attempts are those of the orders that have ended, one to a slot.
+	attempts  []client.CallAttempt
+	submitted []string
 }
 
 func callAt(position int) string { return fmt.Sprintf("a:%d:h1:o%[1]d:cabinet:1", position) }
@@ -52,6 +55,21 @@ func (s *fakeService) Resolve(_ context.Context, _, _ string, r client.Resolutio
 	s.record.Resolutions = append(s.record.Resolutions, client.Resolved{Call: r.Call, Performed: !r.Void, Why: r.Why})
 	return nil
 }
+
+func (s *fakeService) CallAttempts(_ context.Context, _, _ string, after uint64) (client.CallAttempts, error) {
+	last := uint64(len(s.attempts))
+	through := min(after+256, last)
+	return client.CallAttempts{Cell: "a", Attempts: s.attempts[after:through], Through: through, Last: last, NowUS: 1e9}, nil
+}
+
+func (s *fakeService) Submit(_ context.Context, _, orderID string, e client.Evidence) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.submitted = append(s.submitted, fmt.Sprintf("%s %s %v", orderID, e.Replies, e.Void))
+	return nil
+}
+
+func (s *fakeService) Incidents(context.Context, bool) ([]client.Incident, error) { return nil, nil }
 
 type replies = map[string]json.RawMessage
 
@@ -125,10 +143,11 @@ func FuzzFindInLog(f *testing.F) {
 	f.Add(cabinetLog)
 	f.Fuzz(func(t *testing.T, log string) {
 		wanted := callsOf(inDoubt(3).doubts)
-		found, _ := findInLog(strings.NewReader(log), "cabinet", wanted)
-		for call, entry := range found {
-			if !wanted[call] || !strings.Contains(log, string(entry.reply)) {
-				t.Errorf("made up %s for %s", entry.reply, call)
+		found, _ := readLog(strings.NewReader(log), "cabinet", wanted, countBins(inDoubt(3).doubts).follow)
+		for call, evidence := range found.wanted {
+			madeUp := func(reply json.RawMessage) bool { return !strings.Contains(log, string(reply)) }
+			if !wanted[call] || slices.ContainsFunc(evidence.Replies, madeUp) {
+				t.Errorf("made up %s for %s", evidence.Replies, call)
 			}
 		}
 	})

@@ -27,7 +27,7 @@ func eachDose(store engine.Store, chart []byte, visit func(dose dose, alone []by
 			store.Damaged(fmt.Errorf("decoding a chart: %w", err))
 			return
 		}
-		d := dose{decoded.OrderId, decoded.Drug, decoded.OrderedAt, decoded.Quantity, decoded.AdmittedMs, decoded.Position}
+		d := dose{decoded.OrderId, decoded.Drug, decoded.OrderedAt, decoded.Quantity, decoded.AdmittedMs, decoded.Position, decoded.Incident}
 		if !visit(d, field.Whole) {
 			return
 		}
@@ -40,6 +40,8 @@ type dose struct {
 	orderID, drug, orderedAt string
 	quantity, admittedMS     int64
 	position                 uint64
+	// incident is set for a dose that no record shows.
+	incident string
 }
 
 // outlived reports whether no order can find a dose of that time recent any more.

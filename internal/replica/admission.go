@@ -18,12 +18,12 @@ const (
 	overloadMemory = time.Second
 )
 
-// queue keeps resolutions and acts apart from orders. They are how a person mends a
-// cell that has filled up, so they must not be refused for that reason. It keeps reads
-// apart too, so that no number of them can get an order refused.
+// queue keeps resolutions, acts and the like apart from orders. They are how a person
+// mends a cell that has filled up, so they must not be refused for that reason. It keeps
+// reads apart too, so that no number of them can get an order refused.
 func (c *clients) queue(request *Request) *fair.Share {
-	switch {
-	case request.Command.GetResolve() != nil || request.Command.GetAct() != nil:
+	switch command := request.Command; {
+	case command.GetResolve() != nil || command.GetAct() != nil || command.GetEvidence() != nil || command.GetClosure() != nil:
 		return &c.resolving
 	case request.Read != nil:
 		return &c.unread

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -123,7 +124,9 @@ func (r *Replica) applyCommands(commands []*wire.Command, first, end int) (recei
 			r.engine.Run()
 			r.engine.Expect(commands[i:min(i+commandsPerRun, len(commands))])
 		}
-		receipt = r.engine.Apply(commands[i])
+		if receipt = r.engine.Apply(commands[i]); receipt.Refusal == engine.Unentitled {
+			r.refuse(cmp.Or(commands[i].GetReply().GetShim(), commands[i].GetBadReply().GetShim()), commands[i])
+		}
 	}
 	return receipt
 }

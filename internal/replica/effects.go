@@ -20,6 +20,8 @@ type Effects struct {
 	Checkpoints []CheckpointWrite
 	// Snapshots are to be sent, and then SnapshotSent called.
 	Snapshots []SnapshotSend
+	// Refused is for a person to look into.
+	Refused []RefusedReport
 	// More asks for another Flush as soon as there is nothing new to tell.
 	More bool
 	// Stop is why the replica can't go on. It comes with no other effect.

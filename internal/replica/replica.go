@@ -85,15 +85,16 @@ type Replica struct {
 	disk   engine.Disk
 	engine *engine.Engine
 
-	peers    [Size + 1]peer
-	pulseAt  time.Duration
-	trust    trust
-	election election
-	proposer proposer
-	leader   leader
-	applier  applier
-	clients  clients
-	shims    []*shimLink
+	peers          [Size + 1]peer
+	pulseAt        time.Duration
+	trust          trust
+	election       election
+	proposer       proposer
+	leader         leader
+	applier        applier
+	clients        clients
+	shims          []*shimLink
+	refusedReports uint64
 
 	// joined says that it has applied a proposal of this life.
 	joined bool

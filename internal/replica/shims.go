@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"unidose/internal/engine"
 	"unidose/internal/wire"
 )
 
@@ -23,6 +22,12 @@ type shimLink struct {
 	committed    []uint64
 	// told is what it last heard from us, apart from votes.
 	told shimNews
+	// relayAt is when it may next be asked to relay replies.
+	relayAt time.Duration
+}
+
+func (l *shimLink) holds(epoch *wire.Epoch) bool {
+	return l.owner == epoch.Owner && l.name == epoch.Shim
 }
 
 type shimNews struct {
@@ -48,34 +53,12 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 
 	p := &r.proposer
 	for _, report := range message.Reports {
-		foreign := slices.ContainsFunc(report.Commands, func(command *wire.Command) bool { return !speaksFor(name, system, command) })
-		if !foreign && r.serving() && !p.reports[report.Id] && p.reported < maxReported {
+		if r.vet(link, report) && r.serving() && !p.reports[report.Id] && p.reported < maxReported {
 			p.reports[report.Id] = true
 			p.reported += len(report.Commands)
 			p.unsent = append(p.unsent, item{report: report, shim: link})
 		}
 	}
-}
-
-// speaksFor reports whether the command is one that the system's shim may give.
-func speaksFor(name, system string, command *wire.Command) bool {
-	switch kind := command.Kind.(type) {
-	case *wire.Command_Reply:
-		_, _, called := engine.ParseCall(kind.Reply.Call)
-		return called == system
-	case *wire.Command_BadReply:
-		_, _, called := engine.ParseCall(kind.BadReply.Call)
-		return called == system
-	case *wire.Command_OpenEpoch:
-		return kind.OpenEpoch.System == system
-	case *wire.Command_CloseEpoch:
-		return kind.CloseEpoch.System == system
-	case *wire.Command_Testimony:
-		return kind.Testimony.Witness == name && kind.Testimony.System == system
-	case *wire.Command_Forwarded:
-		return kind.Forwarded.System == system
-	}
-	return false
 }
 
 // ShimLost says that the connection to a shim broke. On the next one, it gets
@@ -92,7 +75,7 @@ func (r *Replica) vote(pulse bool) {
 	for _, link := range r.shims {
 		epoch := r.engine.Epoch(link.system)
 		var votes []*wire.Vote
-		if epoch.Open && epoch.Owner == link.owner && !r.engine.InRollCall() {
+		if epoch.Open && link.holds(epoch) && !r.engine.InRollCall() {
 			link.voted = max(link.voted, epoch.Forwarded)
 			votes = epoch.Stream[min(link.voted-epoch.Forwarded, uint64(len(epoch.Stream))):]
 		}
@@ -104,7 +87,7 @@ func (r *Replica) vote(pulse bool) {
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
 			Epoch: epoch.Number, Owner: epoch.Owner, Shim: epoch.Shim, Open: epoch.Open,
-			First: link.voted + 1, Votes: votes, Committed: link.committed,
+			First: link.voted + 1, Votes: votes, Committed: link.committed, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.engine.LastPosition(), AtMs: r.engine.CellTimeMS(),
 			Fresh: r.now < r.applier.freshUntil, Fenced: r.engine.Fence() != nil, RollCall: news.rollCall,
@@ -119,7 +102,7 @@ func (r *Replica) silentOwners() (owners []uint64) {
 	for _, system := range r.Rules.Systems() {
 		epoch := r.engine.Epoch(system.Name)
 		heard := slices.ContainsFunc(r.shims, func(link *shimLink) bool {
-			return link.owner == epoch.Owner && r.now-link.heardAt <= r.Silence
+			return link.holds(epoch) && r.now-link.heardAt <= r.Silence
 		})
 		if epoch.Open && !heard && r.now > r.Silence {
 			owners = append(owners, epoch.Owner)

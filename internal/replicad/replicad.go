@@ -61,7 +61,8 @@ type Node struct {
 	// actsRead counts the acts that have been searched for revocations.
 	actsRead uint64
 	// logged is the last status that was written to the log.
-	logged replica.Status
+	logged          replica.Status
+	refusalLoggedAt time.Time
 }
 
 const (
@@ -191,6 +192,7 @@ func (n *Node) flush() (more bool, err error) {
 		go n.sendSnapshot(send)
 	}
 	n.logChanges(status)
+	n.logRefusals(effects.Refused)
 	return effects.More, effects.Stop
 }
 

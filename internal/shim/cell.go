@@ -48,6 +48,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	if latest := &c.latest; message.Epoch > latest.number || message.Epoch == latest.number && !message.Open {
 		latest.number, latest.owner, latest.shim, latest.open = message.Epoch, message.Owner, message.Shim, message.Open
 	}
+	s.relay(message.Relays)
 	if c.epoch != nil && message.Open && message.Owner == c.epoch.owner {
 		c.count(id, message.First, message.Votes)
 	}
@@ -94,9 +95,10 @@ func (c *cell) tendEpoch() {
 		return
 	}
 	c.opened, c.announce = latest.number+1, true
-	c.epoch = &epoch{number: c.opened, owner: s.random.Uint64() | 1, next: 1}
+	secret := s.random.Uint64()
+	c.epoch = &epoch{number: c.opened, owner: wire.OwnerOf(secret), secret: secret, next: 1}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-		System: s.System, Number: c.epoch.number, Owner: c.epoch.owner, Shim: s.Name,
+		System: s.System, Number: c.epoch.number, Owner: c.epoch.owner, Secret: secret, Shim: s.Name,
 		Ordered: s.Ordered, Settle: s.Settle,
 	}}})
 }
@@ -108,7 +110,7 @@ func (c *cell) closeEpoch(repliesExpected bool) {
 		return
 	}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
-		System: c.shim.System, Number: c.epoch.number, Owner: c.epoch.owner,
+		System: c.shim.System, Number: c.epoch.number, Owner: c.epoch.owner, Secret: c.epoch.secret,
 		Forwarded: new(c.epoch.next - 1), Draining: repliesExpected,
 	}}})
 	c.epoch = nil

@@ -130,7 +130,7 @@ func (c *cell) seal(pulse bool) {
 	// binding calls, so these can't pile up either.
 	if e := c.epoch; e != nil && e.reported < e.next-1 && pulse {
 		e.reported = e.next - 1
-		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: s.System, Owner: e.owner, Through: e.reported}}})
+		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: s.System, Owner: e.owner, Secret: e.secret, Through: e.reported}}})
 	}
 	if len(o.unsent) == 0 || !pulse && !c.announce && len(o.sent) > 0 && o.pacer.Holds(s.now, reportsInFlight) {
 		return

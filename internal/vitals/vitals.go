@@ -39,6 +39,10 @@ type Vitals struct {
 	InDoubt     int       `json:"in_doubt"`
 	Replicas    []Replica `json:"replicas"`
 	Systems     []System  `json:"systems"`
+	// Incidents counts the open ones.
+	Incidents int `json:"incidents"`
+	// RefusedReports counts those that shims had no right to make, since the replica started.
+	RefusedReports uint64 `json:"refused_reports"`
 	// Wait runs from admission to the last reply.
 	Wait Waits `json:"wait"`
 	// AtMS is when all this was read, in Unix milliseconds.
@@ -84,6 +88,7 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Vi
 		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status.Fence), Crawling: status.Crawling,
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
+		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(),
 		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),
 	}
 	contacts.Peers[core.ID] = status.Role

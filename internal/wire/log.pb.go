@@ -378,6 +378,8 @@ type Command struct {
 	//	*Command_Act
 	//	*Command_Move
 	//	*Command_Testimony
+	//	*Command_Evidence
+	//	*Command_Closure
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -510,6 +512,24 @@ func (x *Command) GetTestimony() *Testimony {
 	return nil
 }
 
+func (x *Command) GetEvidence() *Evidence {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Evidence); ok {
+			return x.Evidence
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClosure() *Closure {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Closure); ok {
+			return x.Closure
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -554,6 +574,14 @@ type Command_Testimony struct {
 	Testimony *Testimony `protobuf:"bytes,50,opt,name=testimony,proto3,oneof"`
 }
 
+type Command_Evidence struct {
+	Evidence *Evidence `protobuf:"bytes,60,opt,name=evidence,proto3,oneof"`
+}
+
+type Command_Closure struct {
+	Closure *Closure `protobuf:"bytes,61,opt,name=closure,proto3,oneof"`
+}
+
 func (*Command_Admit) isCommand_Kind() {}
 
 func (*Command_Reply) isCommand_Kind() {}
@@ -573,6 +601,10 @@ func (*Command_Act) isCommand_Kind() {}
 func (*Command_Move) isCommand_Kind() {}
 
 func (*Command_Testimony) isCommand_Kind() {}
+
+func (*Command_Evidence) isCommand_Kind() {}
+
+func (*Command_Closure) isCommand_Kind() {}
 
 // Act is a command that a person gives to a cell. The cell keeps it for good, with
 // who gave it, why and when.
@@ -797,9 +829,11 @@ func (x *Admit) GetBy() string {
 
 // Reply answers a call. An empty body means void: it never happened and never will.
 type Reply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Body  []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	// The name in the certificate of the shim that reported it. A replica fills it in.
+	Shim          string `protobuf:"bytes,8,opt,name=shim,proto3" json:"shim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +882,13 @@ func (x *Reply) GetBody() []byte {
 	return nil
 }
 
+func (x *Reply) GetShim() string {
+	if x != nil {
+		return x.Shim
+	}
+	return ""
+}
+
 // BadReply says that a call's reply was too long or malformed.
 type BadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -855,7 +896,9 @@ type BadReply struct {
 	// It was plainly a reply, so the system has done with the call, whatever it did.
 	Performed bool `protobuf:"varint,2,opt,name=performed,proto3" json:"performed,omitempty"`
 	// The shim gave up waiting for its end.
-	Endless       bool `protobuf:"varint,3,opt,name=endless,proto3" json:"endless,omitempty"`
+	Endless bool `protobuf:"varint,3,opt,name=endless,proto3" json:"endless,omitempty"`
+	// As in a Reply.
+	Shim          string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,15 +954,24 @@ func (x *BadReply) GetEndless() bool {
 	return false
 }
 
+func (x *BadReply) GetShim() string {
+	if x != nil {
+		return x.Shim
+	}
+	return ""
+}
+
 // OpenEpoch takes effect only if number is one above the system's last epoch.
 type OpenEpoch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Owner         uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Shim          string                 `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
-	Ordered       bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	Settle        bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	System  string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Owner   uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Shim    string                 `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
+	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
+	// See wire.OwnerOf. A replica checks it, here and in the next two messages.
+	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +1048,13 @@ func (x *OpenEpoch) GetSettle() bool {
 	return false
 }
 
+func (x *OpenEpoch) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
+	}
+	return 0
+}
+
 type CloseEpoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	System string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
@@ -1004,7 +1063,8 @@ type CloseEpoch struct {
 	// Set only by the owner, who alone knows: no higher number was or will be forwarded.
 	Forwarded *uint64 `protobuf:"varint,4,opt,name=forwarded,proto3,oneof" json:"forwarded,omitempty"`
 	// The owner still expects the replies, so the calls are not yet in doubt.
-	Draining      bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining      bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,12 +1134,20 @@ func (x *CloseEpoch) GetDraining() bool {
 	return false
 }
 
+func (x *CloseEpoch) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
+	}
+	return 0
+}
+
 // Forwarded says that the shim needs no more votes up to this number.
 type Forwarded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
 	Owner         uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Secret        uint64                 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1199,13 @@ func (x *Forwarded) GetOwner() uint64 {
 func (x *Forwarded) GetThrough() uint64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *Forwarded) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
 	}
 	return 0
 }
@@ -1209,7 +1284,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\aunidose\x1a\n" +
+	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
 	"keys.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\rwitness.proto\"\xe6\x02\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
@@ -1240,7 +1315,7 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xe1\x03\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xc0\x04\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -1253,7 +1328,9 @@ const file_log_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12 \n" +
 	"\x03act\x18\a \x01(\v2\f.unidose.ActH\x00R\x03act\x12'\n" +
 	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x122\n" +
-	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimonyB\x06\n" +
+	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimony\x12/\n" +
+	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
+	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosureB\x06\n" +
 	"\x04kind\"\xad\x02\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
@@ -1270,34 +1347,39 @@ const file_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
-	"\x02by\x18\t \x01(\tR\x02by\"/\n" +
+	"\x02by\x18\t \x01(\tR\x02by\"C\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"V\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x12\x12\n" +
+	"\x04shim\x18\b \x01(\tR\x04shim\"j\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
-	"\aendless\x18\x03 \x01(\bR\aendless\"\x97\x01\n" +
+	"\aendless\x18\x03 \x01(\bR\aendless\x12\x12\n" +
+	"\x04shim\x18< \x01(\tR\x04shim\"\xaf\x01\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04shim\x18\x04 \x01(\tR\x04shim\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
-	"\x06settle\x18\x06 \x01(\bR\x06settle\"\x9f\x01\n" +
+	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x16\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"\xb7\x01\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12!\n" +
 	"\tforwarded\x18\x04 \x01(\x04H\x00R\tforwarded\x88\x01\x01\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdrainingB\f\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
+	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"S\n" +
+	"_forwarded\"k\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"f\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"f\n" +
 	"\aResolve\x12$\n" +
 	"\x05reply\x18\x01 \x01(\v2\x0e.unidose.ReplyR\x05reply\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1334,9 +1416,11 @@ var file_log_proto_goTypes = []any{
 	(*Placement)(nil),   // 13: unidose.Placement
 	(*MoveStep)(nil),    // 14: unidose.MoveStep
 	(*Testimony)(nil),   // 15: unidose.Testimony
-	(*Fence)(nil),       // 16: unidose.Fence
-	(*Revocations)(nil), // 17: unidose.Revocations
-	(*Tokens)(nil),      // 18: unidose.Tokens
+	(*Evidence)(nil),    // 16: unidose.Evidence
+	(*Closure)(nil),     // 17: unidose.Closure
+	(*Fence)(nil),       // 18: unidose.Fence
+	(*Revocations)(nil), // 19: unidose.Revocations
+	(*Tokens)(nil),      // 20: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -1354,16 +1438,18 @@ var file_log_proto_depIdxs = []int32{
 	5,  // 12: unidose.Command.act:type_name -> unidose.Act
 	14, // 13: unidose.Command.move:type_name -> unidose.MoveStep
 	15, // 14: unidose.Command.testimony:type_name -> unidose.Testimony
-	2,  // 15: unidose.Act.change_settings:type_name -> unidose.Settings
-	16, // 16: unidose.Act.unfence:type_name -> unidose.Fence
-	17, // 17: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	18, // 18: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	7,  // 19: unidose.Resolve.reply:type_name -> unidose.Reply
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 15: unidose.Command.evidence:type_name -> unidose.Evidence
+	17, // 16: unidose.Command.closure:type_name -> unidose.Closure
+	2,  // 17: unidose.Act.change_settings:type_name -> unidose.Settings
+	18, // 18: unidose.Act.unfence:type_name -> unidose.Fence
+	19, // 19: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	20, // 20: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	7,  // 21: unidose.Resolve.reply:type_name -> unidose.Reply
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1371,6 +1457,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_incident_proto_init()
 	file_keys_proto_init()
 	file_placement_proto_init()
 	file_tokens_proto_init()
@@ -1386,6 +1473,8 @@ func file_log_proto_init() {
 		(*Command_Act)(nil),
 		(*Command_Move)(nil),
 		(*Command_Testimony)(nil),
+		(*Command_Evidence)(nil),
+		(*Command_Closure)(nil),
 	}
 	file_log_proto_msgTypes[5].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),

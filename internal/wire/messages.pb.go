@@ -428,7 +428,8 @@ type ToShim struct {
 	Fresh  bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	Fenced bool `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Unless zero, the roll call that waits for this shim's testimony.
-	RollCall      uint64 `protobuf:"fixed64,55,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	RollCall      uint64   `protobuf:"fixed64,55,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	Relays        []*Relay `protobuf:"bytes,60,rep,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +590,67 @@ func (x *ToShim) GetRollCall() uint64 {
 	return 0
 }
 
+func (x *ToShim) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+// Relay asks a shim to report a reply of its own once more, to the cell that the
+// call's group has moved to.
+type Relay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Reply         *Reply                 `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_messages_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Relay) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *Relay) GetReply() *Reply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 // FromShim goes from a shim to a replica, with reports or just as a pulse.
 type FromShim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -605,7 +667,7 @@ type FromShim struct {
 
 func (x *FromShim) Reset() {
 	*x = FromShim{}
-	mi := &file_messages_proto_msgTypes[4]
+	mi := &file_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +679,7 @@ func (x *FromShim) String() string {
 func (*FromShim) ProtoMessage() {}
 
 func (x *FromShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[4]
+	mi := &file_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +692,7 @@ func (x *FromShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromShim.ProtoReflect.Descriptor instead.
 func (*FromShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{4}
+	return file_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FromShim) GetOwner() uint64 {
@@ -672,7 +734,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_messages_proto_msgTypes[5]
+	mi := &file_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +746,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[5]
+	mi := &file_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +759,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{5}
+	return file_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetId() uint64 {
@@ -726,7 +788,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +800,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +813,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{6}
+	return file_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Journal) GetVersion() uint32 {
@@ -785,7 +847,7 @@ type Journal_Cell struct {
 
 func (x *Journal_Cell) Reset() {
 	*x = Journal_Cell{}
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +859,7 @@ func (x *Journal_Cell) String() string {
 func (*Journal_Cell) ProtoMessage() {}
 
 func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +872,7 @@ func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal_Cell.ProtoReflect.Descriptor instead.
 func (*Journal_Cell) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{6, 0}
+	return file_messages_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Journal_Cell) GetName() string {
@@ -868,7 +930,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05build\x18\x19 \x01(\x06R\x05build\x12\x1a\n" +
 	"\bstopping\x18\x1a \x01(\bR\bstopping\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\xc6\x03\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xee\x03\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -889,7 +951,11 @@ const file_messages_proto_rawDesc = "" +
 	"parent_end\x184 \x01(\x04R\tparentEnd\x12\x14\n" +
 	"\x05fresh\x185 \x01(\bR\x05fresh\x12\x16\n" +
 	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x1b\n" +
-	"\troll_call\x187 \x01(\x06R\brollCall\"\x89\x01\n" +
+	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
+	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\"A\n" +
+	"\x05Relay\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
+	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\x89\x01\n" +
 	"\bFromShim\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x1f\n" +
 	"\vrevote_from\x18\x02 \x01(\x04R\n" +
@@ -921,38 +987,42 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_messages_proto_goTypes = []any{
 	(*PeerMessage)(nil),   // 0: unidose.PeerMessage
 	(*Pulse)(nil),         // 1: unidose.Pulse
 	(*SnapshotOffer)(nil), // 2: unidose.SnapshotOffer
 	(*ToShim)(nil),        // 3: unidose.ToShim
-	(*FromShim)(nil),      // 4: unidose.FromShim
-	(*Report)(nil),        // 5: unidose.Report
-	(*Journal)(nil),       // 6: unidose.Journal
-	(*Journal_Cell)(nil),  // 7: unidose.Journal.Cell
-	(*Proposal)(nil),      // 8: unidose.Proposal
-	(*Digest)(nil),        // 9: unidose.Digest
-	(*Point)(nil),         // 10: unidose.Point
-	(*Vote)(nil),          // 11: unidose.Vote
-	(*Command)(nil),       // 12: unidose.Command
+	(*Relay)(nil),         // 4: unidose.Relay
+	(*FromShim)(nil),      // 5: unidose.FromShim
+	(*Report)(nil),        // 6: unidose.Report
+	(*Journal)(nil),       // 7: unidose.Journal
+	(*Journal_Cell)(nil),  // 8: unidose.Journal.Cell
+	(*Proposal)(nil),      // 9: unidose.Proposal
+	(*Digest)(nil),        // 10: unidose.Digest
+	(*Point)(nil),         // 11: unidose.Point
+	(*Vote)(nil),          // 12: unidose.Vote
+	(*Reply)(nil),         // 13: unidose.Reply
+	(*Command)(nil),       // 14: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
-	8,  // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
+	9,  // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
 	1,  // 1: unidose.PeerMessage.pulse:type_name -> unidose.Pulse
-	9,  // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
-	9,  // 3: unidose.Pulse.digests:type_name -> unidose.Digest
-	10, // 4: unidose.Pulse.point:type_name -> unidose.Point
-	11, // 5: unidose.ToShim.votes:type_name -> unidose.Vote
-	5,  // 6: unidose.FromShim.reports:type_name -> unidose.Report
-	12, // 7: unidose.Report.commands:type_name -> unidose.Command
-	7,  // 8: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	12, // 9: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
+	10, // 3: unidose.Pulse.digests:type_name -> unidose.Digest
+	11, // 4: unidose.Pulse.point:type_name -> unidose.Point
+	12, // 5: unidose.ToShim.votes:type_name -> unidose.Vote
+	4,  // 6: unidose.ToShim.relays:type_name -> unidose.Relay
+	13, // 7: unidose.Relay.reply:type_name -> unidose.Reply
+	6,  // 8: unidose.FromShim.reports:type_name -> unidose.Report
+	14, // 9: unidose.Report.commands:type_name -> unidose.Command
+	8,  // 10: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	14, // 11: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -969,7 +1039,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -215,13 +215,15 @@ func (x *Chart) GetDoses() []*Dose {
 }
 
 type Dose struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	OrderId       string                 `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	Drug          string                 `protobuf:"bytes,3,opt,name=drug,proto3" json:"drug,omitempty"`
-	Quantity      int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	OrderedAt     string                 `protobuf:"bytes,5,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
-	AdmittedMs    int64                  `protobuf:"varint,6,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Position   uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	OrderId    string                 `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	Drug       string                 `protobuf:"bytes,3,opt,name=drug,proto3" json:"drug,omitempty"`
+	Quantity   int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	OrderedAt  string                 `protobuf:"bytes,5,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
+	AdmittedMs int64                  `protobuf:"varint,6,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	// For a dose that no record shows, the id of the incident that proves it.
+	Incident      string `protobuf:"bytes,60,opt,name=incident,proto3" json:"incident,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *Dose) GetAdmittedMs() int64 {
 	return 0
 }
 
+func (x *Dose) GetIncident() string {
+	if x != nil {
+		return x.Incident
+	}
+	return ""
+}
+
 var File_pharmacy_proto protoreflect.FileDescriptor
 
 const file_pharmacy_proto_rawDesc = "" +
@@ -325,7 +334,7 @@ const file_pharmacy_proto_rawDesc = "" +
 	"notAfterNsB\r\n" +
 	"\v_sent_at_ns\",\n" +
 	"\x05Chart\x12#\n" +
-	"\x05doses\x18\x01 \x03(\v2\r.unidose.DoseR\x05doses\"\xad\x01\n" +
+	"\x05doses\x18\x01 \x03(\v2\r.unidose.DoseR\x05doses\"\xc9\x01\n" +
 	"\x04Dose\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\tR\aorderId\x12\x12\n" +
@@ -334,7 +343,8 @@ const file_pharmacy_proto_rawDesc = "" +
 	"\n" +
 	"ordered_at\x18\x05 \x01(\tR\torderedAt\x12\x1f\n" +
 	"\vadmitted_ms\x18\x06 \x01(\x03R\n" +
-	"admittedMsB\x17Z\x15unidose/internal/wireb\x06proto3"
+	"admittedMs\x12\x1a\n" +
+	"\bincident\x18< \x01(\tR\bincidentB\x17Z\x15unidose/internal/wireb\x06proto3"
 
 var (
 	file_pharmacy_proto_rawDescOnce sync.Once

@@ -382,8 +382,10 @@ type Page struct {
 	// Encoded Tasks, in slot order.
 	Records [][]byte `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	// The group is frozen and drained, and has no record after these.
-	Last          bool  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
-	ForgottenMs   int64 `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	Last        bool  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	ForgottenMs int64 `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// The last page has all of the group's incidents.
+	Incidents     []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +460,13 @@ func (x *Page) GetForgottenMs() int64 {
 		return x.ForgottenMs
 	}
 	return 0
+}
+
+func (x *Page) GetIncidents() []*Incident {
+	if x != nil {
+		return x.Incidents
+	}
+	return nil
 }
 
 // MoveStep is one step of a move. Each is safe to repeat, and to deliver late.
@@ -712,7 +721,7 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\aunidose\"F\n" +
+	"\x0fplacement.proto\x12\aunidose\x1a\x0eincident.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
 	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"J\n" +
@@ -743,14 +752,15 @@ const file_placement_proto_rawDesc = "" +
 	"copiedFrom\x12%\n" +
 	"\x0ecopied_through\x18\x05 \x01(\x04R\rcopiedThrough\x12%\n" +
 	"\x0esince_position\x18\x06 \x01(\x04R\rsincePosition\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\"\xaa\x01\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\"\xdb\x01\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12!\n" +
-	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\"\x91\x02\n" +
+	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12/\n" +
+	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"\x91\x02\n" +
 	"\bMoveStep\x12%\n" +
 	"\x05offer\x18\x01 \x01(\v2\r.unidose.MoveH\x00R\x05offer\x12'\n" +
 	"\x06freeze\x18\x02 \x01(\v2\r.unidose.MoveH\x00R\x06freeze\x12#\n" +
@@ -791,6 +801,7 @@ var file_placement_proto_goTypes = []any{
 	(*Page)(nil),      // 5: unidose.Page
 	(*MoveStep)(nil),  // 6: unidose.MoveStep
 	(*Standing)(nil),  // 7: unidose.Standing
+	(*Incident)(nil),  // 8: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -798,18 +809,19 @@ var file_placement_proto_depIdxs = []int32{
 	2,  // 2: unidose.Group.home:type_name -> unidose.Home
 	3,  // 3: unidose.Group.move:type_name -> unidose.Move
 	3,  // 4: unidose.Page.move:type_name -> unidose.Move
-	3,  // 5: unidose.MoveStep.offer:type_name -> unidose.Move
-	3,  // 6: unidose.MoveStep.freeze:type_name -> unidose.Move
-	3,  // 7: unidose.MoveStep.undo:type_name -> unidose.Move
-	3,  // 8: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	5,  // 9: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 10: unidose.MoveStep.learn:type_name -> unidose.Home
-	4,  // 11: unidose.Standing.group:type_name -> unidose.Group
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 5: unidose.Page.incidents:type_name -> unidose.Incident
+	3,  // 6: unidose.MoveStep.offer:type_name -> unidose.Move
+	3,  // 7: unidose.MoveStep.freeze:type_name -> unidose.Move
+	3,  // 8: unidose.MoveStep.undo:type_name -> unidose.Move
+	3,  // 9: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	5,  // 10: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 11: unidose.MoveStep.learn:type_name -> unidose.Home
+	4,  // 12: unidose.Standing.group:type_name -> unidose.Group
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -817,6 +829,7 @@ func file_placement_proto_init() {
 	if File_placement_proto != nil {
 		return
 	}
+	file_incident_proto_init()
 	file_placement_proto_msgTypes[5].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),
 		(*MoveStep_Freeze)(nil),

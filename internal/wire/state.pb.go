@@ -76,7 +76,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6, 0}
+	return file_state_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -203,7 +203,9 @@ type EngineState struct {
 	RollCall *RollCall `protobuf:"bytes,51,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Covers all that has been decided so far.
-	Digest        uint64 `protobuf:"fixed64,13,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,13,opt,name=digest,proto3" json:"digest,omitempty"`
+	// In order of id.
+	Incidents     []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +350,13 @@ func (x *EngineState) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *EngineState) GetIncidents() []*Incident {
+	if x != nil {
+		return x.Incidents
+	}
+	return nil
 }
 
 type Epoch struct {
@@ -642,7 +651,11 @@ type Task struct {
 	// serial order by this, and then by position.
 	Moves uint64 `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
 	// It was in flight when a fence was lifted.
-	Stranded      bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Stranded bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// The attempts that ended on a person's word, or on a shim's that they were void.
+	Settled []*Settled `protobuf:"bytes,60,rep,name=settled,proto3" json:"settled,omitempty"`
+	// An incident has changed the subject's stored state since memo was worked out.
+	StaleMemo     bool `protobuf:"varint,61,opt,name=stale_memo,json=staleMemo,proto3" json:"stale_memo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +823,91 @@ func (x *Task) GetStranded() bool {
 	return false
 }
 
+func (x *Task) GetSettled() []*Settled {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *Task) GetStaleMemo() bool {
+	if x != nil {
+		return x.StaleMemo
+	}
+	return false
+}
+
+// Settled is an attempt whose true reply may yet arrive.
+type Settled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	// What the cell believes of it. Empty means void.
+	Reply []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	// As its Binding had them.
+	Shim          string   `protobuf:"bytes,3,opt,name=shim,proto3" json:"shim,omitempty"`
+	Settlers      []string `protobuf:"bytes,4,rep,name=settlers,proto3" json:"settlers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settled) Reset() {
+	*x = Settled{}
+	mi := &file_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settled) ProtoMessage() {}
+
+func (x *Settled) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settled.ProtoReflect.Descriptor instead.
+func (*Settled) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Settled) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *Settled) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *Settled) GetShim() string {
+	if x != nil {
+		return x.Shim
+	}
+	return ""
+}
+
+func (x *Settled) GetSettlers() []string {
+	if x != nil {
+		return x.Settlers
+	}
+	return nil
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage Call_Stage             `protobuf:"varint,1,opt,name=stage,proto3,enum=unidose.Call_Stage" json:"stage,omitempty"`
@@ -826,14 +924,20 @@ type Call struct {
 	// It was performed, and let its lane go on without waiting for a readable reply.
 	LeftLane bool `protobuf:"varint,70,opt,name=left_lane,json=leftLane,proto3" json:"left_lane,omitempty"`
 	// A history that the cell has forgotten may have made it. Only a person can say that it did not.
-	Stranded      bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Stranded bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// The number of the epoch that the latest attempt was bound to.
+	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Those of the voids that rest only on a shim's report of what settle said.
+	SettledVoids uint32 `protobuf:"varint,60,opt,name=settled_voids,json=settledVoids,proto3" json:"settled_voids,omitempty"`
+	// Unless zero, the reply is that of this earlier attempt, which was wrongly voided.
+	Taken         uint32 `protobuf:"varint,61,opt,name=taken,proto3" json:"taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +949,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +962,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -924,6 +1028,27 @@ func (x *Call) GetStranded() bool {
 	return false
 }
 
+func (x *Call) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Call) GetSettledVoids() uint32 {
+	if x != nil {
+		return x.SettledVoids
+	}
+	return 0
+}
+
+func (x *Call) GetTaken() uint32 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
 // Binding ties an attempt to the one epoch that may forward it.
 type Binding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -938,16 +1063,21 @@ type Binding struct {
 	// The attempt was made while its system was on probation.
 	OnProbation bool `protobuf:"varint,70,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
 	// How many bad replies it has had, and what any of them showed: see BadReply.
-	BadReplies    uint32 `protobuf:"varint,71,opt,name=bad_replies,json=badReplies,proto3" json:"bad_replies,omitempty"`
-	Performed     bool   `protobuf:"varint,72,opt,name=performed,proto3" json:"performed,omitempty"`
-	Endless       bool   `protobuf:"varint,73,opt,name=endless,proto3" json:"endless,omitempty"`
+	BadReplies uint32 `protobuf:"varint,71,opt,name=bad_replies,json=badReplies,proto3" json:"bad_replies,omitempty"`
+	Performed  bool   `protobuf:"varint,72,opt,name=performed,proto3" json:"performed,omitempty"`
+	Endless    bool   `protobuf:"varint,73,opt,name=endless,proto3" json:"endless,omitempty"`
+	// The shim that held the epoch, and those that have been asked to settle the attempt.
+	Shim     string   `protobuf:"bytes,12,opt,name=shim,proto3" json:"shim,omitempty"`
+	Settlers []string `protobuf:"bytes,60,rep,name=settlers,proto3" json:"settlers,omitempty"`
+	// An incident has stopped the call's attempts, and it now waits for a person.
+	Stopped       bool `protobuf:"varint,61,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1089,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1102,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Binding) GetOwner() uint64 {
@@ -1052,6 +1182,27 @@ func (x *Binding) GetEndless() bool {
 	return false
 }
 
+func (x *Binding) GetShim() string {
+	if x != nil {
+		return x.Shim
+	}
+	return ""
+}
+
+func (x *Binding) GetSettlers() []string {
+	if x != nil {
+		return x.Settlers
+	}
+	return nil
+}
+
+func (x *Binding) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
 // LogHead is rewritten with every sync of the Raft log.
 type LogHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,7 +1223,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1235,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1248,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -1169,7 +1320,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1332,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1345,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -1229,7 +1380,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1392,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1405,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Marker) GetLife() uint64 {
@@ -1282,7 +1433,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1445,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1458,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9, 0}
+	return file_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -1335,7 +1486,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\rwitness.proto\"\xad\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\rwitness.proto\"\xad\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1344,7 +1495,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xaa\x04\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xdb\x04\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12\x14\n" +
@@ -1362,7 +1513,8 @@ const file_state_proto_rawDesc = "" +
 	"\alineage\x182 \x01(\v2\x10.unidose.LineageR\alineage\x12.\n" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12\x16\n" +
-	"\x06digest\x18\r \x01(\x06R\x06digest\"\xfd\x01\n" +
+	"\x06digest\x18\r \x01(\x06R\x06digest\x12/\n" +
+	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"\xfd\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -1383,7 +1535,7 @@ const file_state_proto_rawDesc = "" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\x96\x04\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xe1\x04\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -1407,7 +1559,15 @@ const file_state_proto_rawDesc = "" +
 	"superseded\x18\x15 \x01(\bR\n" +
 	"superseded\x12\x14\n" +
 	"\x05moves\x18\x16 \x01(\x04R\x05moves\x12\x1a\n" +
-	"\bstranded\x182 \x01(\bR\bstranded\"\xfa\x02\n" +
+	"\bstranded\x182 \x01(\bR\bstranded\x12*\n" +
+	"\asettled\x18< \x03(\v2\x10.unidose.SettledR\asettled\x12\x1d\n" +
+	"\n" +
+	"stale_memo\x18= \x01(\bR\tstaleMemo\"c\n" +
+	"\aSettled\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\tR\x04call\x12\x14\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +
+	"\x04shim\x18\x03 \x01(\tR\x04shim\x12\x1a\n" +
+	"\bsettlers\x18\x04 \x03(\tR\bsettlers\"\xcb\x03\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -1417,14 +1577,17 @@ const file_state_proto_rawDesc = "" +
 	"\abinding\x18\x06 \x01(\v2\x10.unidose.BindingR\abinding\x12\x1c\n" +
 	"\tovertaken\x18\a \x01(\bR\tovertaken\x12\x1b\n" +
 	"\tleft_lane\x18F \x01(\bR\bleftLane\x12\x1a\n" +
-	"\bstranded\x182 \x01(\bR\bstranded\"F\n" +
+	"\bstranded\x182 \x01(\bR\bstranded\x12\x14\n" +
+	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12#\n" +
+	"\rsettled_voids\x18< \x01(\rR\fsettledVoids\x12\x14\n" +
+	"\x05taken\x18= \x01(\rR\x05taken\"F\n" +
 	"\x05Stage\x12\v\n" +
 	"\aDROPPED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\n" +
 	"\n" +
 	"\x06NEEDED\x10\x02\x12\t\n" +
 	"\x05BOUND\x10\x03\x12\f\n" +
-	"\bANSWERED\x10\x04\"\xc5\x02\n" +
+	"\bANSWERED\x10\x04\"\x8f\x03\n" +
 	"\aBinding\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1439,7 +1602,10 @@ const file_state_proto_rawDesc = "" +
 	"\vbad_replies\x18G \x01(\rR\n" +
 	"badReplies\x12\x1c\n" +
 	"\tperformed\x18H \x01(\bR\tperformed\x12\x18\n" +
-	"\aendless\x18I \x01(\bR\aendless\"\xf8\x01\n" +
+	"\aendless\x18I \x01(\bR\aendless\x12\x12\n" +
+	"\x04shim\x18\f \x01(\tR\x04shim\x12\x1a\n" +
+	"\bsettlers\x18< \x03(\tR\bsettlers\x12\x18\n" +
+	"\astopped\x18= \x01(\bR\astopped\"\xf8\x01\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -1476,7 +1642,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_state_proto_goTypes = []any{
 	(Call_Stage)(0),        // 0: unidose.Call.Stage
 	(*Checkpoint)(nil),     // 1: unidose.Checkpoint
@@ -1485,42 +1651,46 @@ var file_state_proto_goTypes = []any{
 	(*Health)(nil),         // 4: unidose.Health
 	(*Vote)(nil),           // 5: unidose.Vote
 	(*Task)(nil),           // 6: unidose.Task
-	(*Call)(nil),           // 7: unidose.Call
-	(*Binding)(nil),        // 8: unidose.Binding
-	(*LogHead)(nil),        // 9: unidose.LogHead
-	(*LogFrame)(nil),       // 10: unidose.LogFrame
-	(*Marker)(nil),         // 11: unidose.Marker
-	(*LogFrame_Entry)(nil), // 12: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 13: unidose.Settings
-	(*Group)(nil),          // 14: unidose.Group
-	(*Lineage)(nil),        // 15: unidose.Lineage
-	(*RollCall)(nil),       // 16: unidose.RollCall
-	(*Fence)(nil),          // 17: unidose.Fence
-	(*Resolve)(nil),        // 18: unidose.Resolve
+	(*Settled)(nil),        // 7: unidose.Settled
+	(*Call)(nil),           // 8: unidose.Call
+	(*Binding)(nil),        // 9: unidose.Binding
+	(*LogHead)(nil),        // 10: unidose.LogHead
+	(*LogFrame)(nil),       // 11: unidose.LogFrame
+	(*Marker)(nil),         // 12: unidose.Marker
+	(*LogFrame_Entry)(nil), // 13: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 14: unidose.Settings
+	(*Group)(nil),          // 15: unidose.Group
+	(*Lineage)(nil),        // 16: unidose.Lineage
+	(*RollCall)(nil),       // 17: unidose.RollCall
+	(*Fence)(nil),          // 18: unidose.Fence
+	(*Incident)(nil),       // 19: unidose.Incident
+	(*Resolve)(nil),        // 20: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
-	13, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	14, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
 	3,  // 1: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	6,  // 2: unidose.EngineState.tasks:type_name -> unidose.Task
-	14, // 3: unidose.EngineState.groups:type_name -> unidose.Group
-	15, // 4: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	16, // 5: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	17, // 6: unidose.EngineState.fence:type_name -> unidose.Fence
-	5,  // 7: unidose.Epoch.stream:type_name -> unidose.Vote
-	4,  // 8: unidose.Epoch.health:type_name -> unidose.Health
-	7,  // 9: unidose.Task.calls:type_name -> unidose.Call
-	18, // 10: unidose.Task.resolutions:type_name -> unidose.Resolve
-	0,  // 11: unidose.Call.stage:type_name -> unidose.Call.Stage
-	8,  // 12: unidose.Call.binding:type_name -> unidose.Binding
-	11, // 13: unidose.LogHead.marker:type_name -> unidose.Marker
-	11, // 14: unidose.LogHead.inherited:type_name -> unidose.Marker
-	9,  // 15: unidose.LogFrame.head:type_name -> unidose.LogHead
-	12, // 16: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 3: unidose.EngineState.groups:type_name -> unidose.Group
+	16, // 4: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	17, // 5: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	18, // 6: unidose.EngineState.fence:type_name -> unidose.Fence
+	19, // 7: unidose.EngineState.incidents:type_name -> unidose.Incident
+	5,  // 8: unidose.Epoch.stream:type_name -> unidose.Vote
+	4,  // 9: unidose.Epoch.health:type_name -> unidose.Health
+	8,  // 10: unidose.Task.calls:type_name -> unidose.Call
+	20, // 11: unidose.Task.resolutions:type_name -> unidose.Resolve
+	7,  // 12: unidose.Task.settled:type_name -> unidose.Settled
+	0,  // 13: unidose.Call.stage:type_name -> unidose.Call.Stage
+	9,  // 14: unidose.Call.binding:type_name -> unidose.Binding
+	12, // 15: unidose.LogHead.marker:type_name -> unidose.Marker
+	12, // 16: unidose.LogHead.inherited:type_name -> unidose.Marker
+	10, // 17: unidose.LogFrame.head:type_name -> unidose.LogHead
+	13, // 18: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1528,6 +1698,7 @@ func file_state_proto_init() {
 	if File_state_proto != nil {
 		return
 	}
+	file_incident_proto_init()
 	file_log_proto_init()
 	file_placement_proto_init()
 	file_witness_proto_init()
@@ -1537,7 +1708,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,9 +88,7 @@ func (r *rig) reconcile(ctx context.Context, system *config.System, listedBefore
 	}
 	defer log.Close()
 	began := time.Now()
-	tally, err := operator.Reconciliation{
-		System: system.Name, Log: log, VoidAbsent: listedBeforeRestart, Total: r.Ordering == config.OrderingTotal,
-	}.Run(ctx, r.client)
+	tally, err := operator.NewReconciliation(r.deployment, system, log, listedBeforeRestart).Run(ctx, r.client)
 	r.logf("reconciled %s in %v: %v", system.Name, time.Since(began).Round(time.Millisecond), tally)
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -122,7 +122,7 @@ var plantedBugs = []plantedBug{
 		"Health: system.Health", "Health: &wire.Health{}"},
 	{"a bad reply ends its connection", "shim/outside.go",
 		"if conn != nil && !bad.Endless {", "if s.Disconnected(number); conn != nil {"},
-	{"a bad reply is taken for a void", "engine/call.go",
+	{"a bad reply is taken for a void", "engine/reply.go",
 		"call.takeBadReply(&wire.BadReply{Performed: true})", "call.void()"},
 	{"a bad reply is asked for again and again", "engine/doubt.go",
 		"!call.mayAskAgain()", "false"},

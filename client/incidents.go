@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Incident is proof that an outside system did other than an order's record says.
+type Incident struct {
+	ID     string `json:"id"`
+	Kind   string `json:"kind"`
+	Call   string `json:"call"`
+	System string `json:"system"`
+	Order
+	Cell string    `json:"cell"`
+	At   time.Time `json:"at"`
+	// Believed is the reply that the order went by, and Truth the one that the system
+	// gave. Each is empty if it is that the call never happened.
+	Believed json.RawMessage `json:"believed,omitempty"`
+	Truth    json.RawMessage `json:"truth,omitempty"`
+	// ExtraDose says that a dose was released which the record does not show.
+	ExtraDose bool `json:"extra_dose"`
+	// Taken says that the proof came in time, and the order went by the true reply.
+	Taken bool `json:"taken"`
+	// Resolved is the person whose resolution was contradicted.
+	Resolved *Signature `json:"resolved,omitempty"`
+	// Either a shim brought the proof, or a person with an action log.
+	Shim     string     `json:"shim,omitempty"`
+	Reporter string     `json:"reporter,omitempty"`
+	Closed   *Signature `json:"closed,omitempty"`
+}
+
+// Signature says who did something, why and when.
+type Signature struct {
+	By  string    `json:"by"`
+	Why string    `json:"why"`
+	At  time.Time `json:"at"`
+}
+
+// Incidents lists the open incidents of every cell, oldest first, and if asked the
+// closed ones too. One that two cells hold, after a move, is listed once.
+func (c *Client) Incidents(ctx context.Context, closedToo bool) ([]Incident, error) {
+	all, err := gather[Incident](ctx, c, fmt.Sprint("/v1/incidents?closed=", closedToo))
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(all, func(a, b Incident) int { return a.At.Compare(b.At) })
+	var incidents []Incident
+	places := map[string]int{}
+	for _, incident := range all {
+		if i, listed := places[incident.ID]; !listed {
+			places[incident.ID], incidents = len(incidents), append(incidents, incident)
+		} else if incident.Closed == nil {
+			incidents[i].Closed = nil
+		}
+	}
+	return incidents, nil
+}
+
+// ErrNoIncident means that no cell has an incident of that call.
+var ErrNoIncident = errors.New("that call has no incident")
+
+// CloseIncidents closes a call's incidents, in every cell that has any, in the name of
+// the client's token. It is safe to repeat: the first closure is the one that is kept.
+func (c *Client) CloseIncidents(ctx context.Context, call, why string) error {
+	r, err := c.newRequest(http.MethodPost, "/v1/incidents/closures", map[string]string{"call": call, "why": why})
+	if err != nil {
+		return err
+	}
+	var found atomic.Bool
+	var closing errgroup.Group
+	for _, cell := range c.directory.Load().cells {
+		closing.Go(func() error {
+			err := c.resend(ctx, request{Request: r, repeatable: true, cell: cell}, nil)
+			if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusConflict {
+				return nil
+			}
+			found.Store(true)
+			return err
+		})
+	}
+	if err := closing.Wait(); err != nil || found.Load() {
+		return err
+	}
+	return ErrNoIncident
+}
+
+// Evidence is all that an action log says of one call: a reply for each time that it
+// was performed, and whether it was called void.
+type Evidence struct {
+	Call    string            `json:"call"`
+	Replies []json.RawMessage `json:"replies,omitempty"`
+	Void    bool              `json:"void,omitempty"`
+}
+
+// Submit shows evidence to the cell of that order, which raises an incident if it
+// believed otherwise. It is safe to repeat.
+func (c *Client) Submit(ctx context.Context, hospital, orderID string, evidence Evidence) error {
+	r, err := c.newRequest(http.MethodPost, orderPath(hospital, orderID)+"/evidence", &evidence)
+	if err != nil {
+		return err
+	}
+	return c.resend(ctx, request{Request: r, repeatable: true}, nil)
+}

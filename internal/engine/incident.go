@@ -1,0 +1,177 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"unidose/internal/wire"
+)
+
+// An incident is proof that an outside system did something other than what a task's
+// record says, or will say. The record never changes. The incident is kept beside it
+// until a person closes it, and the rules amend their store to allow for it.
+
+// The kinds of incident.
+const (
+	// VoidedButPerformed: a person or the system said that the attempt never happened.
+	VoidedButPerformed = "voided_but_performed"
+	// PerformedButVoid: a person said that the attempt was performed.
+	PerformedButVoid = "performed_but_void"
+	// DifferentReply: the attempt was performed, but not with the reply that a person gave.
+	DifferentReply = "different_reply"
+	// PerformedTwice: the action log has the attempt more than once.
+	PerformedTwice = "performed_twice"
+	// RepeatedVoids: shims have called too many attempts at one call void.
+	RepeatedVoids = "repeated_voids"
+)
+
+const (
+	// maxOpenIncidents halts the cell, which is what bounds them: no proof is dropped, but
+	// no more calls are made that could need any. It also bounds the closed ones that are kept.
+	maxOpenIncidents = 2048
+	haltIncidents    = "incidents"
+	// incidentSweepTicks is how often old incidents are looked for.
+	incidentSweepTicks = 64
+)
+
+func groupOf(incident *wire.Incident) string {
+	group, _, _ := ParseCall(incident.Call)
+	return group
+}
+
+func (e *Engine) findIncident(id string) (int, bool) {
+	return slices.BinarySearchFunc(e.state.Incidents, id, func(incident *wire.Incident, id string) int {
+		return strings.Compare(incident.Id, id)
+	})
+}
+
+// incident returns nil if there is none with that id.
+func (e *Engine) incident(id string) *wire.Incident {
+	if i, known := e.findIncident(id); known {
+		return e.state.Incidents[i]
+	}
+	return nil
+}
+
+// raise does nothing if the same proof has come before.
+func (e *Engine) raise(incident *wire.Incident) {
+	if e.incident(incident.Id) != nil {
+		return
+	}
+	group := groupOf(incident)
+	incident.AtMs, incident.Stray = e.state.NowMs, e.Owner(group) != e.cell
+	e.table.digest.add(incident.Id, incident.Truth)
+	e.insertIncident(incident)
+	e.incidentsChanged(group)
+}
+
+func (e *Engine) insertIncident(incident *wire.Incident) {
+	i, _ := e.findIncident(incident.Id)
+	e.state.Incidents = slices.Insert(e.state.Incidents, i, incident)
+	e.amend(incident)
+}
+
+// amend lets the rules put in the store what the incident proves. Tasks that have
+// already read the store, but can still stop, then read it again.
+func (e *Engine) amend(incident *wire.Incident) {
+	group := groupOf(incident)
+	program, err := e.rules.Start(incident.Request)
+	if err != nil || !program.Amend(incident, e.Store(group)) {
+		return
+	}
+	if set := e.lanes[string(e.subjectKey(group, program.Plan().Subject))]; set != nil {
+		for claim := range set.lanes[0].all() {
+			claim.task.StaleMemo = true
+			e.wake(claim.task)
+		}
+	}
+}
+
+func (e *Engine) incidentsChanged(group string) {
+	if e.stage(group) == wire.Move_FROZEN {
+		// The destination may already have the last page, which lacks this change.
+		endMove(e.group(group), e.cell)
+	}
+	e.setHalt(haltIncidents, e.OpenIncidents() >= maxOpenIncidents)
+}
+
+func (e *Engine) closeIncidents(closure *wire.Closure) Receipt {
+	first, _ := e.findIncident(closure.Call + "/")
+	receipt := Receipt{Refusal: NoIncident}
+	for _, incident := range e.state.Incidents[first:] {
+		if incident.Call != closure.Call {
+			break
+		}
+		if !e.answersFor(incident) {
+			continue
+		}
+		receipt = Receipt{}
+		if incident.Closed == nil {
+			incident.Closed = &wire.Signature{By: closure.By, Why: closure.Why, AtMs: e.state.NowMs}
+			e.incidentsChanged(groupOf(incident))
+		}
+	}
+	return receipt
+}
+
+// answersFor is false for a copy that a move has left in a cell which does not own the group.
+func (e *Engine) answersFor(incident *wire.Incident) bool {
+	return incident.Stray || e.Owner(groupOf(incident)) == e.cell
+}
+
+func (e *Engine) isOpen(incident *wire.Incident) bool {
+	return incident.Closed == nil && e.answersFor(incident)
+}
+
+// OpenIncidents counts those that wait for a person.
+func (e *Engine) OpenIncidents() (open int) {
+	for _, incident := range e.state.Incidents {
+		if e.isOpen(incident) {
+			open++
+		}
+	}
+	return open
+}
+
+// expireIncidents keeps an open incident for good. It keeps any other for as long as
+// its proof could raise it again, which is while the task is known, and room allows.
+func (e *Engine) expireIncidents() {
+	if e.state.Ticks%incidentSweepTicks != 0 || len(e.state.Incidents) == 0 {
+		return
+	}
+	open := e.OpenIncidents()
+	e.setHalt(haltIncidents, open >= maxOpenIncidents) // A move may have changed the count.
+	spare := slices.DeleteFunc(slices.Clone(e.state.Incidents), func(incident *wire.Incident) bool {
+		return e.isOpen(incident) || e.stage(groupOf(incident)) == wire.Move_COPIED
+	})
+	slices.SortStableFunc(spare, func(a, b *wire.Incident) int { return cmp.Compare(a.AtMs, b.AtMs) })
+	for n, incident := range spare {
+		if len(spare)-n > maxOpenIncidents || e.outlasted(incident) {
+			i, _ := e.findIncident(incident.Id)
+			e.state.Incidents = slices.Delete(e.state.Incidents, i, i+1)
+		}
+	}
+}
+
+func (e *Engine) outlasted(incident *wire.Incident) bool {
+	if e.state.NowMs < max(incident.AtMs, incident.Closed.GetAtMs())+e.state.Settings.GetRetentionMs() {
+		return false
+	}
+	_, known := e.findAttempt(incident.Call)
+	return !known
+}
+
+// Incidents returns copies of those that this cell answers for, open or closed.
+func (e *Engine) Incidents() []*wire.Incident { return e.copyIncidents(e.answersFor) }
+
+func (e *Engine) copyIncidents(wanted func(*wire.Incident) bool) (copies []*wire.Incident) {
+	for _, incident := range e.state.Incidents {
+		if wanted(incident) {
+			copies = append(copies, proto.CloneOf(incident))
+		}
+	}
+	return copies
+}

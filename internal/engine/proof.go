@@ -1,0 +1,210 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+
+	"unidose/internal/wire"
+)
+
+// A person who resolves a call can be wrong, and so can a system that calls one void.
+// The truth may then turn up later: in a reply that was stuck in a connection or in a
+// shim's journal, or in the system's action log. This file holds it against what the
+// cell believed. Where they differ, there has been an incident.
+
+// An attempt is one that a task made, whether or not the task has ended.
+type attempt struct {
+	id      string
+	number  uint32
+	task    *wire.Task
+	program Program
+	system  *system
+}
+
+// A witness brings proof. It is either a shim or a person.
+type witness struct{ shim, person string }
+
+// findAttempt also finds the attempts that a group made in another cell.
+func (e *Engine) findAttempt(id string) (found attempt, made bool) {
+	group, name, system := ParseCall(id)
+	number, err := strconv.ParseUint(id[strings.LastIndexByte(id, ':')+1:], 10, 32)
+	a := attempt{id: strings.Clone(id), number: uint32(number), system: e.system(system)}
+	if err != nil || number == 0 || a.system == nil {
+		return attempt{}, false
+	}
+	if task := e.byName[indexKey(group, name)]; task != nil {
+		a.task, a.program = &task.Task, task.program
+	} else if record := e.storedRecord(indexKey(group, name)); record != nil {
+		a.task, a.program = e.decodeRecord(record)
+	}
+	if a.program == nil || AttemptID(a.task, system, a.number) != id {
+		return attempt{}, false
+	}
+	call := a.call()
+	return a, a.number <= call.Voids || a.number == call.Voids+1 && LatestIsMade(call)
+}
+
+// LatestIsMade reports whether the call has had an attempt after those that were voided.
+func LatestIsMade(call *wire.Call) bool {
+	return call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED && call.Taken == 0
+}
+
+func (a attempt) call() *wire.Call { return a.task.Calls[a.system.index] }
+
+// settled returns nil unless the attempt ended on somebody's word.
+func (a attempt) settled() *wire.Settled {
+	for _, settled := range a.task.GetSettled() {
+		if settled.Call == a.id {
+			return settled
+		}
+	}
+	return nil
+}
+
+// believed returns the reply that the cell holds for the attempt, which is empty if
+// that is void. It holds none while the attempt is out.
+func (a attempt) believed() (reply []byte, held bool) {
+	if settled := a.settled(); settled != nil {
+		return settled.Reply, true
+	}
+	if a.number <= a.call().Voids {
+		return nil, true
+	}
+	return a.call().Reply, a.call().Stage == wire.Call_ANSWERED
+}
+
+// contradiction returns the kind of incident that the truth proves, or "".
+func (a attempt) contradiction(truth []byte) string {
+	believed, held := a.believed()
+	switch {
+	case !held, len(believed) == 0 && len(truth) == 0:
+	case len(believed) > 0 && len(truth) > 0:
+		if !a.program.Agree(a.system.index, believed, truth) {
+			return DifferentReply
+		}
+	case a.system.Harmless: // Whether such a call was performed matters to nobody.
+	case len(truth) == 0:
+		return PerformedButVoid
+	default:
+		return VoidedButPerformed
+	}
+	return ""
+}
+
+// unreadableSuffix leaves an incident's id free for the same proof in a form that can be read.
+const unreadableSuffix = "/unreadable"
+
+func (a attempt) incident(kind string, truth []byte, from witness) *wire.Incident {
+	believed, _ := a.believed()
+	incident := &wire.Incident{
+		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
+		Believed: bytes.Clone(believed), Truth: bytes.Clone(truth), Shim: strings.Clone(from.shim), Reporter: from.person,
+		Taken: kind == VoidedButPerformed && a.call().Taken == a.number,
+	}
+	if string(truth) == unreadable {
+		incident.Id += unreadableSuffix
+	}
+	for _, r := range a.task.Resolutions {
+		if r.Reply.GetCall() == a.id {
+			incident.Resolved = &wire.Signature{By: r.By, Why: r.Why, AtMs: r.AtMs}
+		}
+	}
+	return incident
+}
+
+// weigh raises an incident if the truth contradicts what was believed of the attempt.
+func (e *Engine) weigh(a attempt, truth []byte, from witness) {
+	kind := a.contradiction(truth)
+	if kind == "" {
+		return
+	}
+	e.raise(a.incident(kind, truth, from))
+	if task := e.byName[indexKey(a.task.Group, a.task.Id)]; task != nil {
+		task.calls[a.system.index].takeProof()
+	}
+}
+
+// takeProof keeps a call from being made again once an earlier attempt is known to
+// have been performed. That attempt's reply becomes the call's.
+//
+// Say attempt 1 was wrongly voided. If its reply comes before attempt 2 is bound, there
+// is no attempt 2. If it comes while attempt 2 is out, that can't be recalled, but should
+// it turn out void there is no attempt 3.
+func (c *call) takeProof() {
+	e, task := c.task.engine, c.task
+	if c.Stage != wire.Call_NEEDED || len(e.state.Incidents) == 0 {
+		return
+	}
+	performed := false
+	for number := uint32(1); number <= c.Voids; number++ {
+		id := AttemptID(&task.Task, c.system.Name, number) + "/" + VoidedButPerformed
+		incident := e.incident(id)
+		if incident != nil && task.program.Understands(c.system.index, incident.Truth) {
+			incident.Taken, c.Taken = true, number
+			e.amend(incident) // The task's own record will show it now.
+			c.answer(incident.Truth)
+			return
+		}
+		performed = performed || incident != nil || e.incident(id+unreadableSuffix) != nil
+	}
+	if performed {
+		// There is no reply to go by. So the next attempt is put in doubt without being
+		// sent, and a person must say how the call ended.
+		c.change(func() {
+			c.Stage, c.binding = wire.Call_BOUND, wire.Binding{InDoubt: true, DoubtTick: e.state.Ticks, Stopped: true}
+			c.Binding = &c.binding
+		})
+	}
+}
+
+// takeEvidence weighs what a person found in an action log.
+func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
+	group, _, _ := ParseCall(evidence.Call)
+	if refusal := e.Serves(group); refusal != Accepted {
+		return Receipt{Refusal: refusal, Owner: e.Owner(group)}
+	}
+	if e.OpenIncidents() >= maxOpenIncidents/2 {
+		// The log will keep, and the rest of the room is for replies, which will not.
+		return Receipt{Refusal: Declined, Why: "too many incidents are open: close some, and then bring this evidence again"}
+	}
+	a, made := e.findAttempt(evidence.Call)
+	switch {
+	case len(evidence.Replies) == 0 && !evidence.Void, len(evidence.Replies) > MaxEvidenceReplies,
+		slices.ContainsFunc(evidence.Replies, func(reply []byte) bool { return len(reply) == 0 }):
+		return Receipt{Refusal: Malformed}
+	case !made:
+	case len(evidence.Replies) == 0:
+		e.weigh(a, nil, witness{person: evidence.By})
+	default:
+		e.weighPerformances(a, evidence)
+	}
+	return Receipt{}
+}
+
+// MaxEvidenceReplies bounds the performances of one attempt that are told apart.
+const MaxEvidenceReplies = 16
+
+// weighPerformances holds one performance against what was believed: the one that the
+// cell has the reply of, or else the first. Any other is a repeat.
+func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
+	from := witness{person: evidence.By}
+	believed, _ := a.believed()
+	own := max(0, slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) }))
+	e.weigh(a, evidence.Replies[own], from)
+	if a.system.Harmless {
+		return
+	}
+	if evidence.Void {
+		// Even if the cell never heard the void, and so has the right reply, the system broke its word.
+		broken := a.incident(VoidedButPerformed, evidence.Replies[own], from)
+		broken.Believed, broken.Taken = nil, true
+		e.raise(broken)
+	}
+	for i, reply := range slices.Delete(slices.Clone(evidence.Replies), own, own+1) {
+		repeat := a.incident(PerformedTwice, reply, from)
+		repeat.Id += "/" + strconv.Itoa(i+1)
+		e.raise(repeat)
+	}
+}

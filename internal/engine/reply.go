@@ -1,0 +1,79 @@
+package engine
+
+import (
+	"slices"
+
+	"unidose/internal/wire"
+)
+
+// maxSettledVoids is how many times a shim is believed when it says that settle found
+// one call void. An honest void takes a crash or a broken connection in the moment
+// between the attempt's votes and its arrival, so it is rarely repeated.
+const maxSettledVoids = 4
+
+// reply takes a shim's report of what a system said.
+func (e *Engine) reply(reply *wire.Reply) Refusal {
+	call := e.boundCall(reply.Call)
+	if call == nil {
+		return e.lateReply(reply)
+	}
+	switch void := len(reply.Body) == 0; {
+	case !entitled(reply.Shim, void, call.Binding):
+		return Unentitled
+	case void && call.Binding.Performed:
+		// The system contradicts itself, and a second attempt could be a second dose.
+		call.takeBadReply(&wire.BadReply{})
+	case void:
+		// This ends no probation: a system may settle calls and yet perform none.
+		e.settleAsVoid(call, reply.Shim)
+	case call.task.program.Understands(call.system.index, reply.Body):
+		call.system.Health.BadInARow = 0
+		e.hear(call)
+		e.conclude(call, reply.Body)
+	default:
+		call.takeBadReply(&wire.BadReply{Performed: true})
+	}
+	return Accepted
+}
+
+// heardBy is an attempt's Binding or, once it is over, its Settled.
+type heardBy interface {
+	GetShim() string
+	GetSettlers() []string
+}
+
+// entitled reports whether a shim can know what it says. The shim that the
+// attempt was bound to can have heard a reply, in any of its lives. Only one that was
+// asked to settle the attempt can have heard that it is void.
+func entitled(shim string, void bool, attempt heardBy) bool {
+	return !void && shim == attempt.GetShim() || slices.Contains(attempt.GetSettlers(), shim)
+}
+
+// settleAsVoid believes a shim, but not for ever. Each void leads to another attempt,
+// so a shim that lies could have one call performed again and again. Past the limit
+// the call stays in doubt, until its reply comes or a person resolves it.
+func (e *Engine) settleAsVoid(call *call, shim string) {
+	if call.SettledVoids < maxSettledVoids {
+		call.SettledVoids++
+		e.settle(call, nil)
+		return
+	}
+	call.Binding.Stopped = true
+	if stopped, made := e.findAttempt(call.attemptID()); made {
+		e.raise(stopped.incident(RepeatedVoids, nil, witness{shim: shim}))
+	}
+}
+
+// lateReply takes a reply to an attempt that is over. Nearly all are copies.
+func (e *Engine) lateReply(reply *wire.Reply) Refusal {
+	attempt, made := e.findAttempt(reply.Call)
+	settled := attempt.settled()
+	switch {
+	case !made || settled == nil:
+	case !entitled(reply.Shim, len(reply.Body) == 0, settled):
+		return Unentitled
+	default:
+		e.weigh(attempt, reply.Body, witness{shim: reply.Shim})
+	}
+	return Accepted
+}

@@ -1,0 +1,14 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// OwnerOf returns the number that names an epoch, which is never zero. Replicas tell
+// that number to every shim, so knowing it proves nothing. The shim that opened the
+// epoch proves that it did by showing the secret, which no other shim is ever told.
+func OwnerOf(secret uint64) uint64 {
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, secret))
+	return binary.BigEndian.Uint64(hash[:]) | 1
+}
