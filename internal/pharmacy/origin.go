@@ -38,7 +38,7 @@ func (o *order) sameOrigin(p *order) bool {
 		return !contradict(o.NotBeforeNs, p.NotBeforeNs)
 	}
 	// An id with no namespace is one of its sender's own.
-	sameAssigner := o.Namespace != "" && p.Namespace != "" || o.Sender == p.Sender
+	sameAssigner := o.Namespace == p.Namespace && (o.Namespace != "" || o.Sender == p.Sender)
 	return sameAssigner && o.Occurrence == p.Occurrence && o.NotBeforeNs == p.NotBeforeNs && o.NotAfterNs == p.NotAfterNs
 }
 

@@ -29,6 +29,7 @@ func TestASecondDoseUnderOneIDIsTakenAndNeverPassesForAResend(t *testing.T) {
 		"through FHIR with no system":       {hl7("cpoe", "EPIC", "f1", 1), fhir("", 0), true},
 		"two assigning applications":        {hl7("cpoe", "EPIC", "", 0), hl7("cpoe", "ORSYS", "", 0), false},
 		"two senders that name none":        {hl7("cpoe", "", "", 0), hl7("theatre", "", "", 0), false},
+		"a system where there was none":     {fhir("", 0), fhir("urn:b", 0), false},
 		"two identifier systems":            {fhir("urn:a", 0), fhir("urn:b", 0), false},
 		"a namespace at each door":          {hl7("cpoe", "EPIC", "", 0), fhir("urn:b", 0), false},
 		"another filler number":             {hl7("cpoe", "", "f1", 0), hl7("cpoe", "", "f2", 0), false},
