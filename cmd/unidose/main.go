@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newActsCommand(),
+		newConfirmTimeCommand(),
 		newAuditCommand(),
 		newAuthorityCommand(),
 		newBenchCommand(),

@@ -35,6 +35,8 @@ func (e *Engine) carryOut(act *wire.Act) error {
 		return e.mergeTokens(kind.MergeTokens)
 	case *wire.Act_ChangeSettings:
 		return e.changeSettings(kind.ChangeSettings)
+	case *wire.Act_ConfirmTime:
+		return e.confirmTime(kind.ConfirmTime.GetTimeMs())
 	case *wire.Act_RevokeKeys:
 		return nil // Its record is all the state that it needs. Each replica's shell reads that.
 	case *wire.Act_Unfence:

@@ -56,6 +56,9 @@ const (
 	// NotDue and Expired: the cell's time is before, or after, the request's Validity.
 	NotDue
 	Expired
+	// TimeInDoubt: the request is valid by the cell's time and not by the majority's, or
+	// the other way round.
+	TimeInDoubt
 )
 
 const (
@@ -68,6 +71,8 @@ const (
 
 	// usualReplyBytes holds all the replies of most tasks.
 	usualReplyBytes = 320
+
+	nsPerMS = int64(time.Millisecond)
 )
 
 func (e *Engine) admit(admit *wire.Admit) Receipt {
@@ -133,16 +138,17 @@ func (e *Engine) resend(key string, program Program) (receipt Receipt, known boo
 	return receipt, true
 }
 
-// checkDate is what makes it safe to forget a record: by then a resend is too
-// old. The second bound holds even if the window has since been widened.
+// checkDate is what makes it safe to forget a record: by then a resend is too old. The
+// second bound holds even if the window has since been widened, or the time set back.
+// A refusal is final, so the date must be wrong by the majority's time too.
 func (e *Engine) checkDate(group string, datedNS int64) Refusal {
-	const nsPerMS = int64(time.Millisecond)
-	state, settings := e.state, e.state.Settings
+	settings := e.state.Settings
+	earliestMS, latestMS := e.timeRange()
 	switch {
-	case datedNS < (state.NowMs-settings.GetWindowMs())*nsPerMS,
-		datedNS <= (e.forgottenMS(group)+settings.GetAheadMs())*nsPerMS:
+	case datedNS < (earliestMS-settings.GetWindowMs())*nsPerMS,
+		datedNS <= e.forgottenMS(group)*nsPerMS:
 		return TooOld
-	case datedNS > (state.NowMs+settings.GetAheadMs())*nsPerMS:
+	case datedNS > (latestMS+settings.GetAheadMs())*nsPerMS:
 		return TooNew
 	}
 	return Accepted

@@ -39,7 +39,10 @@ func (e *Engine) BlankPage(name string, after uint64) *wire.Page {
 	if group == nil || after > e.state.LastSlot {
 		return nil
 	}
-	page := &wire.Page{Move: proto.CloneOf(group.Move), After: after, ForgottenMs: e.forgottenMS(name), Last: e.drained(name)}
+	page := &wire.Page{
+		Move: proto.CloneOf(group.Move), After: after, Last: e.drained(name),
+		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.windowStartMS(e.state.NowMs),
+	}
 	if page.Last {
 		page.Incidents = e.copyIncidents(func(incident *wire.Incident) bool { return groupOf(incident) == name })
 	}
@@ -86,6 +89,14 @@ func (v *View) Export(after uint64) Export {
 	return export
 }
 
+// TooFarAhead reports whether a group must not move, given where the window begins in
+// each cell. A record keeps the time that its own cell gave it, so a destination that
+// is ahead ages every record by its lead. One that is behind only keeps them for longer.
+func TooFarAhead(destinationMS, sourceMS int64) bool {
+	const maxLeadMS = 60_000 // This includes the time that a page takes to get there.
+	return destinationMS-maxLeadMS > sourceMS
+}
+
 // copyPage takes a page that leaves no gap after those before it. A final record
 // is true wherever it is kept, so nothing is taken back if the move is undone, and
 // the next attempt goes on from there.
@@ -97,7 +108,8 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 		copied = 0
 	}
 	if move.GetTo() != e.cell || move.From == e.cell || group.Home.Cell == e.cell ||
-		move.Version <= group.Home.Version || move.Version < group.Move.GetVersion() || page.After > copied {
+		move.Version <= group.Home.Version || move.Version < group.Move.GetVersion() || page.After > copied ||
+		TooFarAhead(e.windowStartMS(e.state.NowMs), page.WindowStartMs) {
 		return OutOfStep
 	}
 	records, programs, ok := e.decodePage(page)
@@ -139,9 +151,9 @@ func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []P
 
 // adopt stores another cell's record, unless this cell has it already.
 func (e *Engine) adopt(group *wire.Group, record *wire.Task, program Program) {
-	if e.state.NowMs >= record.EndedMs+e.state.Settings.GetRetentionMs() {
+	if record.EndedMs <= e.expiredMS() {
 		// Or a group that kept moving would keep its records for ever.
-		group.ForgottenMs = max(group.ForgottenMs, record.EndedMs)
+		group.ForgottenMs = max(group.ForgottenMs, dateMS(program))
 		return
 	}
 	if slot := e.table.get(indexKey(record.Group, record.Id)); slot != nil {
@@ -160,7 +172,7 @@ func (e *Engine) adopt(group *wire.Group, record *wire.Task, program Program) {
 	program.Adopt(record, e.state.LastPosition, e.Store(record.Group))
 }
 
-// forgottenMS is when the newest of the group's records that may be gone had ended.
+// forgottenMS is the latest date of any request of the group whose record may be gone.
 func (e *Engine) forgottenMS(group string) int64 {
 	return max(e.state.ForgottenMs, e.group(group).GetForgottenMs())
 }

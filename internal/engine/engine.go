@@ -74,7 +74,7 @@ func (e *Engine) Begin(entry *wire.Entry) {
 	}
 	e.found(entry.Placement)
 	if entry.TickMs != 0 {
-		e.tick(entry.TickMs)
+		e.keepTime(entry)
 	}
 }
 

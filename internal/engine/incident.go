@@ -157,7 +157,7 @@ func (e *Engine) expireIncidents() {
 }
 
 func (e *Engine) outlasted(incident *wire.Incident) bool {
-	if e.state.NowMs < max(incident.AtMs, incident.Closed.GetAtMs())+e.state.Settings.GetRetentionMs() {
+	if max(incident.AtMs, incident.Closed.GetAtMs()) > e.expiredMS() {
 		return false
 	}
 	_, known := e.findAttempt(incident.Call)

@@ -66,6 +66,12 @@ func (e *Engine) decodeRecord(encoded []byte) (*wire.Task, Program) {
 	return record, program
 }
 
+// expiredMS is the latest that a record can have ended and be past its retention.
+func (e *Engine) expiredMS() int64 { return e.before(e.state.NowMs, e.state.Settings.GetRetentionMs()) }
+
+// dateMS is the date of a program's request, rounded up.
+func dateMS(program Program) int64 { return (program.Plan().DatedNS + nsPerMS - 1) / nsPerMS }
+
 // expire forgets up to limit records that are past their retention.
 func (e *Engine) expire(limit int) {
 	state := e.state
@@ -77,7 +83,7 @@ func (e *Engine) expire(limit int) {
 			}
 		}
 		record := e.oldest.record
-		if state.NowMs < record.EndedMs+state.Settings.RetentionMs {
+		if record.EndedMs > e.expiredMS() {
 			return
 		}
 		e.oldest.program.Forget(e.Store(record.Group))
@@ -86,7 +92,7 @@ func (e *Engine) expire(limit int) {
 		}
 		e.table.set(slot, nil)
 		state.ExpiredSlot++
-		state.ForgottenMs = max(state.ForgottenMs, record.EndedMs)
+		state.ForgottenMs = max(state.ForgottenMs, dateMS(e.oldest.program))
 		e.oldest.program = nil
 	}
 }

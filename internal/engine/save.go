@@ -21,6 +21,9 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 	if err := e.state.UnmarshalVT(saved); err != nil {
 		return nil, fmt.Errorf("decoding the engine: %w", err)
 	}
+	if e.state.Timekeeping == nil {
+		e.state.Timekeeping = &wire.Timekeeping{}
+	}
 	if len(saved) > 0 {
 		if err := errors.Join(e.restoreFounding(), e.restoreTokens()); err != nil {
 			return nil, err

@@ -109,8 +109,14 @@ func (s Store) Damaged(err error) { s.engine.table.fail(err) }
 func (s Store) key(key string) []byte { return s.engine.scratchKey('s', s.group, key) }
 
 // WindowStartMS is where the window that ends at that time begins.
-func (s Store) WindowStartMS(endMS int64) int64 { return endMS - s.engine.state.Settings.GetWindowMs() }
+func (s Store) WindowStartMS(endMS int64) int64 { return s.engine.windowStartMS(endMS) }
 
 // LateMS is earlier than the admission of every task, now or later, that can both run
 // and still fail.
-func (s Store) LateMS() int64 { return s.engine.state.NowMs - s.engine.state.Settings.GetDeadlineMs() }
+func (s Store) LateMS() int64 {
+	return s.engine.before(s.engine.state.NowMs, s.engine.state.Settings.GetDeadlineMs())
+}
+
+func (e *Engine) windowStartMS(endMS int64) int64 {
+	return e.before(endMS, e.state.Settings.GetWindowMs())
+}

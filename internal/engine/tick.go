@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// tick is the only way that time reaches the engine.
+// tick moves the cell's time on, and does what is then due.
 func (e *Engine) tick(nowMS int64) {
 	type failure struct {
 		task    *Task
@@ -23,7 +23,7 @@ func (e *Engine) tick(nowMS int64) {
 			failures = append(failures, failure{task, outcome})
 		}
 	}
-	e.state.NowMs = max(e.state.NowMs, nowMS)
+	e.state.NowMs = nowMS
 	e.state.Ticks++
 	for _, system := range e.systems {
 		e.watch(system)
@@ -66,7 +66,7 @@ func (e *Engine) due(nowMS int64) (tasks []*Task) {
 }
 
 func (e *Engine) late(task *Task, nowMS int64) bool {
-	return nowMS >= task.AdmittedMs+e.state.Settings.DeadlineMs
+	return task.AdmittedMs <= e.before(nowMS, e.state.Settings.DeadlineMs) || task.Position <= e.state.Timekeeping.SetBackPosition
 }
 
 // timeIsUp counts ticks and not the clock. While a cell has no majority, replies

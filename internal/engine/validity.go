@@ -1,7 +1,5 @@
 package engine
 
-import "time"
-
 // Validity is the period in which a request may be admitted, in Unix nanoseconds.
 // Zero is no bound.
 type Validity struct{ NotBeforeNS, NotAfterNS int64 }
@@ -12,13 +10,24 @@ type Validity struct{ NotBeforeNS, NotAfterNS int64 }
 // release what is due tomorrow. A sender's clock may be ahead of ours by as much
 // here as in the date of its request.
 func (e *Engine) checkValidity(v Validity) Receipt {
-	const nsPerMS = int64(time.Millisecond)
-	nowMS, aheadMS := e.state.NowMs, e.state.Settings.GetAheadMs()
+	earliestMS, latestMS := e.timeRange()
+	aheadMS := e.state.Settings.GetAheadMs()
+	switch refusal := v.check(earliestMS, aheadMS); {
+	case refusal != v.check(latestMS, aheadMS):
+		return Receipt{Refusal: TimeInDoubt}
+	case refusal == NotDue:
+		return Receipt{Refusal: NotDue, TimelyUS: v.NotBeforeNS/1000 - aheadMS*1000}
+	default:
+		return Receipt{Refusal: refusal}
+	}
+}
+
+func (v Validity) check(nowMS, aheadMS int64) Refusal {
 	switch {
 	case v.NotAfterNS != 0 && v.NotAfterNS < nowMS*nsPerMS:
-		return Receipt{Refusal: Expired}
+		return Expired
 	case v.NotBeforeNS > (nowMS+aheadMS)*nsPerMS:
-		return Receipt{Refusal: NotDue, TimelyUS: v.NotBeforeNS/1000 - aheadMS*1000}
+		return NotDue
 	}
-	return Receipt{}
+	return Accepted
 }

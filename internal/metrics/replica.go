@@ -42,6 +42,8 @@ func collectReplica(s scrape, v *vitals.Vitals) {
 	s.gauge("unidose_replica_term", "The Raft term. It rises with each election.", float64(v.Term))
 	s.gauge("unidose_replica_applied_index", "The last log entry that the replica has applied.", float64(v.Applied))
 	for _, peer := range v.Replicas {
+		s.gauge("unidose_clock_offset_seconds", "How far that replica's wall clock is ahead of the cell's time.", float64(peer.ClockOffsetMS)/1000, "replica", peer.Name)
+		s.flag("unidose_clock_wrong", "Whether that replica's wall clock is over 10 seconds from the cell's time.", peer.ClockWrong, "replica", peer.Name)
 		if peer.Name != v.Name {
 			s.flag("unidose_replica_hears_peer", "Whether the replica has heard from that peer lately.", peer.Role != vitals.Silent, "peer", peer.Name)
 		}

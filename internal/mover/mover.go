@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"unidose/internal/engine"
 	"unidose/internal/wire"
 )
 
@@ -132,6 +133,8 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return m.giveUp(ctx, move, errInDoubt(source))
 	case len(destination.ClosedSystems) > 0:
 		return m.giveUp(ctx, move, fmt.Errorf("cell %s has no shim for %s, so orders would fail there", to, strings.Join(destination.ClosedSystems, ", ")))
+	case engine.TooFarAhead(destination.WindowStartMs, source.WindowStartMs):
+		return m.giveUp(ctx, move, fmt.Errorf("the time of cell %s is ahead of cell %s's, or that was lately corrected, so doses would stop counting early", to, source.Cell))
 	case move == nil:
 		move = &wire.Move{Group: m.Hospital, Version: source.Group.Home.Version + 1, From: source.Cell, To: to}
 		if err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}); err != nil {

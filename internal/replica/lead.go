@@ -69,8 +69,8 @@ func (r *Replica) lead() {
 	}
 	if tick {
 		entry.Decided = cmp.Or(entry.Decided, r.decided())
-		if entry.TickMs = r.medianClockMS(); entry.TickMs <= 0 {
-			return // Nothing is admitted by a stale time, or by one clock's word.
+		if !r.addTick(entry) {
+			return // Nothing is admitted by a stale time.
 		}
 		if r.engine.Settings() == nil {
 			entry.Settings = r.Settings
@@ -120,19 +120,4 @@ func AllowingForLag(s *wire.Settings) *wire.Settings {
 	s = proto.CloneOf(s)
 	s.DeadlineMs += min(timeLag.Milliseconds(), spareMS)
 	return s
-}
-
-// medianClockMS returns zero unless three replicas have given the time lately.
-func (r *Replica) medianClockMS() int64 {
-	clocks := []int64{r.clockUS / 1000}
-	for _, peer := range r.heard() {
-		if peer.pulseAt >= r.drowsyUntil {
-			clocks = append(clocks, peer.pulse.ClockMs+(r.now-peer.pulseAt).Milliseconds())
-		}
-	}
-	if len(clocks) < quorum {
-		return 0
-	}
-	slices.Sort(clocks)
-	return clocks[(len(clocks)-1)/2]
 }

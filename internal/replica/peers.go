@@ -20,6 +20,8 @@ type peer struct {
 	// pulse is its latest, or nil.
 	pulse   *wire.Pulse
 	pulseAt time.Duration
+	// knowsUs says that the pulse was for this life, and so is no older than it.
+	knowsUs bool
 	// shunnedUntil follows an entry of its that could not be decoded.
 	shunnedUntil time.Duration
 	// fork is nil unless its history is not ours.
@@ -89,7 +91,8 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	}
 	if pulse := message.Pulse; pulse != nil && plausible(max(pulse.Term, pulse.LastTerm, pulse.LastIndex, pulse.Ticks)) {
 		peer.pulse, peer.pulseAt = pulse, r.now
-		if forThisLife {
+		if peer.knowsUs = forThisLife; forThisLife {
+			r.followTimebase(id, pulse)
 			r.takeProbeAnswer(id, pulse)
 		}
 		if id == r.status.Lead && !pulse.Leading && pulse.Term >= r.status.GetTerm() {
@@ -143,7 +146,8 @@ func (r *Replica) pulse() {
 	for _, peer := range r.others() {
 		peer.outgoing().Decided = r.decided()
 		peer.outgoing().Pulse = &wire.Pulse{
-			ClockMs: r.clockUS / 1000, Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
+			ClockMs: r.clockUS / 1000, Timebase: r.timebase.id, MonotonicMs: r.monotonicMS(),
+			Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
 			Build: r.Build, Stopping: r.stopping(), Joined: r.joined, Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.pulse.GetProbe(), BarredTokens: barred,

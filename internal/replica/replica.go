@@ -73,8 +73,9 @@ type Replica struct {
 	random *rand.Rand
 	// now only goes forward, from zero at the start. clockUS is the wall clock,
 	// which may be wrong.
-	now     time.Duration
-	clockUS int64
+	now      time.Duration
+	clockUS  int64
+	timebase timebase
 	// drowsyUntil follows a pause. Pulses read before then may have waited through it.
 	drowsyUntil time.Duration
 
@@ -141,8 +142,8 @@ func New(config Config, saved Saved) (*Replica, error) {
 	return r, nil
 }
 
-// Advance gives the time since New, and the wall clock. With nothing else to do
-// it should be called, and then Flush, every few milliseconds.
+// Advance gives the monotonic time since New, and the wall clock. With nothing else to
+// do it should be called, and then Flush, every few milliseconds.
 func (r *Replica) Advance(now time.Duration, clock time.Time) {
 	if now-r.now > r.Election {
 		r.drowsyUntil = now + r.pulseInterval()
@@ -228,13 +229,15 @@ type Status struct {
 	Term, Applied uint64
 	// Leader is the id of the leader, or zero.
 	Leader uint64
+	// WrongClocks says whose wall clocks disagree with the cell's time, in the order of their ids.
+	WrongClocks [Size]bool
 }
 
 // Status returns the replica's own view.
 func (r *Replica) Status() Status {
 	status := Status{
 		Role: Follower, Halt: r.engine.Halt(), Fence: r.engine.Fence(), Crawling: r.crawling(), Trusted: r.trust.trusted, DiskLoss: r.trust.loss,
-		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead,
+		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead, WrongClocks: r.wrongClocks(),
 	}
 	if status.AwaitedBuild = r.awaitedBuild(); status.AwaitedBuild != 0 {
 		status.Halt = HaltBuild

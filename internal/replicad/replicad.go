@@ -105,12 +105,8 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	go identity.Watch(n.ctx)
 
 	n.publish(false)
-	started := time.Now()
-	advance := func() {
-		now := time.Now()
-		n.core.Advance(now.Sub(started), now)
-	}
-	n.loop = loop.New(advance, n.flush)
+	stopwatch := startStopwatch()
+	n.loop = loop.New(func() { n.core.Advance(stopwatch.read()) }, n.flush)
 	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx)) })
 	n.workers.Go(n.writeLog)
 	n.workers.Go(n.writeCheckpoints)
@@ -210,6 +206,7 @@ func (n *Node) logChanges(status replica.Status) {
 		if status.Serving && !n.logged.Serving && !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
 			slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
 		}
+		n.logClocks(n.logged.WrongClocks, status.WrongClocks)
 		n.logged = status
 	}
 }

@@ -55,6 +55,9 @@ type Replica struct {
 	Zone string `json:"zone"`
 	URL  string `json:"url"`
 	Role string `json:"role"`
+	// ClockOffsetMS is how far its wall clock is ahead of the cell's time, as last heard.
+	ClockOffsetMS int64 `json:"clock_offset_ms"`
+	ClockWrong    bool  `json:"clock_wrong"`
 }
 
 // System is an outside system, with its latest epoch and its unfinished calls.
@@ -97,7 +100,8 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Vi
 		if role == "" {
 			role = Silent
 		}
-		v.Replicas = append(v.Replicas, Replica{member.Name, member.Zone, member.URL(), role})
+		offsetMS, wrong := engine.ClockOffset(uint64(i + 1))
+		v.Replicas = append(v.Replicas, Replica{member.Name, member.Zone, member.URL(), role, offsetMS, wrong})
 	}
 	for _, s := range systems {
 		epoch, calls := engine.Epoch(s.Name), engine.CallCounts(s.Name)

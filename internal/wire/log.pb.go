@@ -36,8 +36,13 @@ type Entry struct {
 	// each in the log counts. After that, settings change only by an Act.
 	Settings  *Settings  `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Placement *Placement `protobuf:"bytes,12,opt,name=placement,proto3" json:"placement,omitempty"`
-	// Unless zero, a tick: the median of at least three replicas' clocks.
-	TickMs    int64       `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
+	// Unless zero, a tick: a reading of the monotonic clock that the timebase names. The
+	// cell's time moves on by the difference between two readings of one timebase.
+	TickMs   int64  `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
+	Timebase uint64 `protobuf:"fixed64,40,opt,name=timebase,proto3" json:"timebase,omitempty"`
+	// With a tick, each replica's wall clock in the order of their ids, or zero for one
+	// that the leader does not hear.
+	ClocksMs  []int64     `protobuf:"varint,41,rep,packed,name=clocks_ms,json=clocksMs,proto3" json:"clocks_ms,omitempty"`
 	Proposals []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// The one build that may decide this entry. See replica/build.go.
 	Build uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
@@ -119,6 +124,20 @@ func (x *Entry) GetTickMs() int64 {
 		return x.TickMs
 	}
 	return 0
+}
+
+func (x *Entry) GetTimebase() uint64 {
+	if x != nil {
+		return x.Timebase
+	}
+	return 0
+}
+
+func (x *Entry) GetClocksMs() []int64 {
+	if x != nil {
+		return x.ClocksMs
+	}
+	return nil
 }
 
 func (x *Entry) GetProposals() []*Proposal {
@@ -619,6 +638,7 @@ type Act struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Act_ChangeSettings
+	//	*Act_ConfirmTime
 	//	*Act_Unfence
 	//	*Act_RevokeKeys
 	//	*Act_MergeTokens
@@ -701,6 +721,15 @@ func (x *Act) GetChangeSettings() *Settings {
 	return nil
 }
 
+func (x *Act) GetConfirmTime() *ConfirmTime {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_ConfirmTime); ok {
+			return x.ConfirmTime
+		}
+	}
+	return nil
+}
+
 func (x *Act) GetUnfence() *Fence {
 	if x != nil {
 		if x, ok := x.Kind.(*Act_Unfence); ok {
@@ -736,6 +765,10 @@ type Act_ChangeSettings struct {
 	ChangeSettings *Settings `protobuf:"bytes,5,opt,name=change_settings,json=changeSettings,proto3,oneof"`
 }
 
+type Act_ConfirmTime struct {
+	ConfirmTime *ConfirmTime `protobuf:"bytes,40,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
+}
+
 type Act_Unfence struct {
 	// The engine fills in the evidence.
 	Unfence *Fence `protobuf:"bytes,50,opt,name=unfence,proto3,oneof"`
@@ -750,6 +783,8 @@ type Act_MergeTokens struct {
 }
 
 func (*Act_ChangeSettings) isAct_Kind() {}
+
+func (*Act_ConfirmTime) isAct_Kind() {}
 
 func (*Act_Unfence) isAct_Kind() {}
 
@@ -1285,14 +1320,16 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\rwitness.proto\"\xe6\x02\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\rwitness.proto\"\x9f\x03\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
 	"\troll_call\x183 \x03(\tR\brollCall\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12\x17\n" +
-	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12/\n" +
+	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12\x1a\n" +
+	"\btimebase\x18( \x01(\x06R\btimebase\x12\x1b\n" +
+	"\tclocks_ms\x18) \x03(\x03R\bclocksMs\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1f\n" +
 	"\vcloses_span\x18\x0e \x01(\bR\n" +
@@ -1331,13 +1368,14 @@ const file_log_proto_rawDesc = "" +
 	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimony\x12/\n" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosureB\x06\n" +
-	"\x04kind\"\xad\x02\n" +
+	"\x04kind\"\xe8\x02\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12<\n" +
-	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettings\x12*\n" +
+	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettings\x129\n" +
+	"\fconfirm_time\x18( \x01(\v2\x14.unidose.ConfirmTimeH\x00R\vconfirmTime\x12*\n" +
 	"\aunfence\x182 \x01(\v2\x0e.unidose.FenceH\x00R\aunfence\x127\n" +
 	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
 	"revokeKeys\x124\n" +
@@ -1418,9 +1456,10 @@ var file_log_proto_goTypes = []any{
 	(*Testimony)(nil),   // 15: unidose.Testimony
 	(*Evidence)(nil),    // 16: unidose.Evidence
 	(*Closure)(nil),     // 17: unidose.Closure
-	(*Fence)(nil),       // 18: unidose.Fence
-	(*Revocations)(nil), // 19: unidose.Revocations
-	(*Tokens)(nil),      // 20: unidose.Tokens
+	(*ConfirmTime)(nil), // 18: unidose.ConfirmTime
+	(*Fence)(nil),       // 19: unidose.Fence
+	(*Revocations)(nil), // 20: unidose.Revocations
+	(*Tokens)(nil),      // 21: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -1441,15 +1480,16 @@ var file_log_proto_depIdxs = []int32{
 	16, // 15: unidose.Command.evidence:type_name -> unidose.Evidence
 	17, // 16: unidose.Command.closure:type_name -> unidose.Closure
 	2,  // 17: unidose.Act.change_settings:type_name -> unidose.Settings
-	18, // 18: unidose.Act.unfence:type_name -> unidose.Fence
-	19, // 19: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	20, // 20: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	7,  // 21: unidose.Resolve.reply:type_name -> unidose.Reply
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 18: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	19, // 19: unidose.Act.unfence:type_name -> unidose.Fence
+	20, // 20: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	21, // 21: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	7,  // 22: unidose.Resolve.reply:type_name -> unidose.Reply
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1459,6 +1499,7 @@ func file_log_proto_init() {
 	}
 	file_incident_proto_init()
 	file_keys_proto_init()
+	file_clock_proto_init()
 	file_placement_proto_init()
 	file_tokens_proto_init()
 	file_witness_proto_init()
@@ -1478,6 +1519,7 @@ func file_log_proto_init() {
 	}
 	file_log_proto_msgTypes[5].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
+		(*Act_ConfirmTime)(nil),
 		(*Act_Unfence)(nil),
 		(*Act_RevokeKeys)(nil),
 		(*Act_MergeTokens)(nil),

@@ -140,13 +140,16 @@ func (x *PeerMessage) GetDecided() *Digest {
 
 // Pulse is what every replica keeps telling every other.
 type Pulse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClockMs   int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	Trusted   bool                   `protobuf:"varint,2,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	Leading   bool                   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
-	Term      uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's wall clock, and its reading of its timebase, if it has one.
+	ClockMs     int64  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	Timebase    uint64 `protobuf:"fixed64,40,opt,name=timebase,proto3" json:"timebase,omitempty"`
+	MonotonicMs int64  `protobuf:"varint,41,opt,name=monotonic_ms,json=monotonicMs,proto3" json:"monotonic_ms,omitempty"`
+	Trusted     bool   `protobuf:"varint,2,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	Leading     bool   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	Term        uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm    uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex   uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The sender's round of probing, and the receiver's that this pulse answers.
 	Probe        uint64 `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	AnswersProbe uint64 `protobuf:"varint,8,opt,name=answers_probe,json=answersProbe,proto3" json:"answers_probe,omitempty"`
@@ -212,6 +215,20 @@ func (*Pulse) Descriptor() ([]byte, []int) {
 func (x *Pulse) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Pulse) GetTimebase() uint64 {
+	if x != nil {
+		return x.Timebase
+	}
+	return 0
+}
+
+func (x *Pulse) GetMonotonicMs() int64 {
+	if x != nil {
+		return x.MonotonicMs
 	}
 	return 0
 }
@@ -903,9 +920,11 @@ const file_messages_proto_rawDesc = "" +
 	"\astretch\x18\x06 \x01(\x06R\astretch\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12)\n" +
-	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\"\xde\x04\n" +
+	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\"\x9d\x05\n" +
 	"\x05Pulse\x12\x19\n" +
-	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
+	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1a\n" +
+	"\btimebase\x18( \x01(\x06R\btimebase\x12!\n" +
+	"\fmonotonic_ms\x18) \x01(\x03R\vmonotonicMs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +

@@ -164,6 +164,12 @@ func (this *Pulse) EqualVT(that *Pulse) bool {
 	if this.Stopping != that.Stopping {
 		return false
 	}
+	if this.Timebase != that.Timebase {
+		return false
+	}
+	if this.MonotonicMs != that.MonotonicMs {
+		return false
+	}
 	if this.Joined != that.Joined {
 		return false
 	}
@@ -663,6 +669,21 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.MonotonicMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonotonicMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Timebase != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timebase))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Stopping {
 		i--
@@ -1412,6 +1433,12 @@ func (m *Pulse) SizeVT() (n int) {
 	}
 	if m.Stopping {
 		n += 3
+	}
+	if m.Timebase != 0 {
+		n += 10
+	}
+	if m.MonotonicMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MonotonicMs))
 	}
 	if m.Joined {
 		n += 3
@@ -2293,6 +2320,35 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stopping = bool(v != 0)
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timebase", wireType)
+			}
+			m.Timebase = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timebase = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicMs", wireType)
+			}
+			m.MonotonicMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MonotonicMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
@@ -4223,6 +4279,35 @@ func (m *Pulse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stopping = bool(v != 0)
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timebase", wireType)
+			}
+			m.Timebase = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timebase = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicMs", wireType)
+			}
+			m.MonotonicMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MonotonicMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)

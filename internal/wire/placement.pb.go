@@ -288,7 +288,7 @@ type Group struct {
 	CopiedThrough uint64 `protobuf:"varint,5,opt,name=copied_through,json=copiedThrough,proto3" json:"copied_through,omitempty"`
 	// The cell's last position when it last became the owner.
 	SincePosition uint64 `protobuf:"varint,6,opt,name=since_position,json=sincePosition,proto3" json:"since_position,omitempty"`
-	// When the newest of the group's records that another cell forgot had ended.
+	// The latest date of any request of the group whose record another cell forgot.
 	ForgottenMs   int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -384,6 +384,8 @@ type Page struct {
 	// The group is frozen and drained, and has no record after these.
 	Last        bool  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	ForgottenMs int64 `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// Where the source's window began when the page was read.
+	WindowStartMs int64 `protobuf:"varint,40,opt,name=window_start_ms,json=windowStartMs,proto3" json:"window_start_ms,omitempty"`
 	// The last page has all of the group's incidents.
 	Incidents     []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -458,6 +460,13 @@ func (x *Page) GetLast() bool {
 func (x *Page) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
+	}
+	return 0
+}
+
+func (x *Page) GetWindowStartMs() int64 {
+	if x != nil {
+		return x.WindowStartMs
 	}
 	return 0
 }
@@ -641,6 +650,8 @@ type Standing struct {
 	// The cell's newest slot, and its systems that have no open epoch.
 	LastSlot      uint64   `protobuf:"varint,5,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	ClosedSystems []string `protobuf:"bytes,6,rep,name=closed_systems,json=closedSystems,proto3" json:"closed_systems,omitempty"`
+	// Where the cell's window begins.
+	WindowStartMs int64 `protobuf:"varint,40,opt,name=window_start_ms,json=windowStartMs,proto3" json:"window_start_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +728,13 @@ func (x *Standing) GetClosedSystems() []string {
 	return nil
 }
 
+func (x *Standing) GetWindowStartMs() int64 {
+	if x != nil {
+		return x.WindowStartMs
+	}
+	return 0
+}
+
 var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
@@ -752,14 +770,15 @@ const file_placement_proto_rawDesc = "" +
 	"copiedFrom\x12%\n" +
 	"\x0ecopied_through\x18\x05 \x01(\x04R\rcopiedThrough\x12%\n" +
 	"\x0esince_position\x18\x06 \x01(\x04R\rsincePosition\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\"\xdb\x01\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\"\x83\x02\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12!\n" +
-	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12/\n" +
+	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12&\n" +
+	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMs\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"\x91\x02\n" +
 	"\bMoveStep\x12%\n" +
 	"\x05offer\x18\x01 \x01(\v2\r.unidose.MoveH\x00R\x05offer\x12'\n" +
@@ -769,14 +788,15 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xc0\x01\n" +
+	"\x04kind\"\xe8\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
 	"\x05group\x18\x02 \x01(\v2\x0e.unidose.GroupR\x05group\x12\x1b\n" +
 	"\tin_flight\x18\x03 \x01(\x04R\binFlight\x12\x19\n" +
 	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12%\n" +
-	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystemsB\x17Z\x15unidose/internal/wireb\x06proto3"
+	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystems\x12&\n" +
+	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMsB\x17Z\x15unidose/internal/wireb\x06proto3"
 
 var (
 	file_placement_proto_rawDescOnce sync.Once

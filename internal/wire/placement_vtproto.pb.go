@@ -185,6 +185,9 @@ func (this *Page) EqualVT(that *Page) bool {
 	if this.ForgottenMs != that.ForgottenMs {
 		return false
 	}
+	if this.WindowStartMs != that.WindowStartMs {
+		return false
+	}
 	if len(this.Incidents) != len(that.Incidents) {
 		return false
 	}
@@ -420,6 +423,9 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.WindowStartMs != that.WindowStartMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -725,6 +731,13 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.WindowStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowStartMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ForgottenMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMs))
 		i--
@@ -991,6 +1004,13 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WindowStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowStartMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ClosedSystems) > 0 {
 		for iNdEx := len(m.ClosedSystems) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ClosedSystems[iNdEx])
@@ -1168,6 +1188,9 @@ func (m *Page) SizeVT() (n int) {
 	if m.ForgottenMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgottenMs))
 	}
+	if m.WindowStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowStartMs))
+	}
 	if len(m.Incidents) > 0 {
 		for _, e := range m.Incidents {
 			l = e.SizeVT()
@@ -1307,6 +1330,9 @@ func (m *Standing) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WindowStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowStartMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2153,6 +2179,25 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
+			}
+			m.WindowStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incidents", wireType)
@@ -2724,6 +2769,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClosedSystems = append(m.ClosedSystems, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
+			}
+			m.WindowStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3614,6 +3678,25 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
+			}
+			m.WindowStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incidents", wireType)
@@ -4197,6 +4280,25 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClosedSystems = append(m.ClosedSystems, stringValue)
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
+			}
+			m.WindowStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

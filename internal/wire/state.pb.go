@@ -181,12 +181,13 @@ type EngineState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Settings     *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	NowMs        int64                  `protobuf:"varint,2,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	Timekeeping  *Timekeeping           `protobuf:"bytes,40,opt,name=timekeeping,proto3" json:"timekeeping,omitempty"`
 	Ticks        uint64                 `protobuf:"varint,3,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	LastPosition uint64                 `protobuf:"varint,4,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	// Records fill slots in the order that they end, and expire in that order.
 	LastSlot    uint64 `protobuf:"varint,5,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	ExpiredSlot uint64 `protobuf:"varint,6,opt,name=expired_slot,json=expiredSlot,proto3" json:"expired_slot,omitempty"`
-	// When the newest expired record ended.
+	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// The latest epoch of each system.
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
@@ -252,6 +253,13 @@ func (x *EngineState) GetNowMs() int64 {
 		return x.NowMs
 	}
 	return 0
+}
+
+func (x *EngineState) GetTimekeeping() *Timekeeping {
+	if x != nil {
+		return x.Timekeeping
+	}
+	return nil
 }
 
 func (x *EngineState) GetTicks() uint64 {
@@ -1486,7 +1494,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\rwitness.proto\"\xad\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\rwitness.proto\"\xad\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1495,10 +1503,11 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xdb\x04\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\x93\x05\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
-	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12\x14\n" +
+	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
+	"\vtimekeeping\x18( \x01(\v2\x14.unidose.TimekeepingR\vtimekeeping\x12\x14\n" +
 	"\x05ticks\x18\x03 \x01(\x04R\x05ticks\x12#\n" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12!\n" +
@@ -1659,38 +1668,40 @@ var file_state_proto_goTypes = []any{
 	(*Marker)(nil),         // 12: unidose.Marker
 	(*LogFrame_Entry)(nil), // 13: unidose.LogFrame.Entry
 	(*Settings)(nil),       // 14: unidose.Settings
-	(*Group)(nil),          // 15: unidose.Group
-	(*Lineage)(nil),        // 16: unidose.Lineage
-	(*RollCall)(nil),       // 17: unidose.RollCall
-	(*Fence)(nil),          // 18: unidose.Fence
-	(*Incident)(nil),       // 19: unidose.Incident
-	(*Resolve)(nil),        // 20: unidose.Resolve
+	(*Timekeeping)(nil),    // 15: unidose.Timekeeping
+	(*Group)(nil),          // 16: unidose.Group
+	(*Lineage)(nil),        // 17: unidose.Lineage
+	(*RollCall)(nil),       // 18: unidose.RollCall
+	(*Fence)(nil),          // 19: unidose.Fence
+	(*Incident)(nil),       // 20: unidose.Incident
+	(*Resolve)(nil),        // 21: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
 	14, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	3,  // 1: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	6,  // 2: unidose.EngineState.tasks:type_name -> unidose.Task
-	15, // 3: unidose.EngineState.groups:type_name -> unidose.Group
-	16, // 4: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	17, // 5: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	18, // 6: unidose.EngineState.fence:type_name -> unidose.Fence
-	19, // 7: unidose.EngineState.incidents:type_name -> unidose.Incident
-	5,  // 8: unidose.Epoch.stream:type_name -> unidose.Vote
-	4,  // 9: unidose.Epoch.health:type_name -> unidose.Health
-	8,  // 10: unidose.Task.calls:type_name -> unidose.Call
-	20, // 11: unidose.Task.resolutions:type_name -> unidose.Resolve
-	7,  // 12: unidose.Task.settled:type_name -> unidose.Settled
-	0,  // 13: unidose.Call.stage:type_name -> unidose.Call.Stage
-	9,  // 14: unidose.Call.binding:type_name -> unidose.Binding
-	12, // 15: unidose.LogHead.marker:type_name -> unidose.Marker
-	12, // 16: unidose.LogHead.inherited:type_name -> unidose.Marker
-	10, // 17: unidose.LogFrame.head:type_name -> unidose.LogHead
-	13, // 18: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	3,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	6,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
+	16, // 4: unidose.EngineState.groups:type_name -> unidose.Group
+	17, // 5: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	18, // 6: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	19, // 7: unidose.EngineState.fence:type_name -> unidose.Fence
+	20, // 8: unidose.EngineState.incidents:type_name -> unidose.Incident
+	5,  // 9: unidose.Epoch.stream:type_name -> unidose.Vote
+	4,  // 10: unidose.Epoch.health:type_name -> unidose.Health
+	8,  // 11: unidose.Task.calls:type_name -> unidose.Call
+	21, // 12: unidose.Task.resolutions:type_name -> unidose.Resolve
+	7,  // 13: unidose.Task.settled:type_name -> unidose.Settled
+	0,  // 14: unidose.Call.stage:type_name -> unidose.Call.Stage
+	9,  // 15: unidose.Call.binding:type_name -> unidose.Binding
+	12, // 16: unidose.LogHead.marker:type_name -> unidose.Marker
+	12, // 17: unidose.LogHead.inherited:type_name -> unidose.Marker
+	10, // 18: unidose.LogFrame.head:type_name -> unidose.LogHead
+	13, // 19: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1698,6 +1709,7 @@ func file_state_proto_init() {
 	if File_state_proto != nil {
 		return
 	}
+	file_clock_proto_init()
 	file_incident_proto_init()
 	file_log_proto_init()
 	file_placement_proto_init()

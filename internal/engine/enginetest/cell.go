@@ -41,11 +41,14 @@ func (d Disk) Write(writes []engine.Write) {
 type Cell struct {
 	*engine.Engine
 	Disk Disk
-	Now  time.Time
+	// Now is the true time, and MonotonicError how far the leader's monotonic clock is ahead of it.
+	Now            time.Time
+	MonotonicError time.Duration
 
-	t     testing.TB
-	name  string
-	saved []byte
+	t        testing.TB
+	name     string
+	saved    []byte
+	timebase uint64
 }
 
 // New returns a cell in which each system has an open epoch, with both abilities.
@@ -96,8 +99,29 @@ func (c *Cell) Found(founding *wire.Placement) {
 // Tick applies an entry that moves the time on.
 func (c *Cell) Tick(by time.Duration) {
 	c.t.Helper()
+	c.TickWith(by, nil)
+}
+
+// Clocks says how far each replica's wall clock is ahead of Now. Those that it leaves
+// out are not heard.
+type Clocks []time.Duration
+
+// TickWith is Tick from a leader that also gives the wall clocks.
+func (c *Cell) TickWith(by time.Duration, clocks Clocks) {
+	c.t.Helper()
 	c.Now = c.Now.Add(by)
-	c.commit(&wire.Entry{TickMs: c.Now.UnixMilli()})
+	entry := &wire.Entry{Timebase: c.timebase, TickMs: c.Now.Add(c.MonotonicError).UnixMilli()}
+	for _, lead := range clocks {
+		entry.ClocksMs = append(entry.ClocksMs, c.Now.Add(lead).UnixMilli())
+	}
+	c.commit(entry)
+}
+
+// Outage lets time pass that no monotonic clock measures, and then ticks.
+func (c *Cell) Outage(length time.Duration, clocks Clocks) {
+	c.t.Helper()
+	c.timebase++
+	c.TickWith(length, clocks)
 }
 
 // TimeOut ticks for as long as a call may go unanswered.

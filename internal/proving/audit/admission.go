@@ -43,10 +43,10 @@ func (h *hospital) dateAdmission(o *order) {
 
 // recent says whether a dose was admitted within the window before some moment of a period.
 func (h *hospital) recent(dose *order, at period) certainty {
-	switch windowUS := h.Window.Microseconds(); {
-	case dose.admitted.fromUS > at.toUS-windowUS:
+	switch {
+	case dose.admitted.fromUS > at.toUS-(h.Window-h.WindowSlack).Microseconds():
 		return yes
-	case dose.admitted.toUS <= at.fromUS-windowUS:
+	case dose.admitted.toUS <= at.fromUS-(h.Window+h.WindowSlack).Microseconds():
 		return no
 	}
 	return maybe

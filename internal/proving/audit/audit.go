@@ -13,6 +13,9 @@ import (
 	"unidose/internal/proving/history"
 )
 
+// DefaultClockSlack is Evidence.ClockSlack where none is given.
+const DefaultClockSlack = 5 * time.Second
+
 // Evidence is one run. The history must hold every attempt of every client
 // since the outside systems were empty, timed by one clock, and the logs must
 // have been read after its last attempt ended. Zero settings mean the
@@ -29,6 +32,9 @@ type Evidence struct {
 	Retention time.Duration
 	// ClockSlack is how far a cell's time may be from the history's: 5 seconds.
 	ClockSlack time.Duration
+	// WindowSlack is how much longer or shorter than the window a dose may have counted.
+	// It is for a run in which an operator corrected a cell's time, and otherwise zero.
+	WindowSlack time.Duration
 	// Total says that the run used total ordering.
 	Total bool
 	// Stock is what each bin started with. If 0, a bin's first line is believed.
@@ -59,7 +65,7 @@ type Parts struct {
 func (p *Parts) Add(evidence Evidence) {
 	evidence.Window = cmp.Or(evidence.Window, 24*time.Hour)
 	evidence.Retention = cmp.Or(evidence.Retention, 7*24*time.Hour)
-	evidence.ClockSlack = cmp.Or(evidence.ClockSlack, 5*time.Second)
+	evidence.ClockSlack = cmp.Or(evidence.ClockSlack, DefaultClockSlack)
 	evidence.SearchLimit = cmp.Or(evidence.SearchLimit, 30*time.Second)
 
 	answers := parseAnswers(evidence.Attempts)

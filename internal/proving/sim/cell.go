@@ -23,10 +23,9 @@ type cell struct {
 	applied uint64
 	// restored says that it has been given old or blank disks, more than it can survive.
 	restored bool
-	// wrongClock is the one replica whose clock may jump, and liars are the two
-	// that may vote for the wrong bytes.
-	wrongClock *replicaNode
-	liars      []*replicaNode
+	time     timeWatch
+	// liars are the two replicas that may vote for the wrong bytes.
+	liars []*replicaNode
 	// silences are as of checkedTick, the furthest that any replica has counted.
 	silences    map[*system]*silence
 	checkedTick uint64
@@ -40,7 +39,8 @@ func newCell(w *world, index int) *cell {
 		r.process = w.newProcess(fmt.Sprint(c.name, id), r)
 		c.replicas = append(c.replicas, r)
 	}
-	c.wrongClock, c.liars = oneOf(w.random, c.replicas...), shuffled(w.random, c.replicas)[:2]
+	c.liars = shuffled(w.random, c.replicas)[:2]
+	c.drawUnsteadyClocks()
 	return c
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -100,6 +101,8 @@ type order struct {
 	cell *cell
 	// avoids has the replicas that its client never places it at.
 	avoids []*replicaNode
+	// sentAt is the true time of its first attempt.
+	sentAt time.Time
 	// status is that of the latest attempt, and record the latest up to the final one.
 	status int
 	record *pharmacy.Record
@@ -120,11 +123,9 @@ func (w *world) put(o *order, r *replicaNode, wait time.Duration, done func()) {
 	}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}
 	sentAt := w.clock()
+	o.sentAt = cmp.Or(o.sentAt, sentAt)
 	respond := func(answer *replica.Answer) (int, any) {
-		orderedAt, _ := time.Parse(time.RFC3339, o.OrderedAt)
-		if answer.Refusal == engine.TooNew && !r.hasJumped && orderedAt.Before(sentAt.Add(w.setup.ahead)) {
-			w.fail("%s refused order %s as too new, and it is not", r, o.OrderID)
-		}
+		w.checkRefusedDate(o, r, answer.Refusal, sentAt)
 		return w.respondToPut(o, answer)
 	}
 	w.attempt(o, r, history.Attempt{Op: "order", Request: o.Request}, request, wait, respond, func(status int) {
@@ -156,6 +157,7 @@ func (w *world) respondToPut(o *order, answer *replica.Answer) (status int, body
 	record := w.decodeRecord(answer.Record)
 	if !o.final {
 		o.record = record
+		w.noteAdmission(o)
 	}
 	switch record.State {
 	case pharmacy.Dispensed, pharmacy.Rejected:

@@ -46,10 +46,7 @@ var replicaFaults = []fault{
 		r.slowDisk = r.w.spread(10*ms, 2*time.Second)
 		r.w.undo(func() { r.slowDisk = 0; over() })
 	}},
-	{name: "clock jumps", strike: func(w *world) {
-		r := w.anyCell().wrongClock
-		r.clockError, r.hasJumped = oneOf[time.Duration](w.random, -1, 1)*w.spread(100*ms, 365*24*time.Hour), true
-	}},
+	clocksJump,
 }
 
 func (r *replicaNode) restartLater(over func()) { r.w.undo(func() { r.start(); over() }) }
@@ -95,6 +92,7 @@ var cellFaults = []fault{
 			w.later(w.spread(ms, time.Second), r.start)
 		}
 	}},
+	cellIsOff,
 	{name: "restart with machines missing", strike: restartWithMachinesMissing},
 	{name: "replicas change their build", strike: changeBuild},
 	{name: "replicas vote wrongly", strike: func(w *world) {

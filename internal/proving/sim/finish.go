@@ -22,6 +22,7 @@ func (w *world) finish() {
 		w.checkBadRepliesHoldUpOnlyTheirOwn()
 	}
 	w.attendToDoubts()
+	w.attendToClocks()
 	w.attendToBuilds()
 	if w.setup.healThreeFirst {
 		if left := w.healThree(); left != nil {
@@ -84,6 +85,8 @@ func (r *replicaNode) unrest() string {
 	switch {
 	case !r.status().Serving:
 		return " is not serving"
+	case r.cell.time.lead.Abs() > clocksAgree:
+		return " has the wrong time"
 	case r.core.Engine().InDoubt() > 0:
 		return " has calls in doubt"
 	case r.core.Engine().InFlight() > 0:
@@ -140,6 +143,9 @@ func (w *world) audit() {
 	evidence := audit.Evidence{
 		Attempts: w.attempts, Actions: map[string][]history.Action{},
 		Window: w.setup.window, Retention: w.setup.retention, Total: w.setup.total, Stock: w.setup.stock,
+	}
+	if evidence.ClockSlack = audit.DefaultClockSlack + w.timeError(); w.timeWasMoved() {
+		evidence.WindowSlack = 2 * w.timeError()
 	}
 	for _, s := range w.systems {
 		evidence.Actions[s.name] = s.log

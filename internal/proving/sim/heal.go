@@ -10,7 +10,9 @@ import (
 func (w *world) healAll() {
 	w.heal(w.processes)
 	for _, c := range w.cells {
-		c.wrongClock.clockError = 0
+		for _, r := range c.replicas {
+			r.setClock(0)
+		}
 	}
 }
 
@@ -25,6 +27,12 @@ func (w *world) healThree() (left []*replicaNode) {
 			return nil
 		}
 		three := fit[:replica.Size/2+1]
+		if len(c.time.wrong) > 2 || c.time.longOff || c.count(func(r *replicaNode) bool { return r.hasServed }) == 0 || c.mayBeWrong() {
+			// Two wrong clocks stay wrong, unless three must agree on the time.
+			for _, r := range three {
+				r.setClock(0)
+			}
+		}
 		left = append(left, slices.DeleteFunc(slices.Clone(c.replicas), func(r *replicaNode) bool { return slices.Contains(three, r) })...)
 	}
 	healing := w.allBut(processesOf(left...)...)

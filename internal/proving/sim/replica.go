@@ -46,8 +46,8 @@ type replicaNode struct {
 	slowDisk     time.Duration
 	clockError   time.Duration
 	lying        bool
-	// hasLied excuses its wrong votes, and hasJumped its view of an order's date.
-	hasLied, hasJumped bool
+	// hasLied excuses its wrong votes.
+	hasLied, hasServed bool
 	// wrongVoteStands says that this life has sent one, which it will never take back.
 	wrongVoteStands bool
 	// tampered says that a scenario has changed its state, so it should diverge.
@@ -137,9 +137,10 @@ func (r *replicaNode) stop(why error) {
 // observe checks and counts what has changed in the core.
 func (r *replicaNode) observe(status replica.Status) {
 	w, was := r.w, r.last
-	r.last = status
+	r.last, r.hasServed = status, r.hasServed || status.Serving
 	if status.Applied > was.Applied && !r.outlived {
 		r.cell.checkDurable(status.Applied)
+		r.cell.checkTime(r)
 		r.cell.checkProbation(r.core.Engine())
 	}
 	if status.Leader == r.id && (was.Leader != r.id || was.Term != status.Term) {

@@ -95,12 +95,12 @@ func TestOneWrongClockChangesNothing(t *testing.T) {
 			for _, wrong := range []time.Duration{year, -year} {
 				inFlight := s.placed(controlledDrug)
 				s.wait(30 * ms)
-				r.clockError = wrong
+				r.setClock(wrong)
 				s.awaitDispensed(inFlight)
 				s.expectAnswer(s.order(plainDrug), r, http.StatusOK)
 				s.expectAnswer(old, r, http.StatusOK)
 			}
-			r.clockError = 0
+			r.setClock(0)
 			s.wait(time.Second)
 		}
 	})

@@ -23,9 +23,11 @@ var dawn = time.Date(2027, time.January, 4, 8, 0, 0, 0, time.UTC)
 
 // A world is one run. It has a single thread and a single source of chance.
 type world struct {
-	setup   setup
-	random  *rand.Rand
-	now     time.Duration
+	setup  setup
+	random *rand.Rand
+	now    time.Duration
+	// skipped is the true time that passed at once, while a cell was off.
+	skipped time.Duration
 	events  events
 	planned uint64
 
@@ -76,7 +78,7 @@ func (w *world) start() {
 	}
 }
 
-func (w *world) clock() time.Time { return dawn.Add(w.now) }
+func (w *world) clock() time.Time { return dawn.Add(w.skipped + w.now) }
 
 func (w *world) after(delay time.Duration, happen func()) {
 	w.planned++

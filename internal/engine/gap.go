@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"slices"
+
+	"unidose/internal/wire"
+)
+
+// A gap is time that no monotonic clock measured, because no replica that the leader
+// hears was running both before and after it. This is the only case in which the wall
+// clocks make the cell's time step.
+//
+// The step comes before anything more is admitted, and there is no second one. Say the
+// cell made up only part of a gap, served, and made up the rest later. The doses that it
+// had admitted in between would then age by time that passed before they were given.
+
+func (e *Engine) openGap() {
+	k := e.state.Timekeeping
+	if k.Gap != wire.Timekeeping_NONE {
+		return
+	}
+	if k.Gap = wire.Timekeeping_OUTAGE; e.state.Ticks == 0 {
+		k.Gap = wire.Timekeeping_FOUNDING
+	}
+	for _, clock := range k.Clocks {
+		clock.OffsetBeforeGapMs = clock.OffsetMs
+	}
+}
+
+// closeGap returns the step that makes up for the gap. If the clocks can't be believed
+// on that, it leaves the gap open and returns zero.
+func closeGap(k *wire.Timekeeping) (stepMS int64) {
+	var known bool
+	if k.Gap == wire.Timekeeping_FOUNDING {
+		stepMS, known = agreedOffsetMS(k)
+	} else if stepMS, known = outageMS(k); !known {
+		// Three clocks are behind the cell. If they are near it, it goes on without a step.
+		known = !outvoted(k)
+	} else {
+		known = !far(stepMS)
+	}
+	if !known {
+		return 0
+	}
+	endGap(k, stepMS)
+	return stepMS
+}
+
+func endGap(k *wire.Timekeeping, stepMS int64) {
+	k.Gap = wire.Timekeeping_NONE
+	for _, clock := range k.Clocks {
+		if clock.OffsetMs -= stepMS; !clock.Heard {
+			clock.OffsetMs = clock.OffsetBeforeGapMs // It ran on through the gap, like the rest.
+		}
+	}
+}
+
+// outageMS returns how long the gap lasted. While at most two clocks are wrong, the
+// answer is never too long, even if they are two of only three that are heard.
+//
+// Of any three clocks one is right, so the third longest of their answers is safe. A clock
+// that says that time went backwards has shown itself to be one of the two, and takes
+// the place of one of those three.
+func outageMS(k *wire.Timekeeping) (lengthMS int64, known bool) {
+	var lengths []int64
+	needed := majority
+	for _, clock := range k.Clocks {
+		switch length := outageByClockMS(clock); {
+		case !clock.Heard:
+		case length < -toleranceMS:
+			needed--
+		default:
+			lengths = append(lengths, length)
+		}
+	}
+	if needed < 1 || len(lengths) < needed {
+		return 0, false
+	}
+	slices.Sort(lengths)
+	return max(0, lengths[min(len(lengths)-needed, (len(lengths)-1)/2)]), true
+}
+
+// outageByClockMS leaves out the lead that a clock had before the gap, unless the clock
+// has since been set back. The cell was running when that lead arose, so it is no outage.
+func outageByClockMS(clock *wire.WallClock) int64 {
+	if gainedMS := clock.OffsetMs - clock.OffsetBeforeGapMs; gainedMS >= -toleranceMS {
+		return min(gainedMS, clock.OffsetMs)
+	}
+	return clock.OffsetMs
+}
+
+// agreedOffsetMS returns the middle one of the three clocks that are closest together,
+// if those agree.
+func agreedOffsetMS(k *wire.Timekeeping) (offsetMS int64, agreed bool) {
+	var offsets []int64
+	for _, clock := range k.Clocks {
+		if clock.Heard {
+			offsets = append(offsets, clock.OffsetMs)
+		}
+	}
+	slices.Sort(offsets)
+	closestMS := int64(toleranceMS)
+	for i := 0; i+majority <= len(offsets); i++ {
+		if spreadMS := offsets[i+majority-1] - offsets[i]; spreadMS <= closestMS {
+			offsetMS, agreed, closestMS = offsets[i+majority/2], true, spreadMS
+		}
+	}
+	return offsetMS, agreed
+}
