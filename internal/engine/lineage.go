@@ -39,9 +39,6 @@ func (e *Engine) Point() *wire.Point {
 	return &wire.Point{Cell: e.cell, Stretch: l.Stretch, Index: l.Index, Position: e.state.LastPosition, AtMs: e.state.NowMs}
 }
 
-// CellTimeMS is the cell's time, in Unix milliseconds.
-func (e *Engine) CellTimeMS() int64 { return e.state.NowMs }
-
 // has reports whether the entry is one that this engine has applied.
 func (e *Engine) has(stretch, index uint64) bool {
 	switch l := e.state.Lineage; stretch {

@@ -89,7 +89,7 @@ func (r *Replica) vote(pulse bool) {
 			Epoch: epoch.Number, Owner: epoch.Owner, Shim: epoch.Shim, Open: epoch.Open,
 			First: link.voted + 1, Votes: votes, Committed: link.committed, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
-			Position: r.engine.LastPosition(), AtMs: r.engine.CellTimeMS(),
+			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(),
 			Fresh: r.now < r.applier.freshUntil, Fenced: r.engine.Fence() != nil, RollCall: news.rollCall,
 		}})
 		link.voted += uint64(len(votes))

@@ -40,6 +40,7 @@ type restoration struct {
 // restoreWhole takes the place of finish.
 func (w *world) restoreWhole() {
 	w.attendToDoubts()
+	w.attendToClocks()
 	w.attendToBuilds()
 	w.healAll()
 	r := w.planRestoration()
@@ -67,6 +68,9 @@ func (w *world) planRestoration() *restoration {
 	w.demandNo(func() string {
 		if c.count(func(r *replicaNode) bool { return r.status().Serving && !r.diskLost }) < replica.Size {
 			return "the cell is not whole"
+		}
+		if c.time.lead.Abs() > clocksAgree {
+			return "the cell has the wrong time"
 		}
 		return ""
 	})
@@ -132,7 +136,7 @@ func (r *restoration) strike() (seen uint64) {
 			node.outlived = r.vouched
 		}
 	}
-	c.restored, c.digests, c.applied = true, map[uint64]uint64{}, 0
+	c.restored, c.digests, c.applied, c.time.applied = true, map[uint64]uint64{}, 0, 0
 	w.run(w.between(50*ms, 1500*ms)) // The shims close their epochs only if it is long.
 
 	shims := shuffled(w.random, w.shims())
