@@ -182,6 +182,8 @@ func TestConfirmingAnEarlierTimeKeepsDosesAndDeadlines(t *testing.T) {
 	c.Dispense(c.Order("o1", "ann", "aspirin"))
 	c.Place(c.Order("out", "bob", "saline"), et.Free)
 	c.WantSent("cabinet", "out")
+	c.Open("cabinet", et.Settle)
+	c.WantSent("cabinet", "settle out")
 	c.TickWith(time.Second, allOffBy(-2*day))
 	confirm(t, c, -2*day, engine.Accepted)
 	wantLead(t, c, -2*day, "")
