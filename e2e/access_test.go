@@ -62,6 +62,7 @@ var rules = map[string]rule{
 	"GET /v1/keys":                     {everyHospital, access.Admin, false},
 	"POST /v1/acts":                    {everyHospital, access.Admin, false},
 	"GET /v1/tokens":                   {everyHospital, access.Admin, false},
+	"GET /v1/trail":                    {thatHospital, access.Admin, true},
 	"POST /v1/vouch":                   {everyHospital, access.Admin, false},
 	"GET /v1/moves/{hospital}":         {everyHospital, access.Admin, false},
 	"PUT /v1/moves/{hospital}":         {everyHospital, access.Admin, false},
@@ -171,6 +172,8 @@ func requestAbout(route string, order history.Request) (method, path string, bod
 		body = medicationRequestOf(order)
 	case "GET /fhir/{hospital}/MedicationRequest", "GET /fhir/{hospital}/MedicationDispense":
 		path += "?identifier=" + order.OrderID
+	case "GET /v1/trail":
+		path += "?hospital=" + order.Hospital + "&patient=" + order.Patient
 	}
 	return method, path, body
 }

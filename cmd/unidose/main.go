@@ -60,7 +60,7 @@ func newRootCommand() *cobra.Command {
 		newSimCommand(),
 		newStandinCommand(),
 		newStatusCommand(),
-		newTokenCommand(),
+		newTokenCommand(), newTrailCommand(),
 		newUnfenceCommand(),
 		newUpCommand(),
 		newVouchCommand(),

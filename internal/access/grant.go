@@ -34,6 +34,8 @@ const AllHospitals = "*"
 type Grant struct {
 	// Name identifies the token's holder, and is not secret.
 	Name string
+	// Door and Address say where the token was shown. The door fills them in, for the trail.
+	Door, Address string
 
 	hospitals []string
 	roles     []Role

@@ -9,6 +9,7 @@ import (
 	"unidose/internal/desk"
 	"unidose/internal/httpdoor"
 	"unidose/internal/replica"
+	"unidose/internal/trail"
 	"unidose/internal/wire"
 )
 
@@ -30,7 +31,8 @@ type api struct {
 
 // New returns the API of one replica of the named cell.
 func New(cell string, member config.Replica, node Node, keeper *access.Keeper) http.Handler {
-	a := &api{member: member, cell: cell, node: node, desk: desk.Desk{Replica: node}, guard: httpdoor.Guard{Keeper: keeper}}
+	a := &api{member: member, cell: cell, node: node, desk: desk.Desk{Replica: node}}
+	a.guard = httpdoor.Guard{Door: trail.JSON, Keeper: keeper, Desk: a.desk}
 	const order = "/v1/hospitals/{hospital}/orders/{order_id}"
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /openapi.yaml", serveOpenAPI)
@@ -52,6 +54,7 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 		"/v1/settings":                 {http.MethodGet: a.getSettings},
 		"/v1/status":                   {http.MethodGet: a.getStatus},
 		"/v1/tokens":                   {http.MethodGet: a.listTokens},
+		"/v1/trail":                    {http.MethodGet: a.getTrail},
 		"/v1/vouch":                    {http.MethodPost: a.vouch},
 		"/":                            nil,
 	} {

@@ -347,6 +347,52 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/trail:
+    get:
+      operationId: getTrail
+      summary: Read who placed, read or changed a patient's orders in this cell, and who was refused
+      description: |
+        Role: admin, of the hospital. Each cell keeps what happened in it, so ask every cell.
+        With no patient, it gives the hospital's reads, changes and refusals. With no hospital
+        it gives the cell's, and needs the admin of every hospital. The request is itself in the trail.
+      parameters:
+        - {name: hospital, in: query, schema: {type: string}}
+        - {name: patient, in: query, schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: integer}}
+      responses:
+        "200":
+          description: One page. Its entries are not sorted.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  next: {type: integer, description: Absent on the last page.}
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, by, action, cell]
+                      properties:
+                        at: {type: string, format: date-time}
+                        by: {type: string, description: "The token's name, or empty if nobody knows the token."}
+                        action: {type: string, enum: [placed, read, changed, refused]}
+                        what: {type: string, description: "What was read or changed, or the request that was refused."}
+                        hospital: {type: string}
+                        patient: {type: string}
+                        order_id: {type: string}
+                        door: {type: string, enum: [json, fhir, hl7, console]}
+                        address: {type: string, description: The client's address and port.}
+                        cell: {type: string}
+                        status: {type: integer, enum: [401, 403]}
+                        count: {type: integer, description: "The entry stands for this many refusals, whose details were not kept."}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/vouch:
     post:
       operationId: vouch

@@ -16,6 +16,7 @@ import (
 	"unidose/internal/desk"
 	"unidose/internal/httpdoor"
 	"unidose/internal/pharmacy"
+	"unidose/internal/trail"
 	"unidose/internal/vitals"
 )
 
@@ -38,7 +39,7 @@ type console struct {
 
 // New returns the handler of everything under Path.
 func New(desk desk.Desk, watch *vitals.Watch[vitals.Vitals], keeper *access.Keeper) http.Handler {
-	c := console{desk, watch, httpdoor.Guard{Keeper: keeper}}
+	c := console{desk, watch, httpdoor.Guard{Door: trail.Console, Keeper: keeper, Desk: desk}}
 	static, _ := fs.Sub(embedded, "static") // The name is a valid one.
 	mux := http.NewServeMux()
 	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(static)))

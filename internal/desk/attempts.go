@@ -28,6 +28,7 @@ func (d Desk) Attempts(ctx context.Context, grant access.Grant, system string, a
 	}
 	page := &Attempts{Attempts: []pharmacy.Attempt{}}
 	var inFlight [][]byte
+	var running int // Those of the orders in flight come first.
 	look := func(e *engine.Engine) {
 		if page.Cell, page.NowUS = e.Cell(), e.StampUS(); after == 0 {
 			inFlight = e.Tasks()
@@ -36,7 +37,7 @@ func (d Desk) Attempts(ctx context.Context, grant access.Grant, system string, a
 	err := d.scan(ctx, grant, "", look, func(view *engine.View) error {
 		ended := view.Export(after)
 		page.Through, page.Last = ended.Through, ended.Last
-		for _, encoded := range append(inFlight, ended.Records...) {
+		for i, encoded := range append(inFlight, ended.Records...) {
 			var task wire.Task
 			if err := task.UnmarshalVTUnsafe(encoded); err != nil {
 				return err
@@ -44,11 +45,28 @@ func (d Desk) Attempts(ctx context.Context, grant access.Grant, system string, a
 			if grant.Covers(task.Group) {
 				page.Attempts = append(page.Attempts, pharmacy.Attempts(&task, system)...)
 			}
+			if i < len(inFlight) {
+				running = len(page.Attempts)
+			}
 		}
 		return nil
 	})
+	if err == nil {
+		err = d.noteAttempts(ctx, grant, page.Attempts[:running], page.Attempts[running:], &wire.Slots{After: after, Through: page.Through})
+	}
 	if err != nil {
 		return nil, err
 	}
 	return page, nil
+}
+
+func (d Desk) noteAttempts(ctx context.Context, grant access.Grant, running, ended []pharmacy.Attempt, slots *wire.Slots) error {
+	event := func(a pharmacy.Attempt) *wire.Event {
+		hospital, orderID, _ := engine.ParseCall(a.Call)
+		return eventOf(grant, "calls", hospital, "", orderID)
+	}
+	if err := noteList(ctx, d, running, event); err != nil {
+		return err
+	}
+	return noteSlots(ctx, d, grant, "calls", slots, ended, func(a pharmacy.Attempt) string { return event(a).Group })
 }

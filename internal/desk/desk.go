@@ -11,6 +11,7 @@ import (
 	"unidose/internal/engine"
 	"unidose/internal/pharmacy"
 	"unidose/internal/replica"
+	"unidose/internal/trail"
 	"unidose/internal/wire"
 )
 
@@ -47,6 +48,8 @@ const DefaultWait = 10 * time.Second
 type Replica interface {
 	// Do returns the request's answer, or after wait what is known by then.
 	Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer
+	// Trail returns what records the replica's reads and refusals.
+	Trail() *trail.Recorder
 }
 
 // Desk is safe for concurrent use.
@@ -74,35 +77,41 @@ func (d Desk) Place(ctx context.Context, grant access.Grant, order pharmacy.Orde
 	if err != nil {
 		return nil, err
 	}
+	if record.PlacedBy != grant.Name { // A resend shows the record, as a read does.
+		d.Replica.Trail().AddListed(eventOf(grant, "resend", record.Hospital, record.Patient, record.OrderID))
+	}
 	record.Created = answer.Created
 	return record, nil
 }
 
 // Get returns an order's record, in any state.
 func (d Desk) Get(ctx context.Context, grant access.Grant, hospital, orderID string) (*pharmacy.Record, error) {
-	record, err := d.find(ctx, grant, hospital, orderID)
-	if err != nil {
-		return nil, err
-	}
-	return pharmacy.DecodeRecord(record)
+	record, _, err := d.find(ctx, grant, hospital, orderID)
+	return record, err
 }
 
-func (d Desk) find(ctx context.Context, grant access.Grant, hospital, orderID string) ([]byte, error) {
+// find returns a record both decoded and as the engine keeps it.
+func (d Desk) find(ctx context.Context, grant access.Grant, hospital, orderID string) (record *pharmacy.Record, encoded []byte, err error) {
 	if err := errors.Join(Allow(grant, access.Reading, hospital), pharmacy.CheckName("order_id", orderID)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var record []byte
-	err := d.read(ctx, grant, hospital, DefaultWait, func(e *engine.Engine, _ uint64) bool {
-		record = e.Record(hospital, orderID)
+	err = d.read(ctx, grant, hospital, DefaultWait, func(e *engine.Engine, _ uint64) bool {
+		encoded = e.Record(hospital, orderID)
 		return true
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if record == nil {
-		return nil, ErrNotFound
+	if encoded == nil {
+		return nil, nil, ErrNotFound
 	}
-	return record, nil
+	if record, err = pharmacy.DecodeRecord(encoded); err != nil {
+		return nil, nil, err
+	}
+	if err := d.noteRead(ctx, eventOf(grant, "order", hospital, record.Patient, orderID)); err != nil {
+		return nil, nil, err
+	}
+	return record, encoded, nil
 }
 
 // Doses returns a patient's recent doses, once the orders ahead have been heard.
@@ -115,6 +124,9 @@ func (d Desk) Doses(ctx context.Context, grant access.Grant, hospital, patient s
 		doses = pharmacy.ReadDoses(e, hospital, patient, position)
 		return doses != nil
 	})
+	if err == nil {
+		err = d.noteRead(ctx, eventOf(grant, "doses", hospital, patient, ""))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,11 @@ func (d Desk) Doubts(ctx context.Context, grant access.Grant, system string) ([]
 		doubts, err = decodeDoubts(all, grant, system, listedUS)
 		return err
 	})
+	if err == nil {
+		err = noteList(ctx, d, doubts, func(doubt Doubt) *wire.Event {
+			return eventOf(grant, "doubt", doubt.Hospital, doubt.Patient, doubt.OrderID)
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/engine"
 	"unidose/internal/pharmacy"
+	"unidose/internal/wire"
 )
 
 // Export is one page of the orders that have ended in a cell, in the order that
@@ -38,6 +39,9 @@ func (d Desk) Export(ctx context.Context, grant access.Grant, after uint64) (*Ex
 		export, err = decodeExport(view.Export(after), grant, cell, after)
 		return err
 	})
+	if err == nil {
+		err = noteSlots(ctx, d, grant, "export", &wire.Slots{After: after, Through: export.Through}, export.Orders, func(e Exported) string { return e.Hospital })
+	}
 	if err != nil {
 		return nil, err
 	}

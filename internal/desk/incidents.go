@@ -38,6 +38,12 @@ func (d Desk) Incidents(ctx context.Context, grant access.Grant, closedToo bool)
 		}
 	}
 	slices.SortStableFunc(incidents, func(a, b pharmacy.Incident) int { return a.At.Compare(b.At) })
+	err = noteList(ctx, d, incidents, func(i pharmacy.Incident) *wire.Event {
+		return eventOf(grant, "incident", i.Hospital, i.Patient, i.OrderID)
+	})
+	if err != nil {
+		return nil, err
+	}
 	return incidents, nil
 }
 

@@ -56,6 +56,13 @@ func (d Desk) Page(ctx context.Context, grant access.Grant, hospital string, aft
 	if page == nil {
 		return nil, ErrOutOfStep
 	}
+	if len(page.Records) > 0 {
+		event := eventOf(grant, "move", hospital, "", "")
+		event.Slots = &wire.Slots{After: page.After, Through: page.Through}
+		if err := d.noteRead(ctx, event); err != nil {
+			return nil, err
+		}
+	}
 	return page, nil
 }
 

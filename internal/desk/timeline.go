@@ -9,11 +9,7 @@ import (
 
 // Timeline returns an order's record and its timeline, as of one moment.
 func (d Desk) Timeline(ctx context.Context, grant access.Grant, hospital, orderID string) (*pharmacy.Record, pharmacy.Timeline, error) {
-	encoded, err := d.find(ctx, grant, hospital, orderID)
-	if err != nil {
-		return nil, pharmacy.Timeline{}, err
-	}
-	record, err := pharmacy.DecodeRecord(encoded)
+	record, encoded, err := d.find(ctx, grant, hospital, orderID)
 	if err != nil {
 		return nil, pharmacy.Timeline{}, err
 	}

@@ -192,7 +192,7 @@ func (e *Engine) blankTask() *Task {
 // enter puts a new or restored task in flight. Tasks enter in position order,
 // which is therefore the order of every lane.
 func (e *Engine) enter(task *Task, program Program, plan Plan) {
-	task.program, task.tag = program, plan.Tag
+	task.program, task.tag, task.mark = program, plan.Tag, markOf(task.Group, plan.Subject)
 	e.tasks.add(task)
 	e.byName[task.key] = task
 	e.share.Take(task.Group)

@@ -168,7 +168,7 @@ func (e *Engine) adopt(group *wire.Group, record *wire.Task, program Program) {
 		e.oldest.program = nil
 	}
 	record.Copied = true
-	e.file(indexKey(record.Group, record.Id), record)
+	e.file(indexKey(record.Group, record.Id), markOf(record.Group, program.Plan().Subject), record)
 	program.Adopt(record, e.state.LastPosition, e.Store(record.Group))
 }
 

@@ -69,6 +69,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	e.settle(call, body)
 	resolve.AtMs = e.state.NowMs
 	call.task.Resolutions = append(call.task.Resolutions, resolve)
+	e.fileChange("resolution", resolve.By, call.task.Group, call.task.Id, call.task.Request)
 	return Receipt{}
 }
 

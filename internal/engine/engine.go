@@ -38,12 +38,13 @@ type Engine struct {
 	lanes  map[string]*laneSet
 	share  fair.Share
 	woken  btree.Map[uint64, *Task]
-	// oldest is the next record to expire, once it has been read.
+	// oldest and oldestEvent are the next record and event to expire, once they have been read.
 	oldest struct {
 		record  *wire.Task
 		program Program
 	}
-	ended []Ended
+	oldestEvent *wire.Event
+	ended       []Ended
 
 	// endedTasks become spare after a Run, when nothing points to them.
 	endedTasks []*Task
@@ -109,6 +110,8 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 		return e.takeEvidence(kind.Evidence)
 	case *wire.Command_Closure:
 		return e.closeIncidents(kind.Closure)
+	case *wire.Command_Events:
+		e.takeEvents(kind.Events)
 	case *wire.Command_Act:
 		return e.act(kind.Act)
 	case *wire.Command_Testimony:

@@ -111,7 +111,9 @@ func (e *Engine) closeIncidents(closure *wire.Closure) Receipt {
 		receipt = Receipt{}
 		if incident.Closed == nil {
 			incident.Closed = &wire.Signature{By: closure.By, Why: closure.Why, AtMs: e.state.NowMs}
-			e.incidentsChanged(groupOf(incident))
+			group, id, _ := ParseCall(incident.Call)
+			e.fileChange("incident", closure.By, group, id, incident.Request)
+			e.incidentsChanged(group)
 		}
 	}
 	return receipt

@@ -170,6 +170,7 @@ func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 		return Receipt{Refusal: Declined, Why: "too many incidents are open: close some, and then bring this evidence again"}
 	}
 	a, made := e.findAttempt(evidence.Call)
+	incidents := len(e.state.Incidents)
 	switch {
 	case len(evidence.Replies) == 0 && !evidence.Void, len(evidence.Replies) > MaxEvidenceReplies,
 		slices.ContainsFunc(evidence.Replies, func(reply []byte) bool { return len(reply) == 0 }):
@@ -179,6 +180,9 @@ func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 		e.weigh(a, nil, witness{person: evidence.By})
 	default:
 		e.weighPerformances(a, evidence)
+	}
+	if len(e.state.Incidents) > incidents {
+		e.fileChange("evidence", evidence.By, a.task.Group, a.task.Id, a.task.Request)
 	}
 	return Receipt{}
 }

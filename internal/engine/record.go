@@ -25,7 +25,7 @@ func indexKey(group, id string) string { return "i" + group + "/" + id }
 // end turns a decided task into a record.
 func (e *Engine) end(task *Task) {
 	task.EndedMs = e.state.NowMs
-	record := e.file(task.key, &task.Task)
+	record := e.file(task.key, task.mark, &task.Task)
 	e.tasks.remove(task)
 	delete(e.byName, task.key)
 	e.share.Release(task.Group)
@@ -34,12 +34,13 @@ func (e *Engine) end(task *Task) {
 }
 
 // file puts a record in the next slot and under its index key, and returns it encoded.
-func (e *Engine) file(key string, record *wire.Task) []byte {
+func (e *Engine) file(key string, mark mark, record *wire.Task) []byte {
 	encoded := wire.Marshal(record)
 	e.state.LastSlot++
 	slot := slotKey(e.state.LastSlot)
 	e.table.set(slot, encoded)
 	e.table.set(key, []byte(slot))
+	e.state.Trail.RecordMarks = recordMarks.add(e.table, e.state.Trail.RecordMarks, e.state.LastSlot, mark)
 	return encoded
 }
 
@@ -92,6 +93,7 @@ func (e *Engine) expire(limit int) {
 		}
 		e.table.set(slot, nil)
 		state.ExpiredSlot++
+		recordMarks.expired(e.table, state.ExpiredSlot)
 		state.ForgottenMs = max(state.ForgottenMs, dateMS(e.oldest.program))
 		e.oldest.program = nil
 	}

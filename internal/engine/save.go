@@ -14,7 +14,7 @@ import (
 // the writes up to that Save. With nothing saved it returns a new cell's.
 func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
 	e := &Engine{
-		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{Lineage: &wire.Lineage{}},
+		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{Trail: &wire.TrailState{}, Lineage: &wire.Lineage{}},
 		tasks: byPosition{pages: map[uint64]*positionPage{}}, byName: map[string]*Task{}, lanes: map[string]*laneSet{},
 	}
 	e.table.openLayer(0)

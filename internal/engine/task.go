@@ -14,6 +14,7 @@ type Task struct {
 	engine  *Engine
 	program Program
 	tag     string
+	mark    mark
 	subject claim
 	calls   []call
 	// replies is the memory for its calls' replies.

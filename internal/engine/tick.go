@@ -44,6 +44,7 @@ func (e *Engine) tick(nowMS int64) {
 	e.thaw()
 	e.expire(expiriesPerTick)
 	e.expireIncidents()
+	e.expireEvents(expiriesPerTick)
 }
 
 // due lists, in position order, the tasks that the next tick can affect: those

@@ -63,7 +63,8 @@ func (e *Engine) Tokens() *wire.Tokens { return e.tokens.list }
 func (e *Engine) Bars(sender string) bool { return e.tokens.byName[sender].Ended(e.state.NowMs) }
 
 func senderOf(command *wire.Command) string {
-	return cmp.Or(command.GetAdmit().GetBy(), command.GetResolve().GetBy(), command.GetAct().GetBy(), command.GetMove().GetBy())
+	return cmp.Or(command.GetAdmit().GetBy(), command.GetResolve().GetBy(), command.GetAct().GetBy(),
+		command.GetMove().GetBy(), command.GetEvidence().GetBy(), command.GetClosure().GetBy())
 }
 
 // keepName returns a copy of a sender's name, which costs nothing for one of the cell's tokens.

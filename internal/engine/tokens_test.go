@@ -51,6 +51,8 @@ func TestNothingIsDoneForATokenAfterItsEnd(t *testing.T) {
 			"an order":     offerAs(c, "ward", "after"),
 			"an act":       mergeTokens(c, "ward", &wire.Token{Name: "heir", Sha256: []byte{2}}),
 			"a resolution": c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{By: "ward"}}}).Refusal,
+			"evidence":     c.Commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{By: "ward"}}}).Refusal,
+			"a closure":    c.Commit(&wire.Command{Kind: &wire.Command_Closure{Closure: &wire.Closure{By: "ward"}}}).Refusal,
 			"a move":       c.Commit(&wire.Command{Kind: &wire.Command_Move{Move: &wire.MoveStep{By: "ward"}}}).Refusal,
 		} {
 			if refusal != engine.Barred {

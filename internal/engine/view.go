@@ -1,6 +1,10 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"unidose/internal/wire"
+)
 
 // A View is the stored state as it was at one moment. It shares nothing that the
 // engine will change, so a scan can read it on another goroutine while the engine
@@ -11,16 +15,18 @@ type View struct {
 	open []Write
 
 	lastSlot, expiredSlot, acts uint64
+	trail                       *wire.TrailState
 }
 
 // View is cheap, and reads nothing. The disk must be the engine's own, frozen at
 // this moment.
 func (e *Engine) View(disk Disk) *View {
 	layers := e.table.layers
-	open := len(layers) - 1
+	open, trail := len(layers)-1, e.state.Trail
 	return &View{
 		table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
 		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts,
+		trail: &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks, RecordMarks: trail.RecordMarks},
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"unidose/internal/desk"
 	"unidose/internal/httpdoor"
 	"unidose/internal/intake"
+	"unidose/internal/trail"
 )
 
 // Path is the root of this door. A hospital's FHIR base is Path and its id.
@@ -33,8 +34,9 @@ type door struct {
 
 // New returns the handler of every path under Path.
 func New(node httpdoor.Node, keeper *access.Keeper) http.Handler {
-	d := &door{node: node, desk: desk.Desk{Replica: node}, tokens: httpdoor.Guard{Keeper: keeper}, settings: node.Deployment().FHIR}
+	d := &door{node: node, desk: desk.Desk{Replica: node}, settings: node.Deployment().FHIR}
 	d.vocabularies, _ = intake.Compile(node.Deployment().Vocabularies) // Loading the configuration has checked them.
+	d.tokens = httpdoor.Guard{Door: trail.FHIR, Keeper: keeper, Desk: d.desk}
 	mux := http.NewServeMux()
 	// Clients read these to learn how to log in, so they need no token.
 	mux.HandleFunc("GET /fhir/metadata", serveCapabilities)

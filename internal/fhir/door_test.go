@@ -12,6 +12,7 @@ import (
 	"unidose/internal/config"
 	"unidose/internal/engine"
 	"unidose/internal/replica"
+	"unidose/internal/trail"
 )
 
 // A refuser gives every request the same answer, and knows of a cell b.
@@ -20,6 +21,8 @@ type refuser replica.Answer
 func (r refuser) Do(context.Context, *replica.Request, time.Duration) replica.Answer {
 	return replica.Answer(r)
 }
+
+func (refuser) Trail() *trail.Recorder { return nil }
 
 func (refuser) Deployment() *config.Deployment {
 	return &config.Deployment{Cells: []config.Cell{{Name: "b", Replicas: []config.Replica{{API: "b1:7501"}}}}}

@@ -49,6 +49,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 // Desk is what the door needs of desk.Desk.
 type Desk interface {
 	Place(ctx context.Context, grant access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
+	NoteRefusal(err error, grant access.Grant, what, hospital, patient, orderID string)
 }
 
 // Door is safe for concurrent use.

@@ -12,6 +12,7 @@ import (
 	"unidose/internal/er7"
 	"unidose/internal/intake"
 	"unidose/internal/pharmacy"
+	"unidose/internal/trail"
 )
 
 const (
@@ -52,6 +53,7 @@ func (d *Door) open(socket net.Conn, frame []byte, tooLong bool) *exchange {
 	x := &exchange{desk: d.desk, header: message.Header()}
 	grant, denial := d.authenticate(socket, x.header)
 	x.grant, x.known = grant, denial == nil
+	x.grant.Door, x.grant.Address = trail.HL7, addressOf(socket)
 	switch {
 	case tooLong:
 		x.refusal = errTooLong
@@ -61,6 +63,16 @@ func (d *Door) open(socket net.Conn, frame []byte, tooLong bool) *exchange {
 		x.refusal = explainError(denial)
 	default:
 		x.orders, x.refusal = d.sites.of(x.header).read(message, x.grant)
+	}
+	if !x.known {
+		var about pharmacy.Order
+		if err == nil && !tooLong {
+			about = d.firstOrder(message)
+		}
+		x.noteRefusal(denial, about)
+	}
+	for _, o := range x.orders {
+		x.noteRefusal(desk.Allow(x.grant, access.Ordering, o.Hospital), o.Order)
 	}
 	return x
 }
@@ -151,6 +163,7 @@ func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
 	case errors.Is(err, access.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
 		// The token ended while the order ran. A refusal would say that nothing was placed.
 	default:
+		x.noteRefusal(err, o.Order)
 		o.problem = explainRefusal(err, o.period)
 	}
 }

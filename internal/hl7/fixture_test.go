@@ -133,3 +133,5 @@ func summary(t *testing.T, ack []byte) string {
 	}
 	return text
 }
+
+func (*fakeDesk) NoteRefusal(error, access.Grant, string, string, string, string) {}

@@ -3,9 +3,11 @@ package hl7
 import (
 	"crypto/tls"
 	"net"
+	"slices"
 
 	"unidose/internal/access"
 	"unidose/internal/er7"
+	"unidose/internal/pharmacy"
 )
 
 // authenticate goes by the token in MSH-8 or, if that is empty, by the connection's
@@ -19,4 +21,27 @@ func (d *Door) authenticate(socket net.Conn, header er7.Segment) (access.Grant, 
 		}
 	}
 	return d.keeper.Check(token)
+}
+
+func addressOf(socket net.Conn) string {
+	if socket == nil {
+		return ""
+	}
+	return socket.RemoteAddr().String()
+}
+
+// firstOrder reads a stranger's message only to tell the trail which patient it was about.
+func (d *Door) firstOrder(message er7.Message) pharmacy.Order {
+	var o order
+	if head, groups := split(message); len(groups) > 0 {
+		d.sites.of(message.Header()).readOrder(&o, slices.Concat(head, groups[0]))
+	}
+	return o.Order
+}
+
+// noteRefusal puts an order in the trail if err refuses the sender's token.
+func (x *exchange) noteRefusal(err error, o pharmacy.Order) {
+	if err != nil {
+		x.desk.NoteRefusal(err, x.grant, "order", o.Hospital, o.Patient, o.OrderID)
+	}
 }

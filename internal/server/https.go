@@ -46,7 +46,8 @@ func routes(deployment *config.Deployment, cell *config.Cell, member config.Repl
 	jsonDoor := node.tracer.Continuing(api.New(cell.Name, member, node, keeper))
 	fhirDoor := node.tracer.Continuing(fhir.New(node, keeper))
 	watch := vitals.WatchReplica(node, cell, deployment.Systems)
-	monitor, monitored := metrics.ForReplica(cell.Name, member.Name, member.Zone, watch, node.answers, metrics.ForKeys(node.Identity())), metrics.Paths()
+	monitor, monitored := metrics.ForReplica(cell.Name, member.Name, member.Zone, watch, node.answers, metrics.ForKeys(node.Identity()),
+		metrics.ForAuthentication(node.trail.FailedAuthentications)), metrics.Paths()
 	page := console.New(desk.Desk{Replica: node}, watch, keeper)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {

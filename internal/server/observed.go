@@ -10,6 +10,7 @@ import (
 	"unidose/internal/replica"
 	"unidose/internal/replicad"
 	"unidose/internal/tracing"
+	"unidose/internal/trail"
 )
 
 // observedNode is the replica as every front door gets it, so that none can forget
@@ -18,7 +19,10 @@ type observedNode struct {
 	*replicad.Node
 	answers *metrics.Answers
 	tracer  *tracing.Tracer
+	trail   *trail.Recorder
 }
+
+func (n observedNode) Trail() *trail.Recorder { return n.trail }
 
 func (n observedNode) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
 	started := time.Now()

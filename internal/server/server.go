@@ -17,6 +17,7 @@ import (
 	"unidose/internal/metrics"
 	"unidose/internal/replicad"
 	"unidose/internal/tracing"
+	"unidose/internal/trail"
 )
 
 // maxDrain is how long a replica that is told to stop waits for its orders.
@@ -49,7 +50,10 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	}
 	keeper.Follow(started)
 	go keeper.Watch(ctx)
-	node := observedNode{started, metrics.NewAnswers(), tracer}
+	node := observedNode{started, metrics.NewAnswers(), tracer, trail.NewRecorder(name, started)}
+	recording, stopRecording := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRecording()
+	go node.trail.Run(recording)
 	stopMLLP, err := serveMLLP(member.MLLP, deployment, desk.Desk{Replica: node}, keeper, identity.Serving())
 	if err != nil {
 		return errors.Join(err, node.Close())
@@ -72,6 +76,9 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	case err = <-served:
 	case <-node.Failed():
 	case <-ctx.Done():
+		flushing, cancel := context.WithTimeout(recording, time.Second)
+		defer cancel()
+		node.trail.Flush(flushing) // A replica that is leaving takes no more requests.
 		node.Leave()
 		draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxDrain)
 		defer cancel()

@@ -396,6 +396,7 @@ type Command struct {
 	//	*Command_Resolve
 	//	*Command_Act
 	//	*Command_Move
+	//	*Command_Events
 	//	*Command_Testimony
 	//	*Command_Evidence
 	//	*Command_Closure
@@ -522,6 +523,15 @@ func (x *Command) GetMove() *MoveStep {
 	return nil
 }
 
+func (x *Command) GetEvents() *Events {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Events); ok {
+			return x.Events
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTestimony() *Testimony {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Testimony); ok {
@@ -589,6 +599,10 @@ type Command_Move struct {
 	Move *MoveStep `protobuf:"bytes,12,opt,name=move,proto3,oneof"`
 }
 
+type Command_Events struct {
+	Events *Events `protobuf:"bytes,90,opt,name=events,proto3,oneof"`
+}
+
 type Command_Testimony struct {
 	Testimony *Testimony `protobuf:"bytes,50,opt,name=testimony,proto3,oneof"`
 }
@@ -618,6 +632,8 @@ func (*Command_Resolve) isCommand_Kind() {}
 func (*Command_Act) isCommand_Kind() {}
 
 func (*Command_Move) isCommand_Kind() {}
+
+func (*Command_Events) isCommand_Kind() {}
 
 func (*Command_Testimony) isCommand_Kind() {}
 
@@ -1320,7 +1336,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\rwitness.proto\"\x9f\x03\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x9f\x03\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -1352,7 +1368,7 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xc0\x04\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xeb\x04\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -1364,7 +1380,8 @@ const file_log_proto_rawDesc = "" +
 	"\tforwarded\x18\x05 \x01(\v2\x12.unidose.ForwardedH\x00R\tforwarded\x12,\n" +
 	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12 \n" +
 	"\x03act\x18\a \x01(\v2\f.unidose.ActH\x00R\x03act\x12'\n" +
-	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x122\n" +
+	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12)\n" +
+	"\x06events\x18Z \x01(\v2\x0f.unidose.EventsH\x00R\x06events\x122\n" +
 	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimony\x12/\n" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosureB\x06\n" +
@@ -1453,13 +1470,14 @@ var file_log_proto_goTypes = []any{
 	(*Resolve)(nil),     // 12: unidose.Resolve
 	(*Placement)(nil),   // 13: unidose.Placement
 	(*MoveStep)(nil),    // 14: unidose.MoveStep
-	(*Testimony)(nil),   // 15: unidose.Testimony
-	(*Evidence)(nil),    // 16: unidose.Evidence
-	(*Closure)(nil),     // 17: unidose.Closure
-	(*ConfirmTime)(nil), // 18: unidose.ConfirmTime
-	(*Fence)(nil),       // 19: unidose.Fence
-	(*Revocations)(nil), // 20: unidose.Revocations
-	(*Tokens)(nil),      // 21: unidose.Tokens
+	(*Events)(nil),      // 15: unidose.Events
+	(*Testimony)(nil),   // 16: unidose.Testimony
+	(*Evidence)(nil),    // 17: unidose.Evidence
+	(*Closure)(nil),     // 18: unidose.Closure
+	(*ConfirmTime)(nil), // 19: unidose.ConfirmTime
+	(*Fence)(nil),       // 20: unidose.Fence
+	(*Revocations)(nil), // 21: unidose.Revocations
+	(*Tokens)(nil),      // 22: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	2,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -1476,20 +1494,21 @@ var file_log_proto_depIdxs = []int32{
 	12, // 11: unidose.Command.resolve:type_name -> unidose.Resolve
 	5,  // 12: unidose.Command.act:type_name -> unidose.Act
 	14, // 13: unidose.Command.move:type_name -> unidose.MoveStep
-	15, // 14: unidose.Command.testimony:type_name -> unidose.Testimony
-	16, // 15: unidose.Command.evidence:type_name -> unidose.Evidence
-	17, // 16: unidose.Command.closure:type_name -> unidose.Closure
-	2,  // 17: unidose.Act.change_settings:type_name -> unidose.Settings
-	18, // 18: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	19, // 19: unidose.Act.unfence:type_name -> unidose.Fence
-	20, // 20: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	21, // 21: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	7,  // 22: unidose.Resolve.reply:type_name -> unidose.Reply
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 14: unidose.Command.events:type_name -> unidose.Events
+	16, // 15: unidose.Command.testimony:type_name -> unidose.Testimony
+	17, // 16: unidose.Command.evidence:type_name -> unidose.Evidence
+	18, // 17: unidose.Command.closure:type_name -> unidose.Closure
+	2,  // 18: unidose.Act.change_settings:type_name -> unidose.Settings
+	19, // 19: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	20, // 20: unidose.Act.unfence:type_name -> unidose.Fence
+	21, // 21: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	22, // 22: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	7,  // 23: unidose.Resolve.reply:type_name -> unidose.Reply
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1502,6 +1521,7 @@ func file_log_proto_init() {
 	file_clock_proto_init()
 	file_placement_proto_init()
 	file_tokens_proto_init()
+	file_trail_proto_init()
 	file_witness_proto_init()
 	file_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Command_Admit)(nil),
@@ -1513,6 +1533,7 @@ func file_log_proto_init() {
 		(*Command_Resolve)(nil),
 		(*Command_Act)(nil),
 		(*Command_Move)(nil),
+		(*Command_Events)(nil),
 		(*Command_Testimony)(nil),
 		(*Command_Evidence)(nil),
 		(*Command_Closure)(nil),

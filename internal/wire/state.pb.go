@@ -196,7 +196,8 @@ type EngineState struct {
 	// The groups that have been part of a move, in order of name.
 	Groups []*Group `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The number of acts that have taken effect.
-	Acts uint64 `protobuf:"varint,10,opt,name=acts,proto3" json:"acts,omitempty"`
+	Acts  uint64      `protobuf:"varint,10,opt,name=acts,proto3" json:"acts,omitempty"`
+	Trail *TrailState `protobuf:"bytes,90,opt,name=trail,proto3" json:"trail,omitempty"`
 	// Why the cell is halted, oldest reason first.
 	Halts   []string `protobuf:"bytes,11,rep,name=halts,proto3" json:"halts,omitempty"`
 	Lineage *Lineage `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -323,6 +324,13 @@ func (x *EngineState) GetActs() uint64 {
 		return x.Acts
 	}
 	return 0
+}
+
+func (x *EngineState) GetTrail() *TrailState {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
 }
 
 func (x *EngineState) GetHalts() []string {
@@ -1494,7 +1502,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\rwitness.proto\"\xad\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xad\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1503,7 +1511,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\x93\x05\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xbe\x05\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -1517,7 +1525,8 @@ const file_state_proto_rawDesc = "" +
 	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12&\n" +
 	"\x06groups\x18\f \x03(\v2\x0e.unidose.GroupR\x06groups\x12\x12\n" +
 	"\x04acts\x18\n" +
-	" \x01(\x04R\x04acts\x12\x14\n" +
+	" \x01(\x04R\x04acts\x12)\n" +
+	"\x05trail\x18Z \x01(\v2\x13.unidose.TrailStateR\x05trail\x12\x14\n" +
 	"\x05halts\x18\v \x03(\tR\x05halts\x12*\n" +
 	"\alineage\x182 \x01(\v2\x10.unidose.LineageR\alineage\x12.\n" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
@@ -1670,11 +1679,12 @@ var file_state_proto_goTypes = []any{
 	(*Settings)(nil),       // 14: unidose.Settings
 	(*Timekeeping)(nil),    // 15: unidose.Timekeeping
 	(*Group)(nil),          // 16: unidose.Group
-	(*Lineage)(nil),        // 17: unidose.Lineage
-	(*RollCall)(nil),       // 18: unidose.RollCall
-	(*Fence)(nil),          // 19: unidose.Fence
-	(*Incident)(nil),       // 20: unidose.Incident
-	(*Resolve)(nil),        // 21: unidose.Resolve
+	(*TrailState)(nil),     // 17: unidose.TrailState
+	(*Lineage)(nil),        // 18: unidose.Lineage
+	(*RollCall)(nil),       // 19: unidose.RollCall
+	(*Fence)(nil),          // 20: unidose.Fence
+	(*Incident)(nil),       // 21: unidose.Incident
+	(*Resolve)(nil),        // 22: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
 	14, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
@@ -1682,26 +1692,27 @@ var file_state_proto_depIdxs = []int32{
 	3,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	6,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
 	16, // 4: unidose.EngineState.groups:type_name -> unidose.Group
-	17, // 5: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	18, // 6: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	19, // 7: unidose.EngineState.fence:type_name -> unidose.Fence
-	20, // 8: unidose.EngineState.incidents:type_name -> unidose.Incident
-	5,  // 9: unidose.Epoch.stream:type_name -> unidose.Vote
-	4,  // 10: unidose.Epoch.health:type_name -> unidose.Health
-	8,  // 11: unidose.Task.calls:type_name -> unidose.Call
-	21, // 12: unidose.Task.resolutions:type_name -> unidose.Resolve
-	7,  // 13: unidose.Task.settled:type_name -> unidose.Settled
-	0,  // 14: unidose.Call.stage:type_name -> unidose.Call.Stage
-	9,  // 15: unidose.Call.binding:type_name -> unidose.Binding
-	12, // 16: unidose.LogHead.marker:type_name -> unidose.Marker
-	12, // 17: unidose.LogHead.inherited:type_name -> unidose.Marker
-	10, // 18: unidose.LogFrame.head:type_name -> unidose.LogHead
-	13, // 19: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
+	18, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	19, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	20, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
+	21, // 9: unidose.EngineState.incidents:type_name -> unidose.Incident
+	5,  // 10: unidose.Epoch.stream:type_name -> unidose.Vote
+	4,  // 11: unidose.Epoch.health:type_name -> unidose.Health
+	8,  // 12: unidose.Task.calls:type_name -> unidose.Call
+	22, // 13: unidose.Task.resolutions:type_name -> unidose.Resolve
+	7,  // 14: unidose.Task.settled:type_name -> unidose.Settled
+	0,  // 15: unidose.Call.stage:type_name -> unidose.Call.Stage
+	9,  // 16: unidose.Call.binding:type_name -> unidose.Binding
+	12, // 17: unidose.LogHead.marker:type_name -> unidose.Marker
+	12, // 18: unidose.LogHead.inherited:type_name -> unidose.Marker
+	10, // 19: unidose.LogFrame.head:type_name -> unidose.LogHead
+	13, // 20: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1713,6 +1724,7 @@ func file_state_proto_init() {
 	file_incident_proto_init()
 	file_log_proto_init()
 	file_placement_proto_init()
+	file_trail_proto_init()
 	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
