@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"unidose/internal/config"
+	"unidose/internal/layout"
 	"unidose/internal/proving/audit"
 	"unidose/internal/proving/cluster"
 	"unidose/internal/proving/cluster/clustertest"
@@ -38,7 +39,11 @@ func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
 	binary := takeTurn(t)
 	d := clustertest.Deploy(t, append([]func(*config.Deployment){slackTiming}, edits...)...)
-	c := &cell{Cluster: cluster.New(d, cluster.Options{Binary: binary}), t: t, deployment: d}
+	c := &cell{t: t, deployment: d}
+	c.Cluster = cluster.New(d, cluster.Options{Binary: binary, DirOf: c.folderOf})
+	_, err := layout.WriteBundles(d)
+	must(t, err)
+	c.deliver(c.hosted()...)
 	c.caller = c.newCaller(http2)
 	t.Cleanup(c.shutDown)
 	must(t, c.StartAll())
