@@ -102,6 +102,31 @@ groups:
           summary: "One order in a hundred waits over 2.5 s in cell {{ $labels.cell }}"
           runbook: slow-refused-or-failing-orders
 
+      # A certificate lasts 45 days and is renewed daily, so this is a week of failed renewals.
+      - alert: UnidoseCertificateNotRenewed
+        expr: unidose_certificate_expiry_timestamp_seconds{of="node"} - time() < 38 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} has not been renewed for a week"
+          runbook: renewing-certificates
+
+      - alert: UnidoseCertificateExpiring
+        expr: unidose_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.of }} certificate that {{ $labels.node }} uses expires within three weeks"
+          runbook: renewing-certificates
+
+      - alert: UnidoseAuthorityExpiring
+        expr: min(unidose_certificate_expiry_timestamp_seconds{of="authority"}) - time() < 180 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate authority expires within 180 days"
+          runbook: replacing-the-authority
+
       - alert: UnidoseLeaderFlapping
         expr: max by (cell) (changes(unidose_replica_term[15m])) > 6
         labels: {severity: ticket}

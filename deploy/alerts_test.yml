@@ -34,6 +34,33 @@ tests:
           - exp_labels: {cell: b, severity: page}
             exp_annotations: {summary: No replica of cell b is taking orders, runbook: a-lost-majority}
 
+  # The test's clock starts at zero, so each value is the seconds that are left.
+  - name: a certificate opens a ticket when its renewals stop, and pages well before it expires
+    interval: 1m
+    input_series:
+      - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a1", of="node"}', values: 3801600x120} # 44 days
+      - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a2", of="node"}', values: 3196800x120} # 37 days
+      - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a3", of="node"}', values: 1728000x120} # 20 days
+      - {series: 'unidose_certificate_expiry_timestamp_seconds{node="a1", of="authority"}', values: 8640000x120} # 100 days
+    alert_rule_test:
+      - alertname: UnidoseCertificateNotRenewed
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {node: a2, of: node, severity: ticket}
+            exp_annotations: {summary: The certificate of a2 has not been renewed for a week, runbook: renewing-certificates}
+          - exp_labels: {node: a3, of: node, severity: ticket}
+            exp_annotations: {summary: The certificate of a3 has not been renewed for a week, runbook: renewing-certificates}
+      - alertname: UnidoseCertificateExpiring
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {node: a3, of: node, severity: page}
+            exp_annotations: {summary: The node certificate that a3 uses expires within three weeks, runbook: renewing-certificates}
+      - alertname: UnidoseAuthorityExpiring
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: The certificate authority expires within 180 days, runbook: replacing-the-authority}
+
   - name: a system pages when it is closed or silent
     interval: 15s
     input_series:

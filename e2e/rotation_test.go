@@ -83,6 +83,9 @@ func TestCertificatesRotateUnderLoadWithNoRestart(t *testing.T) {
 		traffic.awaitAcknowledged()
 	}
 
+	c.awaitProbe("a1", "/metrics", http.StatusOK, `unidose_certificate_expiry_timestamp_seconds{cell="a",node="a1",of="node"`)
+	c.awaitProbe("shim-cabinet", "/metrics", http.StatusOK, `unidose_certificate_expiry_timestamp_seconds{node="shim-cabinet",of="node"`)
+
 	// A shim shows its certificate only when it dials, so give it cause to.
 	follower := c.byRank()[1]
 	c.kill(follower)

@@ -273,3 +273,10 @@ fields that it wanted and ignored the rest. Each door is now an allow-list, as [
 | `7^ORSYS` after `7^EPIC`, a second FHIR system, and a next dose under one ORC-2 each got a success and no dose. | The namespace, the other order numbers and the period are kept and compared. | `TestASecondHL7OrFHIRDoseUnderOneIDIsRefusedAsTaken` |
 | A JSON order with `"unit": "mg"` was dispensed. | An unknown member is refused. | `TestWhateverIsNotAFieldOfAnOrderIsRefusedByName` |
 | HAPI could not parse our AE for 2.7 and later. | MSA-3, which 2.7 withdrew, is left empty. | `TestHAPIParsesEveryKindOfHL7ACKInEveryVersion` |
+## An old key was good for ten years
+
+Found in a review of 8cd06f5. With a key that `unidose keys` had replaced, a stranger posed as the cabinet's shim and reported a live
+call as void, so the real shim released the dose again. With an old replica key, a stranger forged a formulary reply and released
+1,000 units. Nothing could end a key. Now the authority [revokes](keys.md) it through the log, and it expires in 45 days. With the check
+for revocation taken out, `ARevokedShimKeyCannotReportOnALiveCall` shows the second release, and
+`ARevokedReplicaKeyIsCutOffAndCannotForgeAReply` the 1,000 units.

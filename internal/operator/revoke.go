@@ -84,7 +84,8 @@ func Revoke(ctx context.Context, deployment *config.Deployment, token string, as
 }
 
 // checkSurvival complains if a cell that the revocations concern would be left without a
-// majority, or such a system without a shim. A node that does not answer counts as lost.
+// majority, or such a system without a shim. A node that does not answer, or is still
+// recovering, counts as lost.
 func checkSurvival(deployment *config.Deployment, held holdings, revocations []*wire.Revocation) error {
 	below := map[string]uint64{}
 	for _, r := range revocations {
@@ -93,9 +94,11 @@ func checkSurvival(deployment *config.Deployment, held holdings, revocations []*
 	var problems []error
 	need := func(group string, names []string, needed int) {
 		concerned := slices.ContainsFunc(names, func(name string) bool { return below[name] > 0 })
-		left := slices.DeleteFunc(names, func(name string) bool { return held[name] == nil || held[name].Generation < below[name] })
+		left := slices.DeleteFunc(names, func(name string) bool {
+			return held[name] == nil || held[name].Recovering || held[name].Generation < below[name]
+		})
 		if concerned && len(left) < needed {
-			problems = append(problems, fmt.Errorf("%s would be left with %d running nodes %v, and needs %d", group, len(left), left, needed))
+			problems = append(problems, fmt.Errorf("%s would be left with %d working nodes %v, and needs %d", group, len(left), left, needed))
 		}
 	}
 	for _, cell := range deployment.Cells {

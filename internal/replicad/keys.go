@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"unidose/internal/keys"
+	"unidose/internal/replica"
 	"unidose/internal/wire"
 )
 
@@ -37,6 +38,7 @@ func (n *Node) Identity() *keys.Identity { return n.identity }
 func (n *Node) Holdings() *wire.Holdings {
 	holdings := &wire.Holdings{List: []*wire.Holding{n.identity.View().Holding()}}
 	n.loop.Call(func() {
+		holdings.List[0].Recovering = n.core.Status().Role == replica.Recovering
 		for _, system := range n.deployment.Systems {
 			for _, shim := range system.Shims {
 				if holding := n.links.Holding(shim.Name); holding != nil {

@@ -141,11 +141,13 @@ func (x *Revocations) GetList() []*Revocation {
 // Holding is what a node says of its own files: the key that its next connection
 // will use, and the authorities that it trusts.
 type Holding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Authority     string                 `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
-	Trusts        []string               `protobuf:"bytes,4,rep,name=trusts,proto3" json:"trusts,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Authority  string                 `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
+	Trusts     []string               `protobuf:"bytes,4,rep,name=trusts,proto3" json:"trusts,omitempty"`
+	// The node is a replica that does not yet count toward a majority.
+	Recovering    bool `protobuf:"varint,5,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *Holding) GetTrusts() []string {
 		return x.Trusts
 	}
 	return nil
+}
+
+func (x *Holding) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
 }
 
 type Holdings struct {
@@ -319,14 +328,17 @@ const file_keys_proto_rawDesc = "" +
 	"\x05below\x18\x03 \x01(\x04R\x05below\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\"6\n" +
 	"\vRevocations\x12'\n" +
-	"\x04list\x18\x01 \x03(\v2\x13.unidose.RevocationR\x04list\"s\n" +
+	"\x04list\x18\x01 \x03(\v2\x13.unidose.RevocationR\x04list\"\x93\x01\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1c\n" +
 	"\tauthority\x18\x03 \x01(\tR\tauthority\x12\x16\n" +
-	"\x06trusts\x18\x04 \x03(\tR\x06trusts\"0\n" +
+	"\x06trusts\x18\x04 \x03(\tR\x06trusts\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x05 \x01(\bR\n" +
+	"recovering\"0\n" +
 	"\bHoldings\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.HoldingR\x04list\"l\n" +
 	"\aKeyNews\x12*\n" +
