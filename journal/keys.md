@@ -50,7 +50,14 @@ Expiry cuts no open connection, and renewal does not reconnect. Either would let
 Revoking every node's earlier key, or dropping an authority, cuts every connection, and the nodes redial. One run each, on one busy
 machine at 1,000 orders/s, with 30 s of orders. The slowest order of a calm second waited about 580 ms.
 
-MEASURED
+| Outside systems | Slowest order around `keys --revoke`, ms | Around `authority drop`, ms | Failed or in doubt |
+| --- | --- | --- | --- |
+| With `settle` and `ordered` | 590 | 783 | 0 of 29,580 |
+| With neither | 804 | 797 | 0 of 30,046 |
+
+At first `keys --revoke` stalled the cell for up to 3.5 s. When both ends of a connection knew of the revocation, neither would write, so
+neither had cause to read, and the connection lay there until its idle limit. A refused write now ends it
+(`ALinkToARevokedKeyEndsWithoutWaitingToGoIdle`).
 
 The guard on `revoke` first counted every replica that answered. In a run where two had failed to start, it passed a cell whose other three
 were all still recovering. It now counts only those that count toward a majority.

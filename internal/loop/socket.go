@@ -66,7 +66,7 @@ func (s *Socket) note(events int16, now time.Time) bool {
 	if events&^unix.POLLOUT != 0 {
 		s.heardAt, s.allowance = now, maxTurnBytes
 	} else if now.Sub(s.heardAt) > s.idle {
-		s.fail(os.ErrDeadlineExceeded)
+		s.Fail(os.ErrDeadlineExceeded)
 	}
 	return events != 0 || s.err != nil
 }
@@ -102,7 +102,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 	case err == nil:
 		err = io.EOF
 	}
-	s.fail(err)
+	s.Fail(err)
 	return 0, err
 }
 
@@ -115,7 +115,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 		}
 	}
 	if s.unsent.Len()+len(rest) > maxUnsentBytes {
-		s.fail(errOverflow)
+		s.Fail(errOverflow)
 	}
 	if s.err != nil {
 		return 0, s.err
@@ -130,14 +130,15 @@ func (s *Socket) send(p []byte) (sent int) {
 	}
 	n, err := unix.Write(s.fd, p)
 	if err != nil && !passing(err) {
-		s.fail(err)
+		s.Fail(err)
 	}
 	return max(n, 0)
 }
 
 func passing(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
 
-func (s *Socket) fail(err error) {
+// Fail gives the socket an error, with which the loop calls read in its next turn.
+func (s *Socket) Fail(err error) {
 	if s.err == nil {
 		s.err = err
 	}
@@ -145,6 +146,6 @@ func (s *Socket) fail(err error) {
 
 // Close drops what is unsent, and may be called more than once.
 func (s *Socket) Close() {
-	s.fail(net.ErrClosed)
+	s.Fail(net.ErrClosed)
 	s.closed = true
 }

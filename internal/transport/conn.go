@@ -88,7 +88,9 @@ func (c *Conn) sendFrames(frames []byte) {
 	if len(frames) <= maxKeptBytes {
 		c.sending = frames
 	}
-	if _, err := c.Write(frames); err != nil {
+	if _, err := c.Write(frames); err != nil && c.socket.adopted != nil {
+		c.socket.adopted.Fail(err)
+	} else if err != nil {
 		c.Close()
 	}
 }

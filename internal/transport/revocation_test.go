@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"unidose/internal/keys"
+	"unidose/internal/loop"
 	"unidose/internal/transport"
 	"unidose/internal/wire"
 )
@@ -42,10 +43,7 @@ func TestASnapshotStopsHalfWayWhenItsKeyIsRevoked(t *testing.T) {
 	_, err = io.ReadFull(to, make([]byte, 5))
 	must(t, err)
 
-	must(t, authority.Issue("a2"))
-	revocations, err := authority.RevokeEarlier("a2")
-	must(t, err)
-	must(t, a1.Learn(revocations))
+	revokeA2(t, authority, a1)
 
 	if n, err := to.Read(make([]byte, 5)); n > 0 || err == nil {
 		t.Error("it went on reading from a revoked key")
@@ -67,4 +65,34 @@ func TestAForgedRevocationEndsOnlyItsSendersConnection(t *testing.T) {
 	if err := to.Receive(&wire.Vote{}); err == nil || len(a1.View().News().Revocations) > 0 {
 		t.Errorf("the forgery was taken in: %v", err)
 	}
+}
+
+// If both ends know of the revocation, neither writes, so neither has cause to read.
+func TestALinkToARevokedKeyEndsWithoutWaitingToGoIdle(t *testing.T) {
+	_, to, a1, authority := accepted(t, transport.Messages)
+	on, links := loop.New(func() {}, func() (bool, error) { return false, nil }), transport.Links{}
+	go on.Run(t.Context())
+	go transport.Attend(on, links, to, func(*wire.Vote) {}, func() {})
+	linked := func() (is bool) {
+		on.Call(func() { is = links["a2"] != nil })
+		return is
+	}
+	for !linked() {
+	}
+
+	revokeA2(t, authority, a1)
+	on.Call(func() { links.Send("a2", &wire.Vote{}) })
+
+	for turn := 0; linked(); turn++ {
+		if turn == 100 {
+			t.Fatal("the link has outlived its key")
+		}
+	}
+}
+
+func revokeA2(t *testing.T, authority *keys.Authority, at *keys.Identity) {
+	must(t, authority.Issue("a2"))
+	revocations, err := authority.RevokeEarlier("a2")
+	must(t, err)
+	must(t, at.Learn(revocations))
 }
