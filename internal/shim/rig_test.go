@@ -21,6 +21,9 @@ type rig struct {
 	now time.Duration
 	// epoch is the cell's latest.
 	epoch *wire.OpenEpoch
+	// lineage is how far the cell's log has got.
+	lineage wire.Lineage
+	fenced  bool
 
 	// What the shim has done so far.
 	connection uint64
@@ -28,6 +31,7 @@ type rig struct {
 	dissent    []shim.Dissent
 	sent       []shim.ToReplica
 	journal    []*wire.Journal_Cell
+	memory     []*wire.Testimony
 }
 
 // newRig returns a shim that has connected, and whose epoch the cell has opened.
@@ -54,6 +58,9 @@ func (r *rig) flush() {
 	r.forwarded = append(r.forwarded, effects.Forward...)
 	r.dissent = append(r.dissent, effects.Dissent...)
 	r.sent = append(r.sent, effects.Replicas...)
+	if effects.Memory != nil {
+		r.memory = effects.Memory
+	}
 	if effects.Journal != nil {
 		r.journal = effects.Journal
 	}
@@ -62,7 +69,8 @@ func (r *rig) flush() {
 // news is what every replica says. Replica 1 leads.
 func (r *rig) news(id uint64) *wire.ToShim {
 	return &wire.ToShim{
-		Leading: id == 1, Term: 1,
+		Leading: id == 1, Term: 1, Fresh: true, Fenced: r.fenced,
+		Stretch: r.lineage.Stretch, Index: r.lineage.Index, Parent: r.lineage.Parent, ParentEnd: r.lineage.ParentEnd,
 		Epoch: r.epoch.GetNumber(), Owner: r.epoch.GetOwner(), Shim: r.epoch.GetShim(), Open: r.epoch != nil,
 	}
 }

@@ -16,6 +16,8 @@ import (
 // either fences itself or thereby proves that it has lost nothing.
 type witness struct {
 	seen place
+	// told has the highest index that each replica has reported.
+	told [cellSize + 1]uint64
 	// saved is what the disk was last given.
 	saved place
 	// epoch is the highest number that an earlier life knew an epoch to have had.
@@ -45,6 +47,9 @@ func (s *Shim) Remember(memory []*wire.Testimony) {
 			w, point := &s.cells[i].witness, saved.Point
 			w.seen = place{stretch: point.Stretch, index: point.Index, position: point.Position, atMS: point.AtMs}
 			w.saved, w.epoch = w.seen, saved.Epoch
+			for id := range w.told {
+				w.told[id] = point.Index
+			}
 		}
 	}
 }
@@ -73,7 +78,12 @@ func (c *cell) check(id uint64, message *wire.ToShim) (recognized bool) {
 	}
 	summoned := message.RollCall != 0 && !slices.Contains(w.summons[:], message.RollCall)
 	w.summons[id] = message.RollCall
-	recognized = w.recognizes(placeOf(message))
+	// A replica that has gone backwards is usually replaying its log. But if five virtual
+	// machines were restored with their memory, it would be the only sign: they would go
+	// on in the same stretch, with no election.
+	if recognized = message.Index >= w.told[id] && w.recognizes(placeOf(message)); recognized {
+		w.told[id] = message.Index
+	}
 	// A replica that is cut off may stay far behind for hours, and says nothing of its cell.
 	if summoned || !recognized && message.Fresh && w.pending == nil && c.shim.now >= w.testifyAt {
 		w.pending, c.announce = c.testimony(), true
@@ -93,7 +103,7 @@ func (c *cell) takeVerdict(message *wire.ToShim) {
 	case message.Fenced:
 		w.testifyAt = s.now + s.Silence
 	case point.Stretch == w.seen.stretch && point.Index == w.seen.index:
-		w.seen = placeOf(message)
+		w.seen, w.told = placeOf(message), [cellSize + 1]uint64{}
 		c.outbox.term = min(c.outbox.term, message.Term) // A lost history may have had later terms.
 	}
 }
