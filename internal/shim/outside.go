@@ -36,6 +36,9 @@ type connection struct {
 	// unheard calls have been sent since the last reply, the first at unheardSince.
 	unheard      int
 	unheardSince time.Duration
+	// askedTwice counts the calls that may rightly get a second answer, because they
+	// were settled here while still unanswered.
+	askedTwice int
 }
 
 type sentCall struct {
@@ -101,6 +104,9 @@ func (s *Shim) hangUp(conn *connection) {
 func (s *Shim) send(c *cell, vote *wire.Vote) {
 	settling := len(vote.Request) == 0
 	conn := s.outside.current
+	if settling && conn.unanswered[vote.Call].cell != nil {
+		conn.askedTwice++
+	}
 	conn.unanswered[vote.Call] = sentCall{cell: c, sentAt: s.now, settling: settling}
 	if conn.unheard++; conn.unheard == 1 {
 		conn.unheardSince = s.now
@@ -109,11 +115,15 @@ func (s *Shim) send(c *cell, vote *wire.Vote) {
 }
 
 // FromOutside takes a reply, or with no body the word that a call is void. It reports
-// whether that was awaited. Of two answers to one question, the first stands.
-func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (awaited bool) {
+// whether that was to be expected. Of two answers to one question, the first stands.
+func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	conn, call, asked := s.outside.find(number, reply.Call)
+	if !asked && conn != nil && conn.askedTwice > 0 {
+		conn.askedTwice--
+		return true
+	}
 	if !asked {
-		return false
+		return conn == nil
 	}
 	if len(reply.Body) == 0 && !call.settling {
 		s.BadReply(number, &wire.BadReply{Call: reply.Call}) // Only settle can void a call.
@@ -129,7 +139,7 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (awaited bool) {
 // no call. It shows that the connection works. A good reply may still follow.
 func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 	conn, call, asked := s.outside.find(number, bad.Call)
-	if conn != nil && !bad.Endless {
+	if conn != nil {
 		conn.unheard = 0
 	}
 	if asked && !call.repliedBadly {

@@ -34,8 +34,7 @@ func (n *node) receive(number uint64, connection connector.Connection) error {
 
 func (n *node) takeReply(number uint64, reply *wire.Reply) {
 	n.loop.Do(func() {
-		// A system that can settle may rightly answer a call twice.
-		if awaited := n.core.FromOutside(number, reply); !awaited && (!n.system.Settle || len(reply.Body) == 0) {
+		if !n.core.FromOutside(number, reply) {
 			n.complaints.add(errUnasked, reply.Call)
 		}
 	})

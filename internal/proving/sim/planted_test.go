@@ -135,7 +135,7 @@ var plantedBugs = []plantedBug{
 	{"a new epoch forgets the probation", "engine/epoch.go",
 		"Health: system.Health", "Health: &wire.Health{}"},
 	{"a bad reply ends its connection", "shim/outside.go",
-		"if conn != nil && !bad.Endless {", "if s.Disconnected(number); conn != nil {"},
+		"if asked && !call.repliedBadly {", "if s.Disconnected(number); asked {"},
 	{"a bad reply is taken for a void", "engine/reply.go",
 		"call.takeBadReply(&wire.BadReply{Performed: true})", "call.void()"},
 	{"a bad reply is asked for again and again", "engine/doubt.go",

@@ -1,0 +1,135 @@
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"unidose/client"
+	"unidose/internal/config"
+	"unidose/internal/proving/history"
+)
+
+// padReplies makes the reply to one order's call 66,000 bytes longer, and still valid.
+func padReplies(text []byte, orderID string) (padded []byte) {
+	for line := range bytes.Lines(text) {
+		if bytes.Contains(line, []byte(":"+orderID+":")) {
+			line = bytes.Replace(line, []byte(`"reply":{`), []byte(`"reply":{"note":"`+strings.Repeat("x", 66_000)+`",`), 1)
+		}
+		padded = append(padded, line...)
+	}
+	return padded
+}
+
+// startPadder stands between a shim and its system, and pads one order's replies.
+func startPadder(t *testing.T, system, orderID string) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	relay := func(shim net.Conn) {
+		defer shim.Close()
+		outside, err := net.Dial("tcp", system)
+		if err != nil {
+			return
+		}
+		go func() { _, _ = io.Copy(outside, shim); outside.Close() }()
+		for lines := bufio.NewReader(outside); err == nil; {
+			var line []byte
+			if line, err = lines.ReadBytes('\n'); err == nil {
+				_, err = shim.Write(padReplies(line, orderID))
+			}
+		}
+	}
+	go func() {
+		for shim, err := listener.Accept(); err == nil; shim, err = listener.Accept() {
+			go relay(shim)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAReplyOf66000BytesHoldsUpOnlyItsOwnOrder(t *testing.T) {
+	c := startCell(t)
+	cabinet, err := c.deployment.System("cabinet")
+	must(t, err)
+	// The stand-in is listening already, so only its shim takes up the new address.
+	cabinet.Address = startPadder(t, cabinet.Address, "padded")
+	must(t, c.deployment.Save())
+	must(t, c.Stop("shim-cabinet"))
+	c.restart("shim-cabinet")
+
+	traffic := c.play()
+	padded := newOrder("padded", "ann", "d0004", 1)
+	c.placeUntilState("a1", padded, client.InDoubt)
+	if got := c.caller.place("a2", newOrder("same-bin", "bob", "d0004", 1)); got.record().State != client.Dispensed {
+		t.Fatalf("the next order of its bin: %v", got)
+	}
+	traffic.awaitAcknowledged()
+	traffic.finish()
+
+	log, name := c.log("shim-cabinet"), fmt.Sprintf("a:%d:*:*:cabinet:1", c.caller.get("a1", padded).record().Position)
+	if !strings.Contains(log, name) || strings.Contains(log, "padded") || strings.Contains(log, "lost a connection") {
+		t.Errorf("the shim should name the call as %s, and keep its connection:\n%s", name, log)
+	}
+
+	actions, err := os.ReadFile(cabinet.ActionLog())
+	must(t, err)
+	file := filepath.Join(t.TempDir(), "cabinet.jsonl")
+	must(t, os.WriteFile(file, padReplies(actions, "padded"), 0o600))
+	binary, _ := build() // It is built already.
+	if output, err := exec.Command(binary, "reconcile", c.deployment.Dir, "--system", "cabinet", "--log", file).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.caller.place("a1", padded)
+	c.auditAllAcknowledged()
+}
+
+func TestWithASystemHungOneDoseProbesItAndTheRestWait(t *testing.T) {
+	for _, system := range []string{"register", "billing"} {
+		t.Run(system, func(t *testing.T) {
+			c := startCell(t, func(d *config.Deployment) { d.Timing.Call.Duration = 2 * time.Second })
+			var orders [21]history.Request
+			for n := range orders {
+				orders[n] = newOrder(fmt.Sprint("o", n), fmt.Sprint("p", n), "d0003", 1)
+				orders[n].Cabinet = fmt.Sprint("c", n)
+			}
+			first, waiting := orders[0], orders[1:]
+			must(t, c.Pause("standin-"+system))
+			c.placeUntilState("a1", first, client.InDoubt)
+
+			// The shim that comes back knows nothing of the hang.
+			c.kill("shim-" + system)
+			for _, order := range waiting {
+				c.caller.put("a1", order, "Prefer", "wait=0")
+			}
+			c.restart("shim-" + system)
+			eventually(t, func() error {
+				for _, order := range waiting {
+					if c.caller.get("a1", order).record().State == client.InDoubt {
+						return nil
+					}
+				}
+				return errors.New("no probe is in doubt")
+			})
+			free := c.caller.place("a1", newOrder("free", "ann", "d0014", 1))
+			if released := len(c.evidence().Actions["cabinet"]); free.record().State != client.Dispensed || released != 3 {
+				t.Errorf("want the first dose, the probe and the free one; got %d, and the free one is %v", released, free)
+			}
+
+			must(t, c.Resume("standin-"+system))
+			for _, order := range orders {
+				c.caller.place("a1", order)
+			}
+			c.auditAllAcknowledged()
+		})
+	}
+}
