@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+)
+
+var healthyRate = flag.Int("healthy-rate", 1000, "orders a second for TestAHealthyCellHoldsNoDoseBack")
+
+func TestAHealthyCellHoldsNoDoseBack(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		var mostStaked uint32
+		for elapsed := range 1000 {
+			for range *healthyRate / 1000 {
+				name, drug := fmt.Sprint("x", len(s.orders)), plainDrug
+				if len(s.orders)%10 == 0 {
+					drug = controlledDrug
+				}
+				s.place(s.newOrder(len(s.orders)%140, name, name, drug))
+			}
+			s.wait(ms)
+			for _, system := range s.systems {
+				health := s.cell.leader().core.Engine().Epoch(system.name).Health
+				s.expect(!health.Probation, "%s is on probation", system)
+				if elapsed > 400 { // Before that, the first replies are still to come.
+					mostStaked = max(mostStaked, health.Staked)
+				}
+			}
+		}
+		s.t.Logf("at most %d doses were released between two replies of a system", mostStaked)
+		s.expect(mostStaked < 256, "%d doses between two replies is over half of the limit", mostStaked)
+	})
+}
+
+func TestAStandbyShimDoesNotEndAProbationAndTheSystemsReturnDoes(t *testing.T) {
+	setup := defaultSetup()
+	setup.systems[registerIndex].shims = 2
+	play(t, setup, func(s scene) {
+		register := s.system("register")
+		inItsOwnBin := func() *order {
+			name := fmt.Sprint("x", len(s.orders))
+			o := s.newOrder(0, name, name, controlledDrug)
+			s.place(o)
+			return o
+		}
+		register.pause()
+		inItsOwnBin()
+		s.wait(setup.call + time.Second)
+		for range 3 {
+			shim := s.shim(s.cell.leader().core.Engine().Epoch("register").Shim)
+			shim.crash()
+			inItsOwnBin()
+			inItsOwnBin()
+			s.wait(setup.call + time.Second)
+			shim.start()
+			s.wait(time.Second)
+		}
+		released := len(s.system("cabinet").log)
+		s.expect(released == 2, "%d doses were released, and not the first and the probe", released)
+
+		register.crash() // It loses all that it was sent.
+		register.start()
+		for _, o := range s.orders {
+			s.awaitDispensed(o)
+		}
+	})
+}
