@@ -72,6 +72,13 @@ groups:
           summary: "Cell {{ $labels.cell }} cannot reach {{ $labels.system }}, or it has fallen silent"
           runbook: an-outside-system-out-of-reach
 
+      - alert: UnidoseBadReplies
+        expr: increase(unidose_shim_bad_replies_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.system }} gave replies that could not be used; the log of {{ $labels.node }} names the calls"
+          runbook: a-bad-reply
+
       - alert: UnidoseReplicaOutvoted
         expr: increase(unidose_shim_dissents_total[1h]) > 0
         labels: {severity: page}

@@ -8,6 +8,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [ordering](ordering.md) | Lanes against total ordering, round-robin and agree-then-execute |
 | [engine](engine.md) | Rules that read top to bottom and can still be saved |
 | [shim](shim.md) | Never twice, with no record of intent |
+| [probation](probation.md) | Finding that a system hangs, and how many doses leave meanwhile |
+| [bad replies](bad-replies.md) | Replies that are too long or malformed |
 | [trust](trust.md) | Replicas that come back with an old or empty disk |
 | [builds](builds.md) | A changed rule must not rewrite a finished order |
 | [storage](storage.md) | What is written, and when |

@@ -280,3 +280,23 @@ call as void, so the real shim released the dose again. With an old replica key,
 1,000 units. Nothing could end a key. Now the authority [revokes](keys.md) it through the log, and it expires in 45 days. With the check
 for revocation taken out, `ARevokedShimKeyCannotReportOnALiveCall` shows the second release, and
 `ARevokedReplicaKeyIsCutOffAndCannotForgeAReply` the 1,000 units.
+
+## One long reply put 9,340 orders in doubt
+
+A valid reply of 66,000 bytes overflowed the connector's buffer, which ended the connection. Each new epoch's `settle` fetched it
+again. A [bad reply](bad-replies.md) now puts only its own call in doubt, and the connection goes on. The same review found that a
+field given twice was read as its last value, that a negative price was free, and that `{"error": "busy"}` counted as an entry in
+the register. Tests: `AReplyOf66000BytesHoldsUpOnlyItsOwnOrder`, `ABadListingFailsItsOrderAtOnceAndFreesItsBin`,
+`AnErrorFromTheRegisterIsNoEntry`.
+
+## Doses poured out while the register or billing hung
+
+With the register hung, 155 of 201 controlled doses were released with no entry, and with billing hung 8,192 doses went out in one
+second. A system on probation counted as in reach whenever no call was out, and all the waiting orders passed that test before the
+first of them had made its call. A shim that restarted also forgot the probation. The cell now [keeps it](probation.md), and counts
+doses and not calls. Test: `WithASystemHungOneDoseProbesItAndTheRestWait`.
+
+## Patients' data went to other machines in the clear
+
+An outside system had TLS only if somebody asked for it. One that is not on loopback is now refused without TLS, unless its
+configuration says `insecure`. Test: `ASystemThatIsNotOnLoopbackNeedsTLSUnlessItIsCalledInsecure`.

@@ -15,4 +15,6 @@ by argument, and then attacked by the simulator and `chaos`.
   delete for each reply. While the cell is well the journal now costs nothing.
 - **Probation.** A frozen system still accepts connections, so a new epoch would pour a whole window into doubt. After
   a silence the next epoch gets one call at a time until there is a reply, and old connections stay open for late ones.
+  That was not enough, and [the cell now keeps the probation](probation.md).
 - **A reply that lacks a field is treated as lost.** Reading a missing `controlled` as false would be a guess.
+  It is now one kind of [bad reply](bad-replies.md).

@@ -1,0 +1,56 @@
+# Bad replies
+
+**The problem.** One valid reply of 66,000 bytes put 9,340 orders in doubt. The connector treated a long line as a broken
+connection, so every call on it was in doubt, and each new epoch's `settle` fetched the same line again. A malformed reply did
+less harm, but it was dropped as if it had never come: its order held its bin for 30 s, and a quiet cell took it for silence.
+
+**What a bad reply proves.** We sort whatever comes by how much can be known from it without a guess.
+
+| What came | What is known | What the cell does |
+| --- | --- | --- |
+| One call's id and one `reply` object, which is too long or can't be read | The system has done with the call | The call is in doubt, and leaves its lane if it can |
+| Something that names a call, but is not plainly a reply or a void | The system is alive | The call is in doubt, and holds its lane |
+| HTTP's 503, HL7's AE and the like | Nothing: a proxy says that for a dead system | It waits, as for a lost reply |
+| Something that names no call | The connection works | It waits, as for a lost reply |
+
+**Options for a reply that is too long.**
+
+| Option | Verdict |
+| --- | --- |
+| Raise the limit | It only moves the edge, and each reply is stored five times for a week. |
+| Cut it down to the fields that we need, and go on | Nobody would wait, but a record holds each reply *as the system gave it*. We let only `reconcile` do this, because a person runs it, and the result has a `manual:` ref. |
+| **Report it through the log, as a `BadReply`** | Chosen. It is a command of its own, because a `Reply` with no body means void. |
+
+**How near we get to "only its own order".** A call in doubt holds its bin because it might still be performed after a later
+one. A call that has a reply can't be, so it leaves the lane. The serial rules still make some others wait:
+
+- The same patient's orders for that drug, or one that interacts, if the cabinet's reply is the bad one. Their limit depends on it.
+  While such an order waits, it holds its own bin.
+- The bin, if the drug is controlled and the cabinet's reply is the bad one. The register's log must be in position order, and this
+  order's entry needs `remaining`. Later doses would be released with no entry, so they are held back instead.
+- The bin, if the reply is so garbled that it might have been a void.
+- Everyone, under `--ordering total`.
+
+A bad reply from the formulary fails its order at the next tick, or after one `settle` if there is that. To wait out the
+deadline would hold the order's bin for 30 s.
+
+**Asking again.** `settle` is asked at once, in case the damage was done on the way. Then the waits double from 6 s to 192 s,
+whatever happens to epochs. A reply of over 4 MiB is never asked for again, since nothing can pass it on its connection.
+
+**Not silence, up to a point.** A bad reply shows that its system is alive. But a register that garbles everything would then let
+doses out for ever, so after 16 in a row they count as silence, and the system goes on [probation](probation.md).
+
+**Naming the call.** A call's id holds the order's id, and logs must name no order. The log masks the hospital and the order:
+`a:812:*:*:cabinet:1`. Cell, position, system and attempt are enough to find the call in `unidose doubts`.
+
+**Strict reading.** Our JSON library takes the last of two fields with one name, ignores case, and accepts bytes that are not
+UTF-8. Other parsers differ, so each of those is a guess. `encoding/json/v2` refuses them, but needs an experimental build flag in
+our version of Go, and can't find the call's id after a value that it refuses. Package `strictjson` is a small scanner in front of
+the library. We still accept `"interacts": null`, because that is how a Go program writes an empty list.
+
+**What we got wrong at first.** We refused a person's word that such a call was never performed. But a system may answer
+`{"error": "busy"}` and do nothing, and then there was no way out. That word is now taken. If the call has left its lane, a
+cabinet's order fails and is not sent again.
+
+**What remains.** A line that never ends and names no call in its first 4 MiB can't be blamed on anything. It silences its
+connection, and does so again each time that `settle` fetches it, until a person resolves the calls in doubt.
