@@ -53,4 +53,5 @@ the library. We still accept `"interacts": null`, because that is how a Go progr
 cabinet's order fails and is not sent again.
 
 **What remains.** A line that never ends and names no call in its first 4 MiB can't be blamed on anything. It silences its
-connection, and does so again each time that `settle` fetches it, until a person resolves the calls in doubt.
+connection, and does so again each time that `settle` fetches it, until a person resolves the calls in doubt. And if a probe's
+reply is garbage that names no call, the probation goes on until a person resolves that call.

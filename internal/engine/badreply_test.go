@@ -35,7 +35,7 @@ func TestACallThatWasPerformedDoesNotHoldItsBinForAnUnreadableReply(t *testing.T
 
 	c.Place(c.Order("same-patient", "ann", "aspirin"), et.Free)
 	c.WantSent("cabinet") // Her limit depends on what the first released.
-	resolveAs(c, c.Call("cabinet", "first", 1), et.Released)
+	resolveAs(t, c, c.Call("cabinet", "first", 1), et.Released)
 	c.Want("first", "dispensed")
 	c.WantSent("cabinet", "same-patient")
 }
@@ -62,7 +62,7 @@ func TestACallThatWasPerformedIsNeverMadeAgain(t *testing.T) {
 	c.WantSent("cabinet", "second", "settle first")
 	c.Reply("cabinet", "first", et.Void)
 	c.Want("first", "in_doubt")
-	resolveAs(c, c.Call("cabinet", "first", 1), et.Void)
+	resolveAs(t, c, c.Call("cabinet", "first", 1), et.Void)
 	c.Want("first", "failed cabinet_unavailable")
 	c.WantSent("cabinet")
 }

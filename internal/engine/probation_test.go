@@ -68,15 +68,10 @@ func TestASystemThatVoidsTheProbeMustStillAnswerIt(t *testing.T) {
 func TestAPersonWhoResolvesTheProbeLetsOneMoreDoseOut(t *testing.T) {
 	c := registerHung(t, et.Ordered)
 	c.TimeOut()
-	resolveAs(c, c.Call("register", "probe", 1), et.Done)
+	resolveAs(t, c, c.Call("register", "probe", 1), et.Done)
 	c.WantSent("cabinet", "second")
 	c.Reply("cabinet", "second", et.Empty) // It released nothing, so it probes nothing.
 	c.WantSent("cabinet", "third")
-}
-
-func resolveAs(c *et.Cell, call, body string) {
-	reply := &wire.Reply{Call: call, Body: []byte(body)}
-	c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: reply, By: "pat", Why: "looked"}}})
 }
 
 func TestABacklogIsNotReleasedToASystemThatHasOnlyReconnected(t *testing.T) {

@@ -3,6 +3,8 @@ package operator
 import (
 	"strings"
 	"testing"
+
+	"unidose/internal/proving/history"
 )
 
 func TestALoggedReplyIsAbridgedOnlyIfItMustBeAndNeverGuessedAt(t *testing.T) {
@@ -18,9 +20,13 @@ func TestALoggedReplyIsAbridgedOnlyIfItMustBeAndNeverGuessedAt(t *testing.T) {
 		`{"ref":"r",` + plain + `,"note":` + long + `,"Released":false}`: "",
 		`{"ref":"r","released":"yes"}`:                                   "",
 	} {
-		found, err := findInLog(strings.NewReader(`{"reply":`+logged+`,"call":"c"}`+"\n"), "cabinet", map[string]bool{"c": true})
-		if got := usableReply("cabinet", "c", found["c"].reply); err != nil || string(got) != want {
-			t.Errorf("%.80q gave %.80q (%v), want %q", logged, got, err, want)
+		line := `{"reply":` + logged + `,"call":"c"}` + "\n"
+		log, err := readLog(strings.NewReader(line), "cabinet", map[string]bool{"c": true}, func(*history.Action) {})
+		if err != nil {
+			t.Fatalf("%.80q: %v", logged, err)
+		}
+		if got := usableReply("cabinet", "c", log.wanted["c"].Replies[0]); string(got) != want {
+			t.Errorf("%.80q gave %.80q, want %q", logged, got, want)
 		}
 	}
 }

@@ -7,18 +7,17 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/segmentio/encoding/json"
 
 	"unidose/client"
 	"unidose/internal/config"
 	"unidose/internal/engine"
 	"unidose/internal/proving/history"
+	"unidose/internal/strictjson"
 )
-
-const maxLineBytes = 1 << 20
 
 // readActions calls visit with each line of a system's action log. The action's bytes
 // are valid only until visit returns. Absence can lead to a second attempt, so a line
@@ -26,11 +25,16 @@ const maxLineBytes = 1 << 20
 // That one is returned as torn.
 func readActions(log io.Reader, system string, visit func(*history.Action) error) (torn []byte, err error) {
 	others := slices.DeleteFunc(config.SystemNames(), func(name string) bool { return name == system })
-	reader := bufio.NewReaderSize(log, maxLineBytes)
+	reader := bufio.NewReaderSize(log, 1<<20)
 	for number := 1; ; number++ {
 		line, err := reader.ReadSlice('\n')
+		if errors.Is(err, bufio.ErrBufferFull) {
+			start := bytes.Clone(line)
+			line, err = reader.ReadBytes('\n')
+			line = append(start, line...)
+		}
 		if errors.Is(err, io.EOF) {
-			if !json.Valid(line) {
+			if strictjson.Members(line, nil, nil) != nil {
 				return bytes.TrimSpace(line), nil
 			}
 			err = nil
@@ -44,14 +48,24 @@ func readActions(log io.Reader, system string, visit func(*history.Action) error
 	}
 }
 
+// readAction doesn't look inside the reply. A log has the bad replies too, and one of
+// them must not keep every other call from being reconciled.
+func readAction(line []byte) (history.Action, error) {
+	var members [6][]byte
+	err := strictjson.Members(line, []string{"call", "request", "reply", "void", "ignored", "at_us"}, members[:])
+	call, _ := strictjson.Text(members[0])
+	atUS, _ := strconv.ParseInt(string(members[5]), 10, 64) // Only a performance has one.
+	return history.Action{
+		Call: string(call), Request: members[1], Reply: members[2],
+		Void: string(members[3]) == "true", Ignored: string(members[4]) == "true", AtUS: atUS,
+	}, err
+}
+
 func takeLine(line []byte, otherSystems []string, visit func(*history.Action) error) error {
-	var action history.Action
-	rest, err := json.Parse(line, &action, json.ZeroCopy)
+	action, err := readAction(line)
 	switch _, _, system := engine.ParseCall(action.Call); {
 	case err != nil:
 		return err
-	case len(bytes.TrimSpace(rest)) > 0:
-		return errors.New("it holds more than one object")
 	case action.Call == "":
 		return errors.New("it names no call")
 	case slices.Contains(otherSystems, system):

@@ -33,6 +33,9 @@ func (r Reconciliation) submitDisputed(ctx context.Context, service Service, dis
 		if system != r.System || pharmacy.CheckName("hospital", hospital) != nil || pharmacy.CheckName("order_id", orderID) != nil {
 			continue // The system has other callers too.
 		}
+		for i, reply := range evidence.Replies {
+			evidence.Replies[i], _ = fit(call, reply, maxEvidenceBytes)
+		}
 		submitting.Go(func() error {
 			ctx, cancel := r.patiently(ctx)
 			defer cancel()

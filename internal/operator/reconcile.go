@@ -164,7 +164,9 @@ func (r Reconciliation) judge(doubts []client.Doubt, logged findings) (performed
 	for _, doubt := range doubts {
 		switch evidence := logged[doubt.Call]; {
 		case evidence != nil && len(evidence.Replies) > 0:
-			performed = append(performed, verdict{doubt, client.Resolution{Call: doubt.Call, Reply: evidence.Replies[0], Why: whyPerformed}})
+			if reply := usableReply(r.System, doubt.Call, evidence.Replies[0]); reply != nil {
+				performed = append(performed, verdict{doubt, client.Resolution{Call: doubt.Call, Reply: reply, Why: whyPerformed}})
+			}
 		case evidence != nil:
 			void = append(void, verdict{doubt, client.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})
 		case attested[doubt.Call]:

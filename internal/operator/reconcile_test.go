@@ -74,7 +74,7 @@ func (s *fakeService) Incidents(context.Context, bool) ([]client.Incident, error
 type replies = map[string]json.RawMessage
 
 const cabinetLog = `{"call":"a:1:h1:o1:cabinet:12","reply":{"ref":"another attempt"}}
-{"call":"a:2:h1:o2:cabinet:1","reply":{"ref":"r2"}}
+{"call":"a:2:h1:o2:cabinet:1","reply":{"ref":"r2","released":false}}
 {"call":"a:3:h1:o3:cabinet:1","void":true}
 {"call":"a:3:h1:o3:cabinet:1","ignored":true}
 {"call":"a:9:h1:o9:cabinet:1","rep`
@@ -85,8 +85,8 @@ func TestReconcile(t *testing.T) {
 		want                string
 		tally               Tally
 	}{
-		"absence alone proves nothing":                   {0, `2{"ref":"r2"} 3`, Tally{Performed: 1, Void: 1, Left: 3}},
-		"attested calls are void, last and newest first": {4, `2{"ref":"r2"} 4 3 1`, Tally{Performed: 1, Void: 3, Left: 1}},
+		"absence alone proves nothing":                   {0, `2{"ref":"r2","released":false} 3`, Tally{Performed: 1, Void: 1, Left: 3}},
+		"attested calls are void, last and newest first": {4, `2{"ref":"r2","released":false} 4 3 1`, Tally{Performed: 1, Void: 3, Left: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			service := inDoubt(5)

@@ -14,6 +14,7 @@ import (
 	"unidose/client"
 	"unidose/internal/engine"
 	"unidose/internal/proving/history"
+	"unidose/internal/strictjson"
 )
 
 // A call that a log lacks was never performed only if the log is whole, from before the
@@ -150,7 +151,7 @@ func (c *binCounts) follow(action *history.Action) {
 		return
 	}
 	count := c.bins[request.bin]
-	if count == nil || json.Unmarshal(action.Reply, &reply) != nil {
+	if count == nil || strictjson.Check(action.Reply) != nil || json.Unmarshal(action.Reply, &reply) != nil {
 		return
 	}
 	if !reply.Released {
