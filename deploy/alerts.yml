@@ -25,6 +25,13 @@ groups:
           summary: "A shim of cell {{ $labels.cell }} made a report that it had no right to make: its key may have been stolen"
           runbook: a-refused-report
 
+      - alert: UnidoseCellFenced
+        expr: max by (cell) (unidose_cell_fenced) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has forgotten something, and releases nothing until an operator acts"
+          runbook: a-fenced-cell
+
       - alert: UnidoseCellNotServing
         expr: sum by (cell) (unidose_replica_serving) == 0 or (count by (cell) (up{job="unidose-replica"}) unless count by (cell) (unidose_replica_serving))
         for: 15s

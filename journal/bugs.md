@@ -300,3 +300,14 @@ doses and not calls. Test: `WithASystemHungOneDoseProbesItAndTheRestWait`.
 
 An outside system had TLS only if somebody asked for it. One that is not on loopback is now refused without TLS, unless its
 configuration says `insecure`. Test: `ASystemThatIsNotOnLoopbackNeedsTLSUnlessItIsCalledInsecure`.
+
+## A cell that had forgotten dispensed again
+
+Each was reproduced at 8cd06f5. The design is in [fence](fence.md).
+
+| what happened | the cause | the fix | test |
+| --- | --- | --- | --- |
+| One flipped bit made a replica set its disk aside. `vouch` accepted it, and an acknowledged order was dispensed again. | The replica knew, and kept no note. | Every write of the log says that the disk was lost, until the replica has caught up. | `TestNobodyCanVouchForADiskThatWasSetAside` |
+| On five restored or empty disks the cell served within 2 s, and a shim forwarded one call id twice. | Nothing compared the shims' memory with the cell's. | Witnesses, the roll call and the fence. | `TestACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt` |
+| One undecodable entry from a peer made the other four set their disks aside. | Any failure to decode passed for damage. | Such an entry is refused on receipt, and bytes that pass their checksum are never damage. | `TestAnUndecodableEntryFromAPeerCostsNoDisk`, `TestAnUndecodableCheckpointIsNotTakenForDamage` |
+| Setting a disk aside deleted the one set aside before. So did a crash half way through. | There was one folder, which was emptied first. | The earlier one is renamed. | `TestADiskThatIsSetAsideDoesNotDestroyTheOneBefore` |

@@ -25,8 +25,8 @@ nothing back. It records that you accept the loss, and this is what you accept:
   - An order that the cell has forgotten IS DISPENSED AGAIN if it is sent again within
     24 hours of its ordered_at. Senders resend whatever they have no answer for.
   - Forgotten doses no longer count toward any patient's daily limit or interactions.
-  - Whatever else was done in the lost time is undone: resolutions, acts, and moves. If
-    a hospital moved away then, two cells will now serve it.
+  - Whatever else was done in the lost time is undone. Keys and tokens that were revoked
+    then may work again, and a hospital that moved away is served by two cells.
 
 So first have pharmacists go through the cabinets' logs for the lost time, and have the
 senders drop the orders that are in those logs.

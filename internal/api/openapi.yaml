@@ -550,7 +550,7 @@ components:
           type: string
           description: |
             If rejected: not_on_formulary, interaction, dose_limit or out_of_stock.
-            If failed: SYSTEM_unavailable, blocked or deadline.
+            If failed: SYSTEM_unavailable, blocked, deadline, or fenced (it was in flight on disks that were restored).
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
         daily_total: {type: integer, description: The quantity and the patient's recent doses of this drug.}
         replies:

@@ -23,7 +23,7 @@ const Fenced = "fenced"
 // that it may have used are skipped with room to spare.
 const (
 	skippedPositions = 1_000_000
-	skippedEpochs    = 1000
+	skippedEpochs    = 100
 )
 
 // writtenOffKey holds the furthest index of a lost stretch that a person has accepted the loss of.

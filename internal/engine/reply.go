@@ -20,6 +20,8 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	switch void := len(reply.Body) == 0; {
 	case !entitled(reply.Shim, void, call.Binding):
 		return Unentitled
+	case void && call.Stranded:
+		// That is true of this attempt, but a lost history may have made the next.
 	case void && call.Binding.Performed:
 		// The system contradicts itself, and a second attempt could be a second dose.
 		call.takeBadReply(&wire.BadReply{})

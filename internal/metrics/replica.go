@@ -36,8 +36,11 @@ func replicaUnready(v *vitals.Vitals) string {
 func collectReplica(s scrape, v *vitals.Vitals) {
 	s.flag("unidose_replica_serving", "Whether the replica would take an order now.", v.Serving)
 	s.flag("unidose_cell_halted", "Whether the cell serves nobody until its operator acts, and why.", v.Halt != "", "reason", v.Halt)
+	s.flag("unidose_cell_fenced", "Whether a witness remembers something that the cell has forgotten.", v.Fence != nil)
 	s.flag("unidose_replica_trusted", "Whether the replica's disk is known to be current.", v.Trusted)
-	s.flag("unidose_replica_disk_lost", "Whether the replica has lost its disk and not caught up since, and how.", v.DiskLoss != "", "how", v.DiskLoss)
+	for _, how := range []string{replica.SetAside, replica.Blank, replica.RolledBack} {
+		s.flag("unidose_replica_disk_lost", "Whether the replica has lost its disk in that way, and not caught up since.", v.DiskLoss == how, "how", how)
+	}
 	s.flag("unidose_replica_leading", "Whether the replica claims to lead its cell.", v.Role == replica.Leader)
 	s.gauge("unidose_replica_term", "The Raft term. It rises with each election.", float64(v.Term))
 	s.gauge("unidose_replica_applied_index", "The last log entry that the replica has applied.", float64(v.Applied))

@@ -17,6 +17,7 @@ import (
 
 	"unidose/client"
 	"unidose/internal/config"
+	"unidose/internal/proving/history"
 )
 
 // maxResolving bounds the resolutions that are on their way at once.
@@ -108,10 +109,15 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, 
 		return tally, err
 	}
 	counts := countBins(r.VoidAbsent)
-	log, err := readLog(r.Log, r.System, callsOf(doubts), counts.follow)
+	stranded := strandedAmong(doubts)
+	log, err := readLog(r.Log, r.System, callsOf(doubts), func(action *history.Action) {
+		counts.follow(action)
+		stranded.follow(action)
+	})
 	if err != nil {
 		return tally, err
 	}
+	stranded.addTo(log.wanted)
 	performed, void, absent := r.judge(doubts, log.wanted)
 	// The survey reads every record, so it holds up the performed calls only if it must.
 	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, &log.logIndex) })

@@ -129,7 +129,7 @@ var statusOfState = map[string]int{
 	dispensed: http.StatusOK, rejected: http.StatusOK, failed: http.StatusFailedDependency,
 }
 
-var failureReasons = []string{"blocked", "deadline",
+var failureReasons = []string{"blocked", "deadline", "fenced",
 	"formulary_unavailable", "cabinet_unavailable", "billing_unavailable", "register_unavailable"}
 
 func checkShape(a *history.Attempt, r *record) error {

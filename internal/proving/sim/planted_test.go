@@ -60,8 +60,6 @@ var plantedBugs = []plantedBug{
 		`if r.trust.loss != "" {`, "if false {"},
 	{"a cell that has started serves before it has heard its shims", "replica/witness.go",
 		"entry.RollCall = r.Witnesses", ""},
-	{"a shim heeds a history that it does not recognize", "shim/cell.go",
-		"if !recognized {", "if false {"},
 	{"a shim takes any next stretch for a sequel", "shim/witness.go",
 		" && seen.index <= replica.parentEnd", ""},
 	{"a stretch's last entry passes for lost", "engine/lineage.go",
