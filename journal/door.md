@@ -46,7 +46,7 @@ it had served 103,000 after 30 s. These are the orders that it served in the ten
 
 | | orders/s | |
 | --- | --- | --- |
-| A brake on connections that keep being refused (`server/brake.go`) | 3,500 | |
+| A brake on connections that keep being refused (`gate/brake.go`) | 3,500 | |
 | An overload lasts until nothing has been refused for a second (`replica/admission.go`) | 12,200 | |
 | **Both** | 20,100 | kept |
 | Both, and no admission while a quorum's pulses lag | 16,100 | dropped |

@@ -50,7 +50,7 @@ func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant
 	}
 	step := &wire.MoveStep{}
 	body, err := httpdoor.ReadBody(w, r, maxStepBytes)
-	if errors.Is(err, desk.ErrUnavailable) {
+	if errors.Is(err, desk.ErrUnavailable) || errors.Is(err, desk.ErrOverloaded) {
 		return err
 	}
 	if err != nil || protojson.Unmarshal(body, step) != nil {

@@ -33,6 +33,8 @@ type Conn struct {
 	stage    atomic.Int32
 	written  atomic.Bool
 	received atomic.Int64
+	// owed counts the refusals that have not been paid for.
+	owed atomic.Int64
 
 	// These serve a stranger. settled is closed when it is admitted or gone.
 	settled   chan struct{}
@@ -166,7 +168,7 @@ func (c *Conn) Admit(name string) {
 		}
 		l.settle(c)
 		if l.holders[name] == nil {
-			l.holders[name] = &holder{name: name}
+			l.holders[name] = &holder{name: name, chores: l.choresOf(name)}
 		}
 		c.holder = l.holders[name]
 		c.place = c.holder.conns.PushBack(c)
@@ -222,6 +224,7 @@ func (c *Conn) Crowded() bool {
 
 // Read implements net.Conn.
 func (c *Conn) Read(p []byte) (int, error) {
+	c.brake()
 	n, err := c.Conn.Read(p)
 	if n == 0 {
 		return n, err
@@ -230,7 +233,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 		c.update(c.weighReceived)
 	}
 	if c.Stranger() {
-		c.advance()
+		greeting := c.at() == silent
+		if c.advance(); greeting {
+			c.gate.greetings.pass(1, c.settled)
+		}
 		c.pace(n)
 	}
 	return n, err

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 )
 
@@ -54,7 +55,11 @@ type Listener struct {
 	net.Listener
 	limits Limits
 	// commons is the reading that strangers share once their own allowance is spent.
-	commons *rate.Limiter
+	commons turnstile
+	// greetings is passed before a stranger's first bytes are looked at, which begins a handshake.
+	greetings turnstile
+	// refusals is the brake's.
+	refusals *rate.Limiter
 	// A flood must not be able to fill the log.
 	strangerWarnings, memberWarnings rate.Sometimes
 
@@ -64,21 +69,26 @@ type Listener struct {
 	strangerBytes int
 	holders       map[string]*holder
 	memberBytes   int
+	// chores outlives the holders, or to reconnect would be a way round it.
+	chores *simplelru.LRU[string, turnstile]
 }
 
 // A holder is the members that were admitted under one name.
 type holder struct {
 	name string
 	// conns has each *Conn, the least recently used first.
-	conns list.List
-	bytes int
+	conns  list.List
+	bytes  int
+	chores turnstile
 }
 
 // Guard puts a gate in front of a listener.
 func Guard(listener net.Listener, limits Limits) *Listener {
+	chores, _ := simplelru.NewLRU[string, turnstile](rememberedHolders, nil) // It fails only for a size of 0.
 	return &Listener{
 		Listener: listener, limits: limits, holders: map[string]*holder{},
-		commons:          rate.NewLimiter(commonBytesPerSecond, commonBytesPerSecond),
+		chores: chores, refusals: rate.NewLimiter(rate.Limit(RefusalsPerSecond()), RefusalsPerSecond()),
+		greetings: newTurnstile(rate.Inf, 1), commons: newTurnstile(commonBytesPerSecond, commonBytesPerSecond),
 		strangerWarnings: rate.Sometimes{Interval: time.Minute}, memberWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 }

@@ -7,6 +7,8 @@ const (
 	// field of its header takes beside its text.
 	requestBytes = 4 << 10
 	fieldBytes   = 96
+	// SmallBytes of a body or an answer are part of requestBytes, and need no Hold.
+	SmallBytes = 2 << 10
 	// requestPace is what a stranger pays for a request, beside its bytes.
 	requestPace = 1 << 10
 )
@@ -18,17 +20,18 @@ func Meter(next http.Handler) http.Handler {
 		conn.Digested()
 		conn.Hold(bytes)
 		defer conn.Release(bytes)
-		// Only a GET has a long answer, so an order is spared the wrapper.
-		if r.Method == http.MethodGet {
-			w = meteredWriter{w, conn}
+		if reads(r) && !conn.awaitChore(r.Context()) {
+			panic(http.ErrAbortHandler) // To return would be to answer 200.
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(meteredWriter{w, r, conn}, r)
 		if conn.Stranger() {
 			conn.pace(requestPace)
 			conn.overdue.Reset(conn.gate.limits.Patience)
 		}
 	})
 }
+
+func reads(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
 
 func weigh(r *http.Request) int {
 	// The path is kept both as it came and unescaped.
@@ -44,12 +47,24 @@ func weigh(r *http.Request) int {
 // A meteredWriter holds an answer for as long as its client takes to read it.
 type meteredWriter struct {
 	http.ResponseWriter
-	conn *Conn
+	request *http.Request
+	conn    *Conn
+}
+
+// WriteHeader makes a mistake wait its turn, as a read already has. The statuses above
+// 422 are not the client's fault.
+func (w meteredWriter) WriteHeader(status int) {
+	if status >= http.StatusBadRequest && status <= http.StatusUnprocessableEntity && !reads(w.request) {
+		w.conn.awaitChore(w.request.Context())
+	}
+	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w meteredWriter) Write(p []byte) (int, error) {
-	w.conn.Hold(cap(p))
-	defer w.conn.Release(cap(p))
+	if cap(p) > SmallBytes {
+		w.conn.Hold(cap(p))
+		defer w.conn.Release(cap(p))
+	}
 	w.conn.pace(len(p))
 	return w.ResponseWriter.Write(p)
 }

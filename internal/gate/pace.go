@@ -1,6 +1,11 @@
 package gate
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+)
 
 // Strangers must not take the processor from orders either. Each has a small allowance
 // of its own, which is enough for a handshake, a page, a probe or a client's pings.
@@ -13,16 +18,31 @@ const (
 
 // pace makes a stranger wait until it has paid for that many bytes of work.
 func (c *Conn) pace(bytes int) {
-	now := time.Now()
-	if !c.Stranger() || c.allowance.AllowN(now, bytes) {
-		return
+	if c.Stranger() && !c.allowance.AllowN(time.Now(), bytes) {
+		c.gate.commons.pass(bytes, c.settled)
 	}
-	turn := c.gate.commons.ReserveN(now, min(bytes, commonBytesPerSecond))
-	select {
-	case <-time.After(turn.DelayFrom(now)):
-	case <-c.settled:
-		turn.Cancel()
+}
+
+// A chore is a member's request that places no order: a read, or a mistake. Nothing else
+// bounds how fast those can be repeated, so each holder's chores have a turnstile.
+const (
+	choresPerCore     = 500
+	rememberedHolders = 4096
+)
+
+func (l *Listener) choresOf(name string) turnstile {
+	chores, known := l.chores.Get(name)
+	if !known {
+		perSecond := choresPerCore * cores()
+		chores = newTurnstile(rate.Limit(perSecond), perSecond/4)
+		l.chores.Add(name, chores)
 	}
+	return chores
+}
+
+// awaitChore reports false if ctx ended first.
+func (c *Conn) awaitChore(ctx context.Context) bool {
+	return c == nil || c.at() != member || c.holder.chores.pass(1, ctx.Done())
 }
 
 // AwaitRelease makes a stranger wait while it holds more than that many bytes. It is

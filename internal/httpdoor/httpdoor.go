@@ -19,9 +19,6 @@ import (
 // MaxBodyBytes is the limit on any body but a step of a move.
 const MaxBodyBytes = 64 << 10
 
-// smallBodyBytes are part of what the gate charges for any request.
-const smallBodyBytes = 2 << 10
-
 // These are ReadBody's errors.
 var (
 	ErrTooLarge = errors.New("the body is over 64 KiB")
@@ -50,14 +47,19 @@ func CleanPaths(mux *http.ServeMux, unclean http.HandlerFunc) http.Handler {
 	})
 }
 
-// ReadBody returns the whole body, or ErrTooLarge, ErrCutShort or desk.ErrUnavailable.
+// ReadBody returns the whole body, or ErrTooLarge, ErrCutShort, desk.ErrOverloaded or
+// desk.ErrUnavailable.
 func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte, error) {
 	conn, expected := gate.From(r.Context()), limitBytes
 	if r.ContentLength >= 0 {
 		expected = min(r.ContentLength, limitBytes)
 	}
 	// A client can stop just short of the end, and leave us holding the rest.
-	if held := 2 * int(expected); held > smallBodyBytes {
+	if held := 2 * int(expected); held > gate.SmallBytes {
+		if conn.Crowded() {
+			conn.Refused()
+			return nil, desk.ErrOverloaded
+		}
 		conn.Hold(held)
 		defer conn.Release(held)
 	}

@@ -17,6 +17,8 @@ const (
 	// the scan took. However many are asked for, they get half a core between them.
 	scanTurns  = 2
 	restFactor = 3
+	// A scan that seems to have taken much longer was waiting for a processor.
+	maxRest = 50 * time.Millisecond
 	// maxScans bounds those that run or wait. One reader gets half of it.
 	maxScans = 256
 )
@@ -124,5 +126,5 @@ func (q *scanQueue) inTurn(ctx context.Context, line chan struct{}, scan func())
 	}
 	began := time.Now()
 	scan()
-	time.AfterFunc(restFactor*time.Since(began), func() { <-q.turns })
+	time.AfterFunc(min(restFactor*time.Since(began), maxRest), func() { <-q.turns })
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"crypto/tls"
 	"io"
 	"log"
@@ -64,16 +63,13 @@ func routes(deployment *config.Deployment, cell *config.Cell, member config.Repl
 }
 
 // guard is the listener that newHTTPS's server must be given.
-func guard(port *gate.Listener) net.Listener {
-	return newBrakingListener(hangUpListener{port})
+func guard(listener net.Listener) net.Listener {
+	return hangUpListener{gate.Guard(listener, httpsLimits)}
 }
 
 func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 	server := &http.Server{
-		Handler: gate.Meter(handler), TLSConfig: tlsConfig,
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return withBrake(gate.WithConn(ctx, conn), conn)
-		},
+		Handler: gate.Meter(handler), TLSConfig: tlsConfig, ConnContext: gate.WithConn,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: maxIdle, MaxHeaderBytes: 32 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameBytes,

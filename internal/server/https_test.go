@@ -32,7 +32,7 @@ func withDoor(t *testing.T, handler http.HandlerFunc, test func(*testing.T, *doo
 	synctest.Test(t, func(t *testing.T) {
 		d := &door{listener: make(pipeListener)}
 		server := newHTTPS(handler, &tls.Config{Certificates: lender.TLS.Certificates})
-		go server.ServeTLS(guard(gate.Guard(d.listener, httpsLimits)), "", "")
+		go server.ServeTLS(guard(d.listener), "", "")
 		test(t, d)
 		server.Close()
 		time.Sleep(time.Minute)
@@ -105,7 +105,7 @@ func put(t *testing.T, client *http.Client, path, body string, header http.Heade
 func echo(w http.ResponseWriter, r *http.Request) {
 	gate.From(r.Context()).Admit("somebody")
 	if r.URL.Path == "/refused" {
-		chargeRefusal(r.Context())
+		gate.From(r.Context()).Refused()
 	}
 	body, _ := io.ReadAll(r.Body)
 	_, _ = w.Write(append([]byte(r.Proto), body...))
@@ -153,7 +153,7 @@ func TestAClientThatResendsWithoutLimitIsSlowedAndNoOtherIs(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		withDoor(t, echo, func(t *testing.T, d *door) {
 			pest, other := d.client(http2), d.client(http2)
-			began, allowance := time.Now(), refusalsPerSecond()
+			began, allowance := time.Now(), gate.RefusalsPerSecond()
 			for range allowance {
 				put(t, pest, "/refused", "", nil)
 			}

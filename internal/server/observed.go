@@ -31,7 +31,7 @@ func (n observedNode) Do(ctx context.Context, request *replica.Request, wait tim
 		answer = n.Node.Do(ctx, request, wait)
 	}
 	if answer.Unavailable || answer.Refusal == engine.Overloaded {
-		chargeRefusal(ctx)
+		gate.From(ctx).Refused()
 	}
 	if request.Command.GetAdmit() != nil {
 		n.answers.Count(answer, time.Since(started))

@@ -12,7 +12,6 @@ import (
 	"unidose/internal/access"
 	"unidose/internal/config"
 	"unidose/internal/desk"
-	"unidose/internal/gate"
 	"unidose/internal/keys"
 	"unidose/internal/metrics"
 	"unidose/internal/replicad"
@@ -68,7 +67,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	defer https.Close()
 	served := make(chan error, 1)
 	go func() {
-		served <- https.ServeTLS(guard(gate.Guard(listener, httpsLimits)), "", "")
+		served <- https.ServeTLS(guard(listener), "", "")
 	}()
 	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.MLLP, "peer", member.Peer)
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"unidose/internal/desk"
-	"unidose/internal/gate"
 	"unidose/internal/httpdoor"
 )
 
@@ -32,7 +31,7 @@ func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 func exchange(request string, handler http.HandlerFunc) (response string, err error) {
 	server, listener := newHTTPS(handler, nil), make(pipeListener)
 	defer server.Close()
-	go server.Serve(guard(gate.Guard(listener, httpsLimits)))
+	go server.Serve(guard(listener))
 	ours, theirs := net.Pipe()
 	listener <- theirs
 	if err := ours.SetDeadline(time.Now().Add(time.Hour)); err != nil {
