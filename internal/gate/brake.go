@@ -41,6 +41,9 @@ func (c *Conn) Refused() {
 func (c *Conn) brake() {
 	for owed := min(c.owed.Swap(0), maxOwed); owed > 0; owed -= instalment {
 		time.Sleep(c.gate.refusals.ReserveN(time.Now(), int(min(owed, instalment))).Delay())
-		runtime.Gosched() // As in a turnstile, and for the same reason.
+		// A holder that is far beyond its share has no claim on a busy processor either.
+		if c.Crowded() {
+			giveWay()
+		}
 	}
 }

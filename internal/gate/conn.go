@@ -40,6 +40,7 @@ type Conn struct {
 	settled   chan struct{}
 	overdue   *time.Timer
 	allowance *rate.Limiter
+	bonus     atomic.Int64
 
 	// The rest is guarded by the gate's lock.
 	place            *list.Element

@@ -85,10 +85,12 @@ type holder struct {
 // Guard puts a gate in front of a listener.
 func Guard(listener net.Listener, limits Limits) *Listener {
 	chores, _ := simplelru.NewLRU[string, turnstile](rememberedHolders, nil) // It fails only for a size of 0.
+	greetings := newTurnstile(rate.Inf, 1)
+	greetings.urgent = true
 	return &Listener{
 		Listener: listener, limits: limits, holders: map[string]*holder{},
 		chores: chores, refusals: rate.NewLimiter(rate.Limit(RefusalsPerSecond()), RefusalsPerSecond()),
-		greetings: newTurnstile(rate.Inf, 1), commons: newTurnstile(commonBytesPerSecond, commonBytesPerSecond),
+		greetings: greetings, commons: newTurnstile(commonBytesPerSecond, commonBytesPerSecond),
 		strangerWarnings: rate.Sometimes{Interval: time.Minute}, memberWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 }

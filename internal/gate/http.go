@@ -10,7 +10,7 @@ const (
 	// SmallBytes of a body or an answer are part of requestBytes, and need no Hold.
 	SmallBytes = 2 << 10
 	// requestPace is what a stranger pays for a request, beside its bytes.
-	requestPace = 1 << 10
+	requestPace = 256
 )
 
 // Meter charges each request to its connection, for as long as next takes over it.
@@ -65,7 +65,7 @@ func (w meteredWriter) Write(p []byte) (int, error) {
 		w.conn.Hold(cap(p))
 		defer w.conn.Release(cap(p))
 	}
-	w.conn.pace(len(p))
+	w.conn.pace(len(p) / sentPerReceived)
 	return w.ResponseWriter.Write(p)
 }
 

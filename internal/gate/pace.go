@@ -8,18 +8,27 @@ import (
 )
 
 // Strangers must not take the processor from orders either. Each has a small allowance
-// of its own, which is enough for a handshake, a page, a probe or a client's pings.
-// Beyond it they all wait for one common allowance.
+// of its own, which is enough for a handshake and a first request, or for a probe, or for
+// a client's pings. Beyond it they all wait at one turnstile. Work is counted in bytes
+// received, and a byte sent is much cheaper than one that has to be parsed.
 const (
-	ownBurstBytes        = 32 << 10
-	ownBytesPerSecond    = 4 << 10
-	commonBytesPerSecond = 1 << 20
+	ownBurstBytes        = 8 << 10
+	ownBytesPerSecond    = 1 << 10
+	commonBytesPerSecond = 256 << 10
+	sentPerReceived      = 8
 )
 
-// pace makes a stranger wait until it has paid for that many bytes of work.
+// pace makes a stranger wait until it has paid for that much work.
 func (c *Conn) pace(bytes int) {
-	if c.Stranger() && !c.allowance.AllowN(time.Now(), bytes) {
+	if c.Stranger() && c.bonus.Add(-int64(bytes)) < 0 && !c.allowance.AllowN(time.Now(), bytes) {
 		c.gate.commons.pass(bytes, c.settled)
+	}
+}
+
+// Expect lets a stranger send that much more, once, before it is made to wait.
+func (c *Conn) Expect(bytes int) {
+	if c != nil {
+		c.bonus.Store(int64(bytes))
 	}
 }
 

@@ -7,8 +7,15 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// turnstileWidth is how many may pass a turnstile for each trip through Go's run queue.
-const turnstileWidth = 8
+const (
+	// turnstileWidth is how many may be passing a turnstile at a time.
+	turnstileWidth = 8
+	// A trip through the run queue that takes longer than calmTrip is a sign of a shortage
+	// of processor time, and giveWay then waits backOff times as long again.
+	calmTrip   = 2 * time.Millisecond
+	backOff    = 8
+	maxBackOff = 250 * time.Millisecond
+)
 
 // A turnstile lets through work that must give way to orders: at no more than its rate,
 // and more slowly than that when the process is short of processor time.
@@ -21,10 +28,12 @@ const turnstileWidth = 8
 type turnstile struct {
 	places chan struct{}
 	rate   *rate.Limiter
+	// urgent is for one that honest clients must pass too. It does not back off.
+	urgent bool
 }
 
 func newTurnstile(perSecond rate.Limit, burst int) turnstile {
-	return turnstile{make(chan struct{}, turnstileWidth), rate.NewLimiter(perSecond, burst)}
+	return turnstile{places: make(chan struct{}, turnstileWidth), rate: rate.NewLimiter(perSecond, burst)}
 }
 
 // pass takes that much of the rate, first come first served. It reports false if
@@ -43,6 +52,17 @@ func (t turnstile) pass(cost int, abandoned <-chan struct{}) bool {
 			return false
 		}
 	}
-	runtime.Gosched()
+	if t.urgent {
+		runtime.Gosched()
+	} else {
+		giveWay()
+	}
 	return true
+}
+
+// giveWay returns at once unless the process is short of processor time.
+func giveWay() {
+	began := time.Now()
+	runtime.Gosched()
+	time.Sleep(min(backOff*(time.Since(began)-calmTrip), maxBackOff))
 }

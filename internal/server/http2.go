@@ -32,7 +32,9 @@ func useHTTP2(server *http.Server) {
 		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
 		gated := gate.Of(conn)
 		gated.Hold(http2Bytes) // Closing the connection releases it.
-		own := *h2             // The scheduler must know its connection. The copy shares all else.
+		// A first burst of requests can fill a TLS record, which must be read whole.
+		gated.Expect(maxFrameBytes)
+		own := *h2 // The scheduler must know its connection. The copy shares all else.
 		own.NewWriteScheduler = func() http2.WriteScheduler { return meteredScheduler{http2.NewRandomWriteScheduler(), gated} }
 		own.ServeConn(meteredConn{newJoiningConn(conn), gated}, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: handler})
 	}
