@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"unidose/client"
+	"unidose/internal/engine"
 	"unidose/internal/keys"
 	"unidose/internal/proving/history"
 	"unidose/internal/transport"
@@ -91,8 +92,10 @@ func (c *cell) holdCall(order history.Request, system string) (call string) {
 	return call
 }
 
+// reply is a report in the name of the shim that has the call.
 func reply(call, body string) []*wire.Command {
-	return []*wire.Command{{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body)}}}}
+	_, _, system := engine.ParseCall(call)
+	return []*wire.Command{{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body), Shim: "shim-" + system}}}}
 }
 
 func TestARevokedShimKeyCannotReportOnALiveCall(t *testing.T) {

@@ -278,8 +278,8 @@ fields that it wanted and ignored the rest. Each door is now an allow-list, as [
 Found in a review of 8cd06f5. With a key that `unidose keys` had replaced, a stranger posed as the cabinet's shim and reported a live
 call as void, so the real shim released the dose again. With an old replica key, a stranger forged a formulary reply and released
 1,000 units. Nothing could end a key. Now the authority [revokes](keys.md) it through the log, and it expires in 45 days. With the check
-for revocation taken out, `ARevokedShimKeyCannotReportOnALiveCall` shows the second release, and
-`ARevokedReplicaKeyIsCutOffAndCannotForgeAReply` the 1,000 units.
+for revocation taken out, `ARevokedReplicaKeyIsCutOffAndCannotForgeAReply` shows the 1,000 units. `ARevokedShimKeyCannotReportOnALiveCall`
+showed the second release until cells stopped believing a void that they had not asked for, and still shows a false reply being believed.
 
 ## One long reply put 9,340 orders in doubt
 
