@@ -30,6 +30,11 @@ func BenchmarkAnOrder(b *testing.B) {
 	for _, system := range []string{"formulary", "cabinet", "billing"} {
 		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1, Ordered: true}}})
 	}
+	tokens := &wire.Tokens{}
+	for n := range 140 {
+		tokens.Tokens = append(tokens.Tokens, &wire.Token{Name: fmt.Sprintf("ehr-h%03d", n), Sha256: []byte{byte(n)}})
+	}
+	e.Apply(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Kind: &wire.Act_MergeTokens{MergeTokens: tokens}}}})
 
 	var due [slowestCall][]*wire.Command
 	var decoder wire.EntryDecoder
@@ -44,6 +49,7 @@ func BenchmarkAnOrder(b *testing.B) {
 				Hospital: fmt.Sprint("h", n/4%140), OrderID: fmt.Sprint("0123456789-", n), Patient: fmt.Sprint("p", n/4),
 				Cabinet: fmt.Sprint("c", n/4%23), Drug: fmt.Sprint("d", n%397), Quantity: 1, OrderedAt: now.Format(time.RFC3339),
 			}.Admit()
+			admit.By = "ehr-h017"
 			commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 		}
 		encoded := wire.Marshal(&wire.Entry{Proposals: []*wire.Proposal{{Commands: commands}}})

@@ -71,7 +71,7 @@ func (e *Engine) expireEvents(limit int) {
 		if e.oldestEvent == nil {
 			e.oldestEvent = decodeEvent(e.table, e.table.get(key))
 		}
-		if e.state.NowMs < e.oldestEvent.AtMs+e.state.Settings.GetRetentionMs() {
+		if e.oldestEvent.AtMs > e.expiredMS() {
 			return
 		}
 		e.table.set(key, nil)
