@@ -108,6 +108,14 @@ groups:
           summary: "Cell {{ $labels.cell }} keeps answering 429"
           runbook: slow-refused-or-failing-orders
 
+      - alert: UnidoseAuthenticationFailing
+        expr: sum by (cell, door) (increase(unidose_failed_authentications_total[5m])) > 10
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clients of cell {{ $labels.cell }} keep showing bad tokens at the {{ $labels.door }} door"
+          runbook: tokens
+
       - alert: UnidoseOrdersSlow
         expr: histogram_quantile(0.99, sum by (cell, le) (rate(unidose_order_wait_seconds_bucket[5m]))) > 2.5
         for: 10m

@@ -31,7 +31,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [intake](intake.md) | Doors that are allow-lists: units, timing, free text and namespaces |
 | [connectors](connectors.md) | HTTP and MLLP that never resend |
 | [keys](keys.md) | Revoking keys, how long they last, and replacing the authority |
-| [access](access.md), [console](console.md) | Tokens, and watching a cell |
+| [access](access.md), [console](console.md) | Checking a token, and watching a cell |
+| [tokens](tokens.md), [trail](trail.md) | Tokens in the log, client certificates, and who did what |
 
 | The proving ground | |
 | --- | --- |

@@ -311,3 +311,11 @@ Each was reproduced at 8cd06f5. The design is in [fence](fence.md).
 | On five restored or empty disks the cell served within 2 s, and a shim forwarded one call id twice. | Nothing compared the shims' memory with the cell's. | Witnesses, the roll call and the fence. | `TestACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt` |
 | One undecodable entry from a peer made the other four set their disks aside. | Any failure to decode passed for damage. | Such an entry is refused on receipt, and bytes that pass their checksum are never damage. | `TestAnUndecodableEntryFromAPeerCostsNoDisk`, `TestAnUndecodableCheckpointIsNotTakenForDamage` |
 | Setting a disk aside deleted the one set aside before. So did a crash half way through. | There was one folder, which was emptied first. | The earlier one is renamed. | `TestADiskThatIsSetAsideDoesNotDestroyTheOneBefore` |
+## A revoked token kept working, and nobody knew who had read a chart
+
+A token that was revoked on the operator's machine still dispensed, because each replica followed only its own file. Tokens are now
+in the log ([tokens](tokens.md)): `TestOneCommandIssuesOrRevokesAtReplicasThatNeverSeeItsFile`. An HL7 sender had to put its token
+in every message, and so in every archive. It can now show a certificate: `TestAnHL7SenderShowsACertificateAndLosesItOnAnOpenConnection`.
+
+Reads, exports and refusals were recorded nowhere, and a record did not name its sender. There is now a [trail](trail.md):
+`TestTheTrailSaysWhoDidWhatAtEveryDoorAndAfterAMove`.

@@ -45,11 +45,19 @@ hospital where it was. A hospital with a call in doubt does not move.`,
 			return m.Undo(ctx, cmd.Flags().Arg(2))
 		}
 		// The hospital's senders must find their tokens in the new cell, and its revocations.
-		// A cell that this misses is one that the move will find down too, or does not need.
-		if _, err := (operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: tokenPatience}).Merge(ctx); err != nil {
+		stores := operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: tokenPatience}
+		tokens, err := stores.Merge(ctx)
+		if err != nil {
 			return err
 		}
-		return m.Move(ctx, cmd.Flags().Arg(2))
+		if err := m.Move(ctx, cmd.Flags().Arg(2)); err != nil || tokens.Missed == nil {
+			return err
+		}
+		// The move may have waited for a cell that was missed.
+		if tokens, err = stores.Merge(ctx); tokens.Missed != nil {
+			out.Printf("run `unidose token sync` once every cell is back (%v)", tokens.Missed)
+		}
+		return err
 	})
 	return cmd
 }
