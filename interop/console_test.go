@@ -12,6 +12,7 @@ import (
 	"unidose/client"
 	"unidose/internal/access"
 	"unidose/internal/config"
+	"unidose/internal/operator"
 	"unidose/internal/proving/history"
 )
 
@@ -51,6 +52,35 @@ func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
 	must(t, err)
 	if len(releases) != 3 {
 		t.Errorf("the cabinet acted %d times for 3 orders: %+v", len(releases), releases)
+	}
+}
+
+func TestAPharmacistClosesAnIncidentInChromium(t *testing.T) {
+	var cabinet *config.System
+	var token string
+	s := startCell(t, func(d *config.Deployment) {
+		var err error
+		cabinet, err = d.System("cabinet")
+		must(t, err)
+		cabinet.Settle = false
+		token, err = access.Issue(d.Dir, "asha", []string{"h017"}, []access.Role{access.Pharmacist, access.Reading})
+		must(t, err)
+	})
+	asha, err := operator.Connect(s.deployment, token, 1)
+	must(t, err)
+	defer asha.Close()
+
+	must(t, s.Pause(cabinet.Standin.Name))
+	s.placeUntil(t, "o-late", "p-ada", "c-ward7", client.InDoubt)
+	_, err = operator.Resolve(patient(t), asha, operator.Finding{Call: "a:1:h017:o-late:cabinet:1", Performed: true, OutOfStock: true, Why: "the bin looked empty"})
+	must(t, err)
+	must(t, s.Resume(cabinet.Standin.Name))
+
+	s.browse(t, "incident", token)
+
+	incidents, err := asha.Incidents(patient(t), true)
+	if err != nil || len(incidents) != 1 || incidents[0].Closed == nil || incidents[0].Closed.By != "asha" {
+		t.Errorf("the incidents are %+v, with error %v", incidents, err)
 	}
 }
 

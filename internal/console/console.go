@@ -1,5 +1,5 @@
 // Package console serves /console/: a page, embedded in the binary, that shows a
-// cell and lets a pharmacist resolve its calls in doubt.
+// cell and lets a pharmacist resolve its calls in doubt and close its incidents.
 //
 // The page uses the client API like anyone else, and two routes of its own under
 // /console/data/, which may change from one version to the next.

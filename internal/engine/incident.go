@@ -48,17 +48,19 @@ func (e *Engine) findIncident(id string) (int, bool) {
 	})
 }
 
-// incident returns nil if there is none with that id.
-func (e *Engine) incident(id string) *wire.Incident {
-	if i, known := e.findIncident(id); known {
-		return e.state.Incidents[i]
+// incidentsUnder returns those whose ids begin with the prefix.
+func (e *Engine) incidentsUnder(prefix string) []*wire.Incident {
+	first, _ := e.findIncident(prefix)
+	end := first
+	for end < len(e.state.Incidents) && strings.HasPrefix(e.state.Incidents[end].Id, prefix) {
+		end++
 	}
-	return nil
+	return e.state.Incidents[first:end]
 }
 
 // raise does nothing if the same proof has come before.
 func (e *Engine) raise(incident *wire.Incident) {
-	if e.incident(incident.Id) != nil {
+	if _, known := e.findIncident(incident.Id); known {
 		return
 	}
 	group := groupOf(incident)
@@ -99,12 +101,8 @@ func (e *Engine) incidentsChanged(group string) {
 }
 
 func (e *Engine) closeIncidents(closure *wire.Closure) Receipt {
-	first, _ := e.findIncident(closure.Call + "/")
 	receipt := Receipt{Refusal: NoIncident}
-	for _, incident := range e.state.Incidents[first:] {
-		if incident.Call != closure.Call {
-			break
-		}
+	for _, incident := range e.incidentsUnder(closure.Call + "/") {
 		if !e.answersFor(incident) {
 			continue
 		}

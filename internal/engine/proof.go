@@ -26,12 +26,17 @@ type attempt struct {
 // A witness brings proof. It is either a shim or a person.
 type witness struct{ shim, person string }
 
+// attemptNumber returns 0 for an id that has none.
+func attemptNumber(id string) uint32 {
+	number, _ := strconv.ParseUint(id[strings.LastIndexByte(id, ':')+1:], 10, 32)
+	return uint32(number)
+}
+
 // findAttempt also finds the attempts that a group made in another cell.
 func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	group, name, system := ParseCall(id)
-	number, err := strconv.ParseUint(id[strings.LastIndexByte(id, ':')+1:], 10, 32)
-	a := attempt{id: strings.Clone(id), number: uint32(number), system: e.system(system)}
-	if err != nil || number == 0 || a.system == nil {
+	a := attempt{id: strings.Clone(id), number: attemptNumber(id), system: e.system(system)}
+	if a.number == 0 || a.system == nil {
 		return attempt{}, false
 	}
 	if task := e.byName[indexKey(group, name)]; task != nil {
@@ -93,9 +98,6 @@ func (a attempt) contradiction(truth []byte) string {
 	return ""
 }
 
-// unreadableSuffix leaves an incident's id free for the same proof in a form that can be read.
-const unreadableSuffix = "/unreadable"
-
 func (a attempt) incident(kind string, truth []byte, from witness) *wire.Incident {
 	believed, _ := a.believed()
 	incident := &wire.Incident{
@@ -104,7 +106,7 @@ func (a attempt) incident(kind string, truth []byte, from witness) *wire.Inciden
 		Taken: kind == VoidedButPerformed && a.call().Taken == a.number,
 	}
 	if string(truth) == unreadable {
-		incident.Id += unreadableSuffix
+		incident.Id += "/unreadable" // The same proof may yet come in a form that can be read.
 	}
 	for _, r := range a.task.Resolutions {
 		if r.Reply.GetCall() == a.id {
@@ -137,25 +139,23 @@ func (c *call) takeProof() {
 	if c.Stage != wire.Call_NEEDED || len(e.state.Incidents) == 0 {
 		return
 	}
+	id := c.attemptID()
 	performed := false
-	for number := uint32(1); number <= c.Voids; number++ {
-		id := AttemptID(&task.Task, c.system.Name, number) + "/" + VoidedButPerformed
-		incident := e.incident(id)
-		if incident != nil && task.program.Understands(c.system.index, incident.Truth) {
-			incident.Taken, c.Taken = true, number
+	for _, incident := range e.incidentsUnder(id[:strings.LastIndexByte(id, ':')+1]) {
+		if incident.Kind != VoidedButPerformed {
+			continue
+		}
+		if performed = true; task.program.Understands(c.system.index, incident.Truth) {
+			incident.Taken, c.Taken = true, attemptNumber(incident.Call)
 			e.amend(incident) // The task's own record will show it now.
 			c.answer(incident.Truth)
 			return
 		}
-		performed = performed || incident != nil || e.incident(id+unreadableSuffix) != nil
 	}
 	if performed {
-		// There is no reply to go by. So the next attempt is put in doubt without being
-		// sent, and a person must say how the call ended.
-		c.change(func() {
-			c.Stage, c.binding = wire.Call_BOUND, wire.Binding{InDoubt: true, DoubtTick: e.state.Ticks, Stopped: true}
-			c.Binding = &c.binding
-		})
+		// There is no reply to go by, so a person must say how the call ended.
+		c.doubtUnsent()
+		c.Binding.Stopped = true
 	}
 }
 

@@ -23,6 +23,10 @@ type Attempt struct {
 // Void is the stage of an attempt that is believed never to have happened.
 const Void = "void"
 
+// maxListedVoids is for the voids that rest on nobody's word. After a fence, a call
+// skips a great many numbers.
+const maxListedVoids = 64
+
 // Attempts lists an order's attempts at one system.
 func Attempts(task *wire.Task, system string) (attempts []Attempt) {
 	index := slices.IndexFunc(systems, func(s engine.System) bool { return s.Name == system })
@@ -30,8 +34,14 @@ func Attempts(task *wire.Task, system string) (attempts []Attempt) {
 		return nil
 	}
 	call := task.Calls[index]
-	for number := range call.Voids {
+	for number := call.Voids - min(call.Voids, maxListedVoids); number < call.Voids; number++ {
 		attempts = append(attempts, Attempt{Call: engine.AttemptID(task, system, number+1), Stage: Void})
+	}
+	for _, settled := range task.Settled {
+		void := Attempt{Call: settled.Call, Stage: Void}
+		if _, _, called := engine.ParseCall(settled.Call); called == system && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
+			attempts = append(attempts, void)
+		}
 	}
 	if !engine.LatestIsMade(call) {
 		return attempts

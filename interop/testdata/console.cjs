@@ -72,6 +72,17 @@ const scenes = {
     await see(page, 'No call is in doubt');
   },
 
+  async incident(page) {
+    await signIn(page, token);
+    await press(page, page.getByRole('link', { name: 'Incidents 1' }));
+    const card = page.getByRole('article');
+    for (const text of ['p-ada', 'Extra dose', 'asha recorded', 'the bin looked empty', 'released: true']) await see(card, text);
+    await press(page, button(card, 'Close'));
+    await fill(page, 'What was done about it?', 'told the ward');
+    await page.keyboard.press('Enter');
+    await see(page, 'No incident is open');
+  },
+
   async cutOff(page) {
     await signIn(page, token);
     await see(page.getByRole('alert'), 'cut off from a majority');

@@ -2,12 +2,13 @@
 import { cellPage } from './cell.js';
 import { field, h, heading, onSubmit, redraw } from './dom.js';
 import { doubtsPage } from './doubts.js';
+import { incidentsPage } from './incidents.js';
 import { orderPage } from './order.js';
 import { ask, poll, session } from './session.js';
 import { moment, number } from './words.js';
 
 const $ = (selector) => document.querySelector(selector);
-const pages = { cell: cellPage, doubts: doubtsPage, order: orderPage };
+const pages = { cell: cellPage, doubts: doubtsPage, incidents: incidentsPage, order: orderPage };
 const keptReadings = 120;
 
 // What the replica last said of its cell, newest last. It fires 'change'.
@@ -63,6 +64,8 @@ async function watch(signal) {
   cell.live = status === 200 && body.serving;
   $('#doubt-count').hidden = cell.live && body.in_doubt === 0;
   $('#doubt-count').textContent = cell.live ? number(body.in_doubt) : '?';
+  $('#incident-count').hidden = !body.incidents;
+  $('#incident-count').textContent = number(body.incidents ?? 0);
   redraw($('#banner'), !cell.live && warning(status === 200));
   cell.dispatchEvent(new Event('change'));
 }

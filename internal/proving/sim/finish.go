@@ -38,7 +38,7 @@ func (w *world) finish() {
 	}
 	w.demandRest()
 	w.demandAgreement()
-	if w.err == nil {
+	if w.err == nil && !w.checkIncidents() {
 		w.audit()
 		w.checkOutcomes()
 	}

@@ -116,8 +116,7 @@ func (w *world) demandMoves() {
 // soleOwner goes by each cell's most advanced replica.
 func (w *world) soleOwner(hospital string) *cell {
 	owners := slices.DeleteFunc(slices.Clone(w.cells), func(c *cell) bool {
-		furthest := slices.MaxFunc(c.replicas, func(a, b *replicaNode) int { return int(a.status().Applied) - int(b.status().Applied) })
-		return furthest.core.Engine().Owner(hospital) != c.name
+		return c.furthest().Owner(hospital) != c.name
 	})
 	if len(owners) != 1 {
 		w.fail("%s has %d owners", hospital, len(owners))

@@ -105,6 +105,9 @@ func (r *replicaNode) flush() {
 		}
 		send(r.process, shim.process, out.Message, func(m *wire.ToShim) { shim.core.FromReplica(r.cell.index, r.id, m) })
 	}
+	for _, refused := range effects.Refused {
+		r.w.fail("%s refused an honest shim's report: %+v", r, refused)
+	}
 	for _, answer := range effects.Answers {
 		answer.Request.Owner.(func(replica.Answer))(answer)
 	}
@@ -141,6 +144,7 @@ func (r *replicaNode) observe(status replica.Status) {
 	if status.Applied > was.Applied && !r.outlived {
 		r.cell.checkDurable(status.Applied)
 		r.cell.checkTime(r)
+		r.checkProofStopsAttempts()
 		r.cell.checkProbation(r.core.Engine())
 	}
 	if status.Leader == r.id && (was.Leader != r.id || was.Term != status.Term) {

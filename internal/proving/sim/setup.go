@@ -33,6 +33,8 @@ type setup struct {
 	minority bool
 	// badRepliesOnly says that there is no other fault.
 	badRepliesOnly bool
+	// guessing adds a pharmacist who resolves calls in doubt at random.
+	guessing bool
 	// healThreeFirst demands progress of three replicas, while the faults of the
 	// other two go on.
 	healThreeFirst bool
@@ -108,6 +110,7 @@ func drawSetup(seed uint64) setup {
 	if oneIn(2) {
 		s.weather = drawWeather(random)
 	}
+	s.drawMistakes(seed)
 	return s
 }
 

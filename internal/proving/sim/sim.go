@@ -53,6 +53,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	w.playTraffic()
 	w.playMoves()
 	w.strikeAtRandom()
+	w.guessAtDoubts()
 	w.run(w.setup.storm)
 	if w.setup.restore {
 		w.restoreWhole()

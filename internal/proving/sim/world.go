@@ -43,7 +43,10 @@ type world struct {
 	forwarded map[string]bool
 	// unanswered counts the attempts under way.
 	unanswered int
-	movers     []*moverRun
+	// hearings are by call. counted has the incidents that are already in reached.
+	hearings map[string][]hearing
+	counted  map[string]bool
+	movers   []*moverRun
 	// interruptedMoves are still to be run again.
 	interruptedMoves int
 	// healed says that no fault will begin or end, except by healing.
@@ -58,7 +61,8 @@ type world struct {
 func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 	w := &world{
 		setup: setup, random: rand.New(rand.NewPCG(seed, 1)),
-		forwarded: map[string]bool{}, reached: Counts{}, fingerprint: xxhash.New(), trace: trace,
+		forwarded: map[string]bool{}, hearings: map[string][]hearing{}, counted: map[string]bool{},
+		reached: Counts{}, fingerprint: xxhash.New(), trace: trace,
 	}
 	w.newBuild(false)
 	for i := range setup.cells {

@@ -1,0 +1,85 @@
+// The incidents: proof that an outside system did other than an order's record says.
+import { badge, facts, field, h, heading, onSubmit, redraw } from './dom.js';
+import { orderLink } from './order.js';
+import { ask, poll } from './session.js';
+import { moment, number, plural, sentence } from './words.js';
+
+const shown = 50;
+
+const titles = {
+  voided_but_performed: 'performed a call that was said never to have happened',
+  performed_but_void: 'never performed a call that was said to be done',
+  different_reply: 'gave another reply than the one that was recorded',
+  performed_twice: 'performed one call more than once',
+  repeated_voids: 'is said to have missed one call again and again',
+};
+
+export function incidentsPage({ signal, cell }) {
+  const list = h('div', { id: 'incidents' }, h('p', { class: 'lead' }, 'Asking the cell…'));
+  poll(signal, async () => redraw(list, queue(await ask('/v1/incidents'), cell.readings.at(-1)?.user)));
+  return h('div', null,
+    heading('Incidents'),
+    h('p', { class: 'lead' }, 'Each of these is proof that a record is wrong, or that a system broke its word. Records never change, ',
+      'so put right what needs it by hand, and then close the incident.'),
+    list);
+}
+
+function queue({ status, body }, user) {
+  if (status === 403) return h('p', { class: 'note' }, 'Only a token with the pharmacist role can see incidents.');
+  if (status !== 200) return h('p', { class: 'note warn' }, 'This replica cannot say which incidents are open just now. There may be some.');
+  if (body.length === 0) return h('p', { class: 'card empty' }, 'No incident is open at your hospitals in this cell.');
+  return [
+    body.slice(0, shown).map((incident) => card(incident, user)),
+    h('p', { class: 'lead' }, `Showing ${number(Math.min(shown, body.length))} of ${plural(body.length, 'incident')}, oldest first.`),
+  ];
+}
+
+function card(incident, user) {
+  const { resolved } = incident;
+  return h('article', { class: 'card doubt incident' },
+    h('div', { class: 'title' },
+      h('h2', null, `${sentence(incident.system)} ${titles[incident.kind] ?? incident.kind} `, incident.extra_dose && badge('bad', 'Extra dose')),
+      h('button', { id: `close-${incident.id}`, 'aria-label': `Close the incident of order ${incident.order_id}`, onclick: () => close(incident, user) }, 'Close…')),
+    facts({
+      Patient: incident.patient, Drug: incident.drug, Quantity: incident.quantity, Cabinet: incident.cabinet, Hospital: incident.hospital,
+      Order: orderLink(incident.hospital, incident.order_id, incident.id), Found: moment(incident.at),
+    }),
+    h('p', { class: 'behind' }, h('b', null, consequence(incident))),
+    incident.kind !== 'repeated_voids' && h('p', { class: 'behind' },
+      resolved ? `${resolved.by} recorded ` : 'The cell had ', account(incident.believed), resolved && `, because "${resolved.why}"`,
+      `. ${incident.shim ? `The system said, through ${incident.shim}, ` : `The log that ${incident.reporter} read shows `}`, account(incident.truth), '.'));
+}
+
+function account(reply) {
+  if (!reply) return 'that it never happened';
+  const said = typeof reply === 'object' ? Object.entries(reply).filter(([name]) => name !== 'ref') : [['reply', reply]];
+  return said.length === 0 ? 'that it was performed' : h('code', null, said.map(([name, value]) => `${name}: ${JSON.stringify(value)}`).join(', '));
+}
+
+function consequence({ kind, extra_dose: extraDose, taken, believed, truth }) {
+  if (extraDose) return 'A dose left the cabinet that the record does not show. It now counts toward the patient\'s limit. Tell the ward.';
+  if (taken) return 'The order went by the true reply, and the call was not made again.';
+  if (kind === 'repeated_voids') return 'The call is not tried again until a person resolves it. A shim\'s key may have been stolen.';
+  if (believed?.released && !truth?.released) return 'The record shows a dose that never left the cabinet. The patient may be without it.';
+  return 'The system\'s own books differ from the order\'s record.';
+}
+
+function close(incident, user) {
+  const dialog = h('dialog', { 'aria-labelledby': 'question', onclose: () => dialog.remove() });
+  const trouble = h('div', { role: 'alert' });
+  async function send({ why }) {
+    const { status, body } = await ask('/v1/incidents/closures', { post: { call: incident.call, why } });
+    if (status === 204) dialog.close();
+    else trouble.replaceChildren(h('p', { class: 'note bad' }, `It may still be open: ${body.detail}. Trying again is safe.`));
+  }
+  dialog.append(
+    h('h2', { id: 'question' }, `Close the incident of order ${incident.order_id}?`),
+    h('p', { class: 'lead' }, consequence(incident)),
+    h('form', { onsubmit: onSubmit(send) },
+      field('What was done about it?', h('input', { name: 'why', required: true, maxlength: 300, pattern: '.*\\S.*', autocomplete: 'off' }),
+        `This is kept under the name ${user}. It closes every incident of this call, and any extra dose goes on counting.`),
+      trouble,
+      h('div', { class: 'actions' }, h('button', { class: 'primary' }, 'Close the incident'), h('button', { type: 'button', onclick: () => dialog.close() }, 'Cancel'))));
+  document.querySelector('main').append(dialog);
+  dialog.showModal();
+}
