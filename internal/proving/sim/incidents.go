@@ -51,6 +51,9 @@ type guess struct {
 // checkIncidents reports whether any guess took effect. The audit can't judge such a run.
 func (w *world) checkIncidents() (guessed bool) {
 	if w.setup.guessing {
+		for _, send := range w.withheld {
+			send()
+		}
 		w.run(maxFault + w.setup.call + 3*time.Second) // For the last replies, and their relays.
 		w.demandRest()
 	}

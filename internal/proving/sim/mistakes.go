@@ -24,7 +24,7 @@ func (s *setup) drawMistakes(seed uint64) {
 	defaults := defaultSetup()
 	s.guessing, s.call = true, 500*ms
 	s.window, s.ahead, s.retention = defaults.window, defaults.ahead, defaults.retention
-	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == spoilReplies.name })
+	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == spoilReplies.name || f.name == cellIsOff.name })
 	for _, f := range slices.Concat(shimFaults, systemFaults) {
 		if slices.Contains(lateReplyFaults, f.name) {
 			s.faults = append(s.faults, f)
@@ -32,7 +32,7 @@ func (s *setup) drawMistakes(seed uint64) {
 	}
 	s.systems[cabinetIndex].settle = random.IntN(3) == 0
 	if s.moving.moves == 0 && random.IntN(3) == 0 {
-		s.cells, s.moving = 2, moving{moves: 2}
+		s.cells, s.moving = 2, moving{moves: 6}
 	}
 }
 
@@ -59,11 +59,7 @@ func (w *world) guessAtDoubts() {
 			resolve := &wire.Resolve{Reply: &wire.Reply{Call: doubt.Call, Body: []byte(guess)}, By: guesser, Why: guess}
 			request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}}
 			w.logf("the pharmacist guesses that %s got %q", doubt.Call, guess)
-			w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(*replica.Answer) {
-				if hospital, _, _ := engine.ParseCall(doubt.Call); w.setup.moving.moves > 0 && !w.healed {
-					w.move(hospital, w.anyCell().name, false) // It may be gone before the proof comes.
-				}
-			})
+			w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(*replica.Answer) {})
 		}
 	})
 }

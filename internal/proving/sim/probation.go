@@ -61,7 +61,8 @@ func (c *cell) checkProbation(e *engine.Engine) {
 			if b := call.Binding; b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {
 				away = true
 			}
-			if unfinished(call) && (release.Stage == wire.Call_BOUND || release.Stage == wire.Call_ANSWERED) {
+			// A dose that was wrongly voided had left before, whenever its proof comes.
+			if unfinished(call) && release.Taken == 0 && (release.Stage == wire.Call_BOUND || release.Stage == wire.Call_ANSWERED) {
 				doses[attemptID(task.Task, cabinetIndex, c.w.systems[cabinetIndex])] = true
 			}
 		}

@@ -105,8 +105,9 @@ func (r *replicaNode) flush() {
 		}
 		send(r.process, shim.process, out.Message, func(m *wire.ToShim) { shim.core.FromReplica(r.cell.index, r.id, m) })
 	}
-	for _, refused := range effects.Refused {
-		r.w.fail("%s refused an honest shim's report: %+v", r, refused)
+	// A cell that is restored may have forgotten what it asked of a shim.
+	if len(effects.Refused) > 0 && !r.w.setup.restore {
+		r.w.fail("%s refused an honest shim's report: %+v", r, effects.Refused[0])
 	}
 	for _, answer := range effects.Answers {
 		answer.Request.Owner.(func(replica.Answer))(answer)

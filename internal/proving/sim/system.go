@@ -121,7 +121,9 @@ func (s *system) perform(from *connection, call standin.Call, plan standin.Plan)
 	if w.chance(s.lateReplies) {
 		wait += w.between(0, w.setup.call+time.Second)
 	}
-	if !w.chance(s.lostReplies) {
+	if w.setup.guessing && !w.healed && s.name == "cabinet" && w.chance(0.05) {
+		w.withheld = append(w.withheld, func() { from.reply(call.ID, reply) })
+	} else if !w.chance(s.lostReplies) {
 		s.after(wait, func() { from.reply(call.ID, reply) })
 	}
 }

@@ -43,6 +43,8 @@ type world struct {
 	forwarded map[string]bool
 	// unanswered counts the attempts under way.
 	unanswered int
+	// withheld sends the replies that are kept back until every hospital has moved.
+	withheld []func()
 	// hearings are by call. counted has the incidents that are already in reached.
 	hearings map[string][]hearing
 	counted  map[string]bool
