@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | --- | --- |
 | [hl7](hl7.md), [fhir](fhir.md) | From a message to an order |
 | [intake](intake.md) | Doors that are allow-lists: units, timing, free text and namespaces |
+| [incidents](incidents.md) | Proof that a resolution was wrong, logs that are not whole, and who may report a call |
 | [connectors](connectors.md) | HTTP and MLLP that never resend |
 | [keys](keys.md) | Revoking keys, how long they last, and replacing the authority |
 | [access](access.md), [console](console.md) | Checking a token, and watching a cell |

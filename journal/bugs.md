@@ -319,3 +319,21 @@ in every message, and so in every archive. It can now show a certificate: `TestA
 
 Reads, exports and refusals were recorded nowhere, and a record did not name its sender. There is now a [trail](trail.md):
 `TestTheTrailSaysWhoDidWhatAtEveryDoorAndAfterAMove`.
+## Proof of an incident was thrown away
+
+A pharmacist voided a call that the cabinet had performed, so two doses left it and the record showed one. In another run
+the call was resolved as out of stock, the record stayed `rejected`, and the patient got twice the limit. In both the true
+reply reached the cell, which took any reply to an attempt that was over for a copy. Such a reply is now held against what
+was believed: see [incidents](incidents.md). `TestALateReplyThatContradictsAPharmacistIsAnIncident` fails at 8cd06f5.
+
+## `--void-absent` took a log that had been cut short
+
+Eighteen orders were released twice. `reconcile` looked in the log only for the calls in doubt, so any file that lacked them
+proved them void. It now also looks for every call that the cell knows was answered.
+`TestVoidAbsentRefusesALogThatWasCutShortAndTakesAWholeOneUnderTraffic` fails at 8cd06f5.
+
+## A stolen shim key voided a live call again and again
+
+The real shim released one dose six times, and nothing was logged. A replica checked only that a report was about its
+sender's system. A void is now taken only from a shim that was asked to settle that attempt, and only four times for one
+call. `TestAStolenShimKeyCannotVoidALiveCall` fails at 8cd06f5.

@@ -20,7 +20,7 @@ const (
 	VoidedButPerformed = "voided_but_performed"
 	// PerformedButVoid: a person said that the attempt was performed.
 	PerformedButVoid = "performed_but_void"
-	// DifferentReply: the attempt was performed, but not with the reply that a person gave.
+	// DifferentReply: the attempt was performed, but not with the reply that was believed.
 	DifferentReply = "different_reply"
 	// PerformedTwice: the action log has the attempt more than once.
 	PerformedTwice = "performed_twice"

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"slices"
 
 	"unidose/internal/wire"
@@ -70,13 +71,25 @@ func (e *Engine) settleAsVoid(call *call, shim string) {
 // lateReply takes a reply to an attempt that is over. Nearly all are copies.
 func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	attempt, made := e.findAttempt(reply.Call)
-	settled := attempt.settled()
-	switch {
-	case !made || settled == nil:
-	case !entitled(reply.Shim, len(reply.Body) == 0, settled):
-		return Unentitled
-	default:
-		e.weigh(attempt, reply.Body, witness{shim: reply.Shim})
+	if !made {
+		return Accepted
 	}
+	if settled := attempt.settled(); settled != nil {
+		if !entitled(reply.Shim, len(reply.Body) == 0, settled) {
+			return Unentitled
+		}
+	} else if !e.secondReply(attempt, reply) {
+		return Accepted
+	}
+	e.weigh(attempt, reply.Body, witness{shim: reply.Shim})
 	return Accepted
+}
+
+// secondReply reports whether the shim that answered an attempt now gives other bytes.
+// One of the two may be from a thief who has its key. Only the latest epoch's shim is
+// still known by name.
+func (e *Engine) secondReply(a attempt, reply *wire.Reply) bool {
+	call := a.call()
+	sameShim := a.task.Cell == e.cell && call.Epoch == a.system.Number && reply.Shim == a.system.Shim
+	return sameShim && a.number > call.Voids && len(reply.Body) > 0 && !bytes.Equal(reply.Body, call.Reply)
 }

@@ -43,6 +43,16 @@ func TestOnlyAShimThatCanKnowMayReportACall(t *testing.T) {
 	wantIncidents(t, c, 1, engine.VoidedButPerformed)
 }
 
+func TestAForgedReplyIsFoundOutByTheTrueOne(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	c.Reply("cabinet", "o1", et.Empty)
+	c.Reply("cabinet", "o1", et.Empty)
+	wantIncidents(t, c, 0)
+	c.Reply("cabinet", "o1", et.Released)
+	wantIncidents(t, c, 1, engine.DifferentReply)
+}
+
 func TestRepeatedVoidsStopACallUntilAPersonResolvesIt(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)

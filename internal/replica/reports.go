@@ -16,8 +16,10 @@ const relayInterval = time.Second
 // none, so its key may have been stolen.
 type RefusedReport struct {
 	Shim string
-	// Kind is the name of the command, and Call is the one that a reply was about.
-	Kind, Call string
+	// Kind is the name of the command.
+	Kind string
+	// Position is that of the task that a reply was about. A call's id would name the task.
+	Position uint64
 }
 
 // vet reports whether the shim may give all of the report's commands, as far as its
@@ -72,8 +74,8 @@ func (l *shimLink) owns(command aboutEpoch) bool {
 
 func (r *Replica) refuse(shim string, command *wire.Command) {
 	r.refusedReports++
-	call := cmp.Or(command.GetReply().GetCall(), command.GetBadReply().GetCall())
-	r.effects.Refused = append(r.effects.Refused, RefusedReport{shim, wire.KindOfCommand(command), call})
+	_, position := engine.ParseOrigin(cmp.Or(command.GetReply().GetCall(), command.GetBadReply().GetCall()))
+	r.effects.Refused = append(r.effects.Refused, RefusedReport{shim, wire.KindOfCommand(command), position})
 }
 
 // RefusedReports counts those that this replica has seen since it started.

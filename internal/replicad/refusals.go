@@ -17,5 +17,5 @@ func (n *Node) logRefusals(refused []replica.RefusedReport) {
 	n.refusalLoggedAt = time.Now()
 	first := refused[0]
 	slog.Error("refused a report that a shim had no right to make; its key may have been stolen",
-		"shim", first.Shim, "report", first.Kind, "call", first.Call[:min(len(first.Call), 256)], "refused_so_far", n.core.RefusedReports())
+		"shim", first.Shim, "report", first.Kind, "position", first.Position, "refused_so_far", n.core.RefusedReports())
 }
