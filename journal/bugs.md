@@ -337,3 +337,18 @@ proved them void. It now also looks for every call that the cell knows was answe
 The real shim released one dose six times, and nothing was logged. A replica checked only that a report was about its
 sender's system. A void is now taken only from a shim that was asked to settle that attempt, and only four times for one
 call. `TestAStolenShimKeyCannotVoidALiveCall` fails at 8cd06f5.
+
+## The doors believed one half of a message that contradicted itself
+
+Found by a second person, who sent fresh messages to real processes after the doors had become allow-lists, and read the
+cabinet's log. Each field was allowed on its own. What was missing was to hold it against the rest of the message.
+
+| what happened | the fix | test |
+| --- | --- | --- |
+| `2 EA^Box of 10 tablets` released 2 items. With a site's table, `4 TAB^mg` released 4. | Every word of a unit's name, and its second coding, must agree with its code. | `TestAUnitWhoseNameContradictsItsCodeIsRefused` |
+| `ONCE^Once PRN` was released at once. | A frequency's name is read as an instruction. | `TestAFrequencyWhoseNameSaysMoreThanOnceIsRefused` |
+| A dose of 5 mg with the instruction "Give 10 mg" passed, as did "2 tablets now and 2 tablets with food". | Doses in one measure must be equal, and a text may hold one amount of each kind. | `TestTwoDosesInOneOrderAreRefused`, `TestARequestThatContradictsItselfIsRefused` |
+| 20 tablets of 250 mg left for a dose of 500 mg, when the strength was in the RXO, was given "per 1 TAB", or was in a FHIR ingredient. | Each of those strengths is used. | `TestEveryStrengthOfOneItemIsUsedToCheckTheDose`, `TestAContainedMedicationsStrengthChecksTheDose` |
+| An RXO for 4 mg, followed by an RXE for a bare 4, released 4 items. | That RXE needs a unit. | `TestAPrescribersMilligramsDoNotBecomeItemsByLosingTheirUnit` |
+| A second dose got a success and was never released, if it differed only in the amount to give, RXE-32, a start before ORC-15, or a FHIR identifier's assigner. | Each is compared with the first sending. | `TestANextDoseThatDiffersInAmountOrTimeIsNoResend`, `TestTheSameIDFromAnotherAssignerIsNoResend` |
+| Ordinary orders were refused: `tab(s)`, the SNOMED CT and NCI codes for a tablet, a TQ1-2 of `1.0`, "x1 dose". | They pass. | `TestTheUsualWaysToSayTwoTabletsOncePass`, `TestTheUsualCodesForATabletCount` |

@@ -7,6 +7,19 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 )
 
+// readStrength takes the strength of the contained Medication's one ingredient.
+func (t *translation) readStrength() {
+	for i, c := range t.Contained {
+		if c.ResourceType != "Medication" || len(c.Ingredient) != 1 {
+			continue
+		}
+		ingredient, where := c.Ingredient[0], indexed(root+".contained", i)+".ingredient[0].strength"
+		if ratio := ingredient.Strength; ratio != nil && ratio.Numerator != nil && (ingredient.IsActive == nil || *ingredient.IsActive) {
+			t.Strength(t.amount(*ratio.Numerator, where+".numerator"), t.amount(*cmp.Or(ratio.Denominator, &r4.Quantity{}), where+".denominator"))
+		}
+	}
+}
+
 // readDosage takes a dosage that means one dose, of the quantity to release.
 func (t *translation) readDosage() {
 	if len(t.DosageInstruction) > 1 {
@@ -49,7 +62,7 @@ func (t *translation) readTiming(timing r4.Timing, where string) {
 	}
 	if code := timing.Code; code != nil {
 		for _, coding := range code.Coding {
-			t.Frequency(where+".code", text(coding.Code))
+			t.Frequency(where+".code", text(coding.Code), text(coding.Display))
 		}
 		if len(code.Coding) == 0 {
 			t.Frequency(where+".code", text(code.Text))

@@ -19,7 +19,7 @@ var elements = []element{
 	honoured("contained", "May hold the Medication, which is judged below, and people, places, findings and coverage, which are harmless."),
 	honoured("extension", "FHIR forbids one to change the meaning, so it is not read. One that carries an element of another FHIR version is refused."),
 	refused("modifierExtension", unknownMeaning),
-	honoured("identifier", "The one, or the one of type PLAC, is the order's id, and its system the namespace. The others tell a next dose from a resend."),
+	honoured("identifier", "The one, or the one of type PLAC, is the order's id, and its system the namespace. The others, and the assigner of one with no system, tell a next dose from a resend."),
 	honoured("status", "Must be active."),
 	harmless("statusReason"),
 	honoured("intent", "Must be order."),
@@ -104,7 +104,7 @@ var medicationElements = []element{
 	honoured("status", "Must be active."),
 	harmless("manufacturer"), harmless("form"),
 	refused("amount", "makes it unclear whether items or packages are counted"),
-	honoured("ingredient", "There may be one. More could be a mixture, and a cabinet releases one drug."),
+	honoured("ingredient", "There may be one, since more could be a mixture. Its strength lets a dose in mg be checked against the quantity."),
 	refused("batch", "asks for one lot, and a cabinet cannot choose"),
 }
 

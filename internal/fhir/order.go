@@ -53,12 +53,13 @@ func translate(hospital string, request *medicationRequest, settings config.FHIR
 	order := pharmacy.Order{
 		Hospital: hospital, Patient: t.patient(), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
 	}
-	order.OrderID, order.Origin = t.identity()
 	t.readPeriod(t.DispenseRequest.ValidityPeriod, dispensePath+".validityPeriod", t.ValidFrom, t.ValidUntil)
+	t.readStrength()
 	t.readDosage()
 	for i, note := range t.MedicationRequest.Note {
 		t.Note(indexed(root+".note", i), note.Text)
 	}
+	order.OrderID, order.Origin = t.identity()
 	t.checkElements()
 	period := t.Period()
 	order.Validity = engine.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
@@ -121,6 +122,9 @@ func (t *translation) identity() (id string, origin pharmacy.Origin) {
 		t.Malformed(identifierPath, "must name the order, so that a resend is known: give one, or one of type PLAC among several")
 		return "", origin
 	}
+	if by := own[0].Assigner; by != nil && own[0].System == nil { // Nothing else says whose number it is.
+		numbers = append(numbers, "assigner "+text(by.Reference)+" "+token(by.Identifier)+" "+text(by.Display))
+	}
 	if t.GroupIdentifier != nil {
 		numbers = append(numbers, "group "+token(t.GroupIdentifier))
 	}
@@ -130,7 +134,7 @@ func (t *translation) identity() (id string, origin pharmacy.Origin) {
 	if id = text(own[0].Value); t.name(id, identifierPath+".value") && orderID(resourceID(id)) != id {
 		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
 	}
-	return id, pharmacy.Origin{Door: doorName, Namespace: text(own[0].System), Occurrence: intake.Occurrence(numbers)}
+	return id, pharmacy.Origin{Door: doorName, Namespace: text(own[0].System), Occurrence: t.Occurrence(numbers)}
 }
 
 // target returns the id in a relative reference, which is "" beside an identifier alone.

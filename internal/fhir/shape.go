@@ -28,11 +28,11 @@ type medicationRequest struct {
 
 // contained may be any resource, and is read only as far as a Medication is.
 type contained struct {
-	ResourceType string              `json:"resourceType"`
-	ID           string              `json:"id"`
-	Status       string              `json:"status"`
-	Code         *r4.CodeableConcept `json:"code"`
-	Ingredient   []json.RawMessage   `json:"ingredient"`
+	ResourceType string                    `json:"resourceType"`
+	ID           string                    `json:"id"`
+	Status       string                    `json:"status"`
+	Code         *r4.CodeableConcept       `json:"code"`
+	Ingredient   []r4.MedicationIngredient `json:"ingredient"`
 }
 
 // decode is strict where encoding/json is not. That would pass over a misspelt

@@ -3,6 +3,7 @@ package hl7
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"unidose/internal/intake"
 )
@@ -82,9 +83,6 @@ func (r *reading) codes(f field) (codes []intake.Code) {
 // site which moves the quantity cannot leave its unit behind.
 var unitFields = map[string]int{"RXE-3": 5, "RXE-10": 11, "RXO-2": 4, "RXO-11": 12}
 
-// strengthFields gives where a segment has its strength, and the volume that it is of.
-var strengthFields = map[string]struct{ strength, unit, volume int }{"RXE": {25, 26, 33}, "RXO": {18, 19, 25}}
-
 func (r *reading) readQuantity() {
 	f := r.found["quantity"]
 	if unit, standard := unitFields[f.where]; standard {
@@ -94,9 +92,27 @@ func (r *reading) readQuantity() {
 			Value: r.text("quantity"), Unit: r.text("unit"), Where: f.where, UnitWhere: r.site.sources["unit"].name,
 		})
 	}
+	r.readStrength()
+}
+
+// strengthFields gives where a segment has its drug, its strength and the volume that
+// the strength is of. Each amount's unit is in the next field.
+var strengthFields = []struct {
+	segment                string
+	drug, strength, volume int
+}{{"RXE", 2, 25, 33}, {"RXO", 1, 18, 25}}
+
+// readStrength takes the pharmacist's strength, or else the prescriber's if it is of the same drug.
+func (r *reading) readStrength() {
 	drug := r.found["drug"]
-	if at, has := strengthFields[drug.segment.Name()]; has && !drug.sibling(at.strength).Empty() && drug.sibling(at.volume).Empty() {
-		r.Strength(r.amount(drug.sibling(at.strength), drug.sibling(at.unit)))
+	for _, at := range strengthFields {
+		for _, segment := range r.scope.All(at.segment) {
+			in := field{segment: segment}.sibling
+			if !in(at.strength).Empty() && (at.segment == drug.segment.Name() || in(at.drug).String() == drug.String()) {
+				r.Strength(r.amount(in(at.strength), in(at.strength+1)), r.amount(in(at.volume), in(at.volume+1)))
+				return
+			}
+		}
 	}
 }
 
@@ -108,9 +124,18 @@ func (r *reading) amount(number, unit field) intake.Amount {
 	if !unit.Part(1).Simple() || unit.Part(1).Empty() && unit.Part(2).Empty() && !unit.Empty() {
 		r.Malformed(unit.where, "must have a unit's code or name in its first two components")
 	}
-	return intake.Amount{
-		Value: number.String(), Unit: unit.String(), Label: unit.Part(2).String(), Where: number.where, UnitWhere: unit.where,
+	label := unit.Part(2).String()
+	// A second coding of the unit must agree with the first, as its name must.
+	if other := cmp.Or(unit.Part(5).String(), unit.Part(4).String()); !strings.EqualFold(other, label) {
+		label = strings.TrimSpace(label + " " + other)
 	}
+	return intake.Amount{Value: number.String(), Unit: unit.String(), Label: label, Where: number.where, UnitWhere: unit.where}
+}
+
+// requestedUnits reads RXO-12, which matters even when the pharmacist's amount overrules RXO-11.
+func (r *reading) requestedUnits(f field) {
+	r.single(f)
+	r.Overruled(r.amount(f.sibling(11), f))
 }
 
 // dose reads an amount whose unit is in another field of its segment.

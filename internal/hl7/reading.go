@@ -130,7 +130,7 @@ func (r *reading) readOrigin() {
 	at := slices.Index(rest, r.order.OrderID)
 	r.order.Origin = pharmacy.Origin{
 		Door: doorName, Namespace: strings.Join(slices.Delete(rest, at, at+1), "^"),
-		Sender: strings.Join(field{segment: r.scope.Header()}.sibling(3).Texts(), "^"), Occurrence: intake.Occurrence(r.numbers),
+		Sender: strings.Join(field{segment: r.scope.Header()}.sibling(3).Texts(), "^"), Occurrence: r.Occurrence(r.numbers),
 	}
 }
 

@@ -126,7 +126,7 @@ func TestAMixtureOrPartOfAMessageIsRefused(t *testing.T) {
 
 func TestAnAmbiguousPatientDrugOrCabinetIsRefused(t *testing.T) {
 	refuseEach(t, [][]string{
-		{"PID-3", "p1~p2"}, {"PID-3", "p1^^^a^MR~p2^^^b^MR"}, {"PID-3", "p1^^^ssa^SS"}, {"PID-3", "p1&2"},
+		{"PID-3", "p1~p2"}, {"PID-3", "p1^^^h1^MR~other"}, {"PID-3", "p1^^^a^MR~p2^^^b^MR"}, {"PID-3", "p1^^^ssa^SS"}, {"PID-3", "p1&2"},
 		{"RXE-2", "d1~d2"}, {"RXE-2", "0002143380^^NDC"}, {"ORC-2", "o1~o2"}, {"ORC-2", "o1&2"},
 		{"PV1-3", "c1~c2"}, {"PV1-3", "4 EAST"}, {"RXE-8", "c2"}, {"RXE-42", "c2"}, {"RXE-40", "^Corner Pharmacy"},
 	})

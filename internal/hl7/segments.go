@@ -85,7 +85,7 @@ var segments = []segmentRules{
 		harmless(9, 9, "allow substitutions"),
 		honoured(10, "requested dispense code", "Must be the same drug, unless there is an RXE.", unlessEncoded(2, (*reading).sameDrug)),
 		honoured(11, "requested dispense amount", "The quantity, unless there is an RXE.", unlessEncoded(10, dose(12))),
-		honoured(12, "dispense units", "The unit of RXO-11. It must count.", (*reading).single),
+		honoured(12, "dispense units", "The unit of RXO-11. It must count, unless an RXE overrules it.", (*reading).requestedUnits),
 		oneOf(13, "refills", "0"),
 		harmless(14, 15, "prescriber's DEA number, verifier"),
 		oneOf(16, "needs human review", "N"),
@@ -96,8 +96,8 @@ var segments = []segmentRules{
 		refused(21, 22, "give rate and its units", aRate),
 		refused(23, 23, "total daily dose", aCourse),
 		harmless(24, 24, "supplementary code"),
-		honoured(25, "strength volume", "Says that RXO-18 is not of one item, so that it is not used.", nil),
-		harmless(26, 26, "strength volume units"),
+		honoured(25, "strength volume", "How much has the strength in RXO-18.", nil),
+		honoured(26, "strength volume units", givesStrengthOfItems, nil),
 		oneOf(27, "pharmacy order type", "M"),
 		refused(28, 28, "dispensing interval", aCourse),
 		otherNumber(29, "medication instance"),
@@ -136,9 +136,11 @@ var segments = []segmentRules{
 		harmless(27, 27, "indication"),
 		refused(28, 29, "package size and its unit", "makes it unclear whether items or packages are counted"),
 		oneOf(30, "package method", "UD", "AD"),
-		harmless(31, 32, "supplementary code, original order time"),
-		honoured(33, "strength volume", "Says that RXE-25 is not of one item, so that it is not used.", nil),
-		harmless(34, 37, "strength volume units, schedule, formulary status, alternative"),
+		harmless(31, 31, "supplementary code"),
+		otherNumber(32, "original order time"),
+		honoured(33, "strength volume", "How much has the strength in RXE-25.", nil),
+		honoured(34, "strength volume units", givesStrengthOfItems, nil),
+		harmless(35, 37, "schedule, formulary status, alternative"),
 		refused(38, 38, "pharmacy of the last fill", dispensedBefore),
 		refused(39, 39, "initial dispense amount", aCourse),
 		deliverTo(40, "dispensing pharmacy"),
@@ -199,10 +201,11 @@ var priorities = []string{"S", "A", "R", "T", "STAT", "ASAP", "ROUTINE"}
 
 // These say how a field is honoured.
 const (
-	checkedAsDose   = "Checked against the quantity, as one dose."
-	meansOnce       = "Must mean a single dose."
-	givesStrength   = "Lets a dose in mg be checked against the quantity."
-	tellsDosesApart = "Tells a next dose from a resend"
+	checkedAsDose        = "Checked against the quantity, as one dose."
+	meansOnce            = "Must mean a single dose."
+	givesStrength        = "Lets a dose in mg be checked against the quantity."
+	givesStrengthOfItems = "The strength is used only if this unit counts items."
+	tellsDosesApart      = "Tells a next dose from a resend"
 )
 
 // These say why a field is refused.

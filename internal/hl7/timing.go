@@ -1,6 +1,7 @@
 package hl7
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -77,6 +78,8 @@ func (r *reading) timing(f field) {
 	}
 }
 
+var one = regexp.MustCompile(`^1(\.0*)?$`)
+
 // timedQuantity reads how much is given each time. A bare 1 is HL7's default, which
 // senders fill in whatever the dose is.
 func (r *reading) timedQuantity(f field) {
@@ -85,7 +88,7 @@ func (r *reading) timedQuantity(f field) {
 	if !f.Part(1).Simple() || !f.Part(3).Empty() {
 		r.Malformed(f.where, "must be a number and a unit")
 	}
-	if number != "1" || !unit.Empty() && !strings.EqualFold(unit.String(), "dose") {
+	if !one.MatchString(number) || !unit.Empty() && !strings.EqualFold(unit.String(), "dose") {
 		r.Dose(intake.Amount{Value: number, Unit: unit.String(), Label: unit.Part(2).String(), Where: f.where, UnitWhere: f.where})
 	}
 }
@@ -93,7 +96,7 @@ func (r *reading) timedQuantity(f field) {
 // repeatPattern lets the code's name and table stand in the second and third
 // components, where many senders put them. The rest describe a period or an event.
 func (r *reading) repeatPattern(f field) {
-	r.Frequency(f.where, f.String())
+	r.Frequency(f.where, f.String(), f.Part(1).Part(2).String(), f.Part(2).String())
 	for number := range f.Parts() {
 		if number > 3 {
 			r.Refuse(f.where, aCourse)

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math/big"
 	"regexp"
-	"slices"
-	"strings"
 )
 
 // An Amount is a number and its unit, as a message gives them.
@@ -17,42 +15,17 @@ type Amount struct {
 	Where, UnitWhere string
 }
 
-func (a Amount) unit() string { return fold(cmp.Or(a.Unit, a.Label)) }
-
 // maxItems is the most that one order may release.
 const maxItems = 1000
 
-var (
-	// anyItem and solidForms are the ways to say "so many of what the bin holds". A
-	// cabinet counts, so 4 mg, 700 units or 2 boxes must never be taken for 4, 700 or 2.
-	anyItem    = []string{"", "1", "ea", "each", "{each}", "{count}"}
-	solidForms = []string{"tab", "tabs", "tablet", "tablets", "{tbl}", "{tablet}", "cap", "caps", "capsule", "capsules", "{capsule}"}
-
-	// measures are the units in which a dose may be prescribed.
-	measures = map[string]measure{
-		"mcg": {"ug", 1}, "ug": {"ug", 1}, "microgram": {"ug", 1}, "micrograms": {"ug", 1},
-		"mg": {"ug", 1e3}, "milligram": {"ug", 1e3}, "milligrams": {"ug", 1e3},
-		"g": {"ug", 1e6}, "gm": {"ug", 1e6}, "gram": {"ug", 1e6}, "grams": {"ug", 1e6},
-		"ml": {"ml", 1}, "l": {"ml", 1e3}, "meq": {"meq", 1}, "mmol": {"mmol", 1},
-		"u": {"u", 1}, "unt": {"u", 1}, "unit": {"u", 1}, "units": {"u", 1}, "iu": {"u", 1}, "[iu]": {"u", 1},
-	}
-
-	decimal = regexp.MustCompile(`^\+?(\d{1,12}(\.\d{0,24})?|\.\d{1,24})$`)
-)
-
-// A measure is so many of the smallest unit of its kind.
-type measure struct {
-	base   string
-	factor int64
-}
-
-func inBaseUnit(value *big.Rat, unit string) (converted *big.Rat, base string) {
-	m := cmp.Or(measures[fold(unit)], measure{fold(unit), 1})
-	return new(big.Rat).Mul(value, big.NewRat(m.factor, 1)), m.base
-}
+var decimal = regexp.MustCompile(`^\+?(\d{1,12}(\.\d{0,24})?|\.\d{1,24})$`)
 
 // number is exact, so that 2.0000000000000000001 is not 2. It is nil after a problem.
 func (d *Draft) number(a Amount) *big.Rat {
+	if !d.labelAgrees(a) {
+		d.Refuse(a.UnitWhere, "has a code and a name that may be different units")
+		return nil
+	}
 	if decimal.MatchString(a.Value) {
 		if value, ok := new(big.Rat).SetString(a.Value); ok && value.Sign() > 0 {
 			return value
@@ -60,21 +33,6 @@ func (d *Draft) number(a Amount) *big.Rat {
 	}
 	d.Malformed(a.Where, "must be a number above 0")
 	return nil
-}
-
-// counts reports whether an amount's unit is one item of the bin. A label that
-// names no such unit, as in "EA" labelled "box of 10", casts doubt on the code.
-func (d *Draft) counts(a Amount) bool {
-	if len(d.perItem) == 0 && among(d.vocabulary.tables.Units, a.unit()) {
-		return true
-	}
-	known := func(unit string) bool {
-		return slices.Contains(anyItem, unit) || len(d.perItem) == 0 && slices.Contains(solidForms, unit)
-	}
-	label := strings.FieldsFunc(fold(a.Label), func(r rune) bool { return strings.ContainsRune(" ,()", r) })
-	return known(a.unit()) && (len(label) == 0 || slices.ContainsFunc(label, func(word string) bool {
-		return word == a.unit() || word != "1" && known(word)
-	}))
 }
 
 // items returns how many of the bin's items an amount is, or nil if that is not known.
@@ -106,10 +64,29 @@ func (d *Draft) Quantity(a Amount) int64 {
 	return d.quantity
 }
 
-// Strength notes how much of the drug the message says that one item holds.
-func (d *Draft) Strength(a Amount) {
-	if value := d.number(a); value != nil && !d.counts(a) {
-		held, base := inBaseUnit(value, a.unit())
+// Overruled checks an earlier amount to dispense, which the quantity replaces. A bare 4
+// that replaces 4 mg has more likely lost its unit than become four items.
+func (d *Draft) Overruled(a Amount) {
+	if d.stated.unit() != "" || !decimal.MatchString(a.Value) {
+		return
+	}
+	quantity := big.NewRat(d.quantity, 1)
+	if value, ok := new(big.Rat).SetString(a.Value); ok && value.Cmp(quantity) == 0 {
+		if items := d.items(value, a, d.perItem); items == nil || items.Cmp(quantity) != 0 {
+			d.Refuse(d.stated.UnitWhere, "is required, since the amount to release could be in the unit of "+a.UnitWhere)
+		}
+	}
+}
+
+// Strength notes that the message says how much of the drug there is in per, which is
+// one item if it is empty. A strength in so many millilitres says nothing about an item.
+func (d *Draft) Strength(a, per Amount) {
+	per.Value = cmp.Or(per.Value, "1")
+	if !d.counts(per) || per.unit() == "" && per.Value != "1" {
+		return
+	}
+	if value, items := d.number(a), d.number(per); value != nil && items != nil && !d.counts(a) {
+		held, base := inBaseUnit(value.Quo(value, items), a.unit())
 		if listed := d.perItem[base]; listed != nil && listed.Cmp(held) != 0 {
 			d.Refuse(a.Where, "is not the strength that the site's vocabulary gives for this drug")
 		}
@@ -132,10 +109,28 @@ func (d *Draft) Dose(a Amount) {
 	case items != nil:
 		if items.Cmp(quantity) > 0 || items.Cmp(big.NewRat(d.quantity-1, 1)) <= 0 {
 			d.Refuse(a.Where, "is one dose, and "+d.stated.Where+" is not the number of items that it needs")
+		} else if items.Cmp(quantity) != 0 {
+			d.particulars = append(d.particulars, "dose "+items.String())
 		}
 	case !measured:
 		d.Refuse(a.UnitWhere, "is neither a unit that counts nor a plain measure such as mg")
 	case d.stated.unit() == "" && d.quantity > 1 && value.Cmp(quantity) <= 0:
 		d.Refuse(d.stated.UnitWhere, "is required, since the amount to release could be in the dose's own measure")
+	default:
+		d.measuredDose(value, a)
 	}
+}
+
+// measuredDose is for a dose that cannot be turned into items. It must at least be the
+// same wherever the message gives it.
+func (d *Draft) measuredDose(value *big.Rat, a Amount) {
+	dose, base := inBaseUnit(value, a.unit())
+	if earlier := d.doses[base]; earlier != nil && earlier.Cmp(dose) != 0 {
+		d.Refuse(a.Where, "is not the dose that the order gives elsewhere")
+	}
+	if d.doses == nil {
+		d.doses = map[string]*big.Rat{}
+	}
+	d.doses[base] = dose
+	d.particulars = append(d.particulars, "dose "+dose.String()+base)
 }

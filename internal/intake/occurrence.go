@@ -7,13 +7,20 @@ import (
 	"slices"
 )
 
-// Occurrence returns a short digest of the numbers that a message gives its order
-// besides the id, in whatever order they come, or "" if there are none. They are only
-// ever compared with those of a resend, so they need not be kept.
-func Occurrence(numbers []string) string {
+// Occurrence returns a short digest of what tells this dose from the next under the same
+// id, or "" if nothing does: the other numbers that the message gives its order, in
+// whatever order they come, and the amounts and times that the order does not keep. They
+// are only ever compared with those of a resend. Call it once the whole message is read.
+func (d *Draft) Occurrence(numbers []string) string {
+	numbers = slices.Concat(numbers, d.particulars)
+	for _, start := range d.schedule.starts {
+		if !start.Equal(d.schedule.start.at) {
+			numbers = append(numbers, fmt.Sprint("start ", start.UnixNano()))
+		}
+	}
 	if len(numbers) == 0 {
 		return ""
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q", slices.Sorted(slices.Values(numbers))))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", slices.Compact(slices.Sorted(slices.Values(numbers)))))
 	return hex.EncodeToString(sum[:12])
 }

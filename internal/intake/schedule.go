@@ -54,13 +54,22 @@ type schedule struct {
 	// start and end are those of the dosing, and validFrom and validUntil those of the
 	// permission to dispense.
 	start, end, validFrom, validUntil bound
-	once                              bool
+	// starts has every start that was given. The latest of them is start.
+	starts []time.Time
+	once   bool
 }
 
-// Frequency refuses any timing code but one that means a single dose.
-func (d *Draft) Frequency(where, code string) {
+// Frequency refuses any timing code but one that means a single dose. The code's names
+// are read as instructions, since ONCE may be labelled "once as needed".
+func (d *Draft) Frequency(where, code string, names ...string) {
 	if !among(onceCodes, code) && !among(d.vocabulary.tables.Once, code) {
 		d.Refuse(where, "must mean a single dose, as ONCE or STAT do: each dose of a course, or as needed, is an order of its own")
+		return
+	}
+	for _, name := range names {
+		if fold(name) != fold(code) {
+			d.Instruction(where, name)
+		}
 	}
 	d.Once()
 }
@@ -70,6 +79,7 @@ func (d *Draft) Once() { d.schedule.once = true }
 
 // Start notes when the dose is due.
 func (d *Draft) Start(where string, at time.Time) {
+	d.schedule.starts = append(d.schedule.starts, at)
 	d.schedule.start = latest(d.schedule.start, bound{at, where})
 }
 
