@@ -124,7 +124,10 @@ func TestEachFHIRExampleGetsAnOrderOrAPreciseOutcome(t *testing.T) {
 		// With those mended, each is still a course, or is taken as needed, or is not counted.
 		fitExample(example)
 		got = insist(func() httpAnswer { return s.curl("POST", url, example) })
-		blamedElements(t, file, got)
+		// A taken identifier must not be the only reason, or it would hide a dosage that passed.
+		if slices.Equal(blamedElements(t, file, got), []string{"identifier"}) {
+			t.Errorf("%s: %v", file, got)
+		}
 
 		for _, clinical := range []string{"dosageInstruction", "note", "category", "courseOfTherapyType", "priorPrescription", "detectedIssue"} {
 			delete(example, clinical)
