@@ -48,7 +48,8 @@ outlive its system for minutes, so that would refuse honest logs. To demand a li
 remaining gap, but a quiet ward has none.
 
 `reconcile` keeps 8 bytes for each line, and reads the log a second time only for the few calls that are disputed.
-A million lines take 1.8 s, without the cell.
+A million lines take 1.8 s, without the cell. With real processes on a busy machine, a log and a cell of 150,000 orders took
+0.8 s. At that rate, which we have not measured at scale, a week's 14 million would take 75 s.
 
 ## Who may report a call
 

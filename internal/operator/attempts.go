@@ -87,6 +87,9 @@ func (s *survey) take(page client.CallAttempts) {
 	}
 	cell.nowUS = max(cell.nowUS, page.NowUS)
 	for _, attempt := range page.Attempts {
+		if attempt.Why == whyStranded {
+			continue // The log may have its reply under the id of another attempt.
+		}
 		hash := xxhash.Sum64String(attempt.Call)
 		performed, voided := s.log.find(hash)
 		answered := attempt.Stage == pharmacy.Answered

@@ -26,6 +26,7 @@ const maxResolving = 1024
 // The reasons that reconcile gives for its resolutions.
 const (
 	whyPerformed = "reconcile: the action log shows it performed"
+	whyStranded  = "reconcile: the action log shows that a forgotten history performed it"
 	whyVoid      = "reconcile: the action log shows it void"
 	whyAbsent    = "reconcile: absent from the action log after a restart"
 )
@@ -170,8 +171,12 @@ func (r Reconciliation) judge(doubts []client.Doubt, logged findings) (performed
 	for _, doubt := range doubts {
 		switch evidence := logged[doubt.Call]; {
 		case evidence != nil && len(evidence.Replies) > 0:
+			why := whyPerformed
+			if doubt.Stranded {
+				why = whyStranded
+			}
 			if reply := usableReply(r.System, doubt.Call, evidence.Replies[0]); reply != nil {
-				performed = append(performed, verdict{doubt, client.Resolution{Call: doubt.Call, Reply: reply, Why: whyPerformed}})
+				performed = append(performed, verdict{doubt, client.Resolution{Call: doubt.Call, Reply: reply, Why: why}})
 			}
 		case evidence != nil:
 			void = append(void, verdict{doubt, client.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})
