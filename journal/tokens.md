@@ -53,3 +53,7 @@ the HL7 port names none. And a listener that was wrapped around TLS hid the cert
 
 A check at the door takes 0.2 µs and allocates nothing. In the engine, the second check and keeping `placed_by` take about
 0.25 µs an order, by a profile of `BenchmarkAnOrder`.
+
+We ran 15 issues and 15 revocations from a copy of the folder, against two cells on one busy machine, beside 1,000 orders a second
+and 20 connections of guessed tokens. A command took 0.07 s at the median and 0.12 s at most. Right after each, all ten replicas
+gave the right answer to their first request, and no order failed.

@@ -20,10 +20,12 @@ const (
 
 // queue keeps resolutions, acts and the like apart from orders. They are how a person
 // mends a cell that has filled up, so they must not be refused for that reason. It keeps
-// reads apart too, so that no number of them can get an order refused.
+// reads apart too, so that no number of them can get an order refused. Reads stop
+// without the trail, so its one batch at a time must not wait behind orders either.
 func (c *clients) queue(request *Request) *fair.Share {
 	switch command := request.Command; {
-	case command.GetResolve() != nil || command.GetAct() != nil || command.GetEvidence() != nil || command.GetClosure() != nil:
+	case command.GetResolve() != nil || command.GetAct() != nil || command.GetEvidence() != nil || command.GetClosure() != nil,
+		command.GetEvents() != nil:
 		return &c.resolving
 	case request.Read != nil:
 		return &c.unread

@@ -123,6 +123,8 @@ func findOrders(view *engine.View, running [][]byte, q Query) (orders []order, e
 			return nil, err
 		}
 	}
+	// Many orders can share one millisecond, so their times alone would not sort them.
+	slices.SortFunc(orders, func(a, b order) int { return cmp.Compare(a.Position, b.Position) })
 	return orders, nil
 }
 
