@@ -53,7 +53,9 @@ func TestNoFloodKeepsAnHonestClientOut(t *testing.T) {
 	_, shim, err := c.deployment.Shim("shim-cabinet")
 	must(t, err)
 	dispense := func(t *testing.T, caller *caller, replica, id string) {
-		if got := caller.place(replica, newOrder(id, id, "d0001", 1)); got.record().State != "dispensed" {
+		order := newOrder(id, id, "d0001", 1)
+		order.Cabinet = id
+		if got := caller.place(replica, order); got.record().State != "dispensed" {
 			t.Errorf("an honest order got %v", got)
 		}
 	}
@@ -95,10 +97,15 @@ func TestNoFloodKeepsAnHonestClientOut(t *testing.T) {
 		dispense(t, c.newCaller(http2), "a3", "bodies")
 	})
 	t.Run("5,000 exports at a time by one token", func(t *testing.T) {
+		var orders sync.WaitGroup
+		for i := range 256 { // A page of them.
+			orders.Go(func() { dispense(t, c.caller, "a4", "page"+strconv.Itoa(i)) })
+		}
+		orders.Wait()
 		c.flood(t, c.member("a4").API, 1, flood.Streams{Count: 5000, Path: "/v1/export", Token: hostile}.Behave)
 		for range 30 {
 			time.Sleep(50 * time.Millisecond)
-			if got := c.caller.send("a4", http.MethodGet, "/v1/export", nil); got.status == http.StatusTooManyRequests {
+			if got := c.caller.send("a4", http.MethodGet, "/v1/export", nil); got.status != http.StatusOK {
 				t.Fatalf("another token's export got %v", got)
 			}
 		}

@@ -119,10 +119,10 @@ func (d Desk) Doses(ctx context.Context, grant access.Grant, hospital, patient s
 	if err := errors.Join(Allow(grant, access.Reading, hospital), pharmacy.CheckName("patient", patient)); err != nil {
 		return nil, err
 	}
-	var doses *pharmacy.Doses
+	var chart *pharmacy.Chart
 	err := d.read(ctx, grant, hospital, wait, func(e *engine.Engine, position uint64) bool {
-		doses = pharmacy.ReadDoses(e, hospital, patient, position)
-		return doses != nil
+		chart = pharmacy.ReadChart(e, hospital, patient, position)
+		return chart != nil
 	})
 	if err == nil {
 		err = d.noteRead(ctx, eventOf(grant, "doses", hospital, patient, ""))
@@ -130,7 +130,7 @@ func (d Desk) Doses(ctx context.Context, grant access.Grant, hospital, patient s
 	if err != nil {
 		return nil, err
 	}
-	return doses, nil
+	return chart.Doses()
 }
 
 // DoseRecords returns the record of each of a patient's recent doses.

@@ -20,10 +20,8 @@ func (d Desk) Incidents(ctx context.Context, grant access.Grant, closedToo bool)
 	}
 	var cell string
 	var all []*wire.Incident
-	err := d.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
-		cell, all = e.Cell(), e.Incidents()
-		return true
-	})
+	// Only the loop can list them, but as a scan that takes its turn.
+	err := d.scan(ctx, grant, "", func(e *engine.Engine) { cell, all = e.Cell(), e.Incidents() }, func(*engine.View) error { return nil })
 	if err != nil {
 		return nil, err
 	}

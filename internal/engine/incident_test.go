@@ -8,7 +8,6 @@ import (
 
 	"unidose/internal/engine"
 	et "unidose/internal/engine/enginetest"
-	"unidose/internal/pharmacy"
 	"unidose/internal/wire"
 )
 
@@ -54,7 +53,7 @@ func wantIncidents(t *testing.T, c *et.Cell, units int64, kinds ...string) {
 		}
 	}
 	var charted int64
-	for _, dose := range pharmacy.ReadDoses(c.Engine, et.Hospital, "ann", c.LastPosition()).Doses {
+	for _, dose := range c.Doses("ann", c.LastPosition()).Doses {
 		charted += dose.Quantity
 	}
 	if !slices.Equal(open, kinds) || charted != units || c.OpenIncidents() != len(kinds) {

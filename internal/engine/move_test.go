@@ -88,7 +88,7 @@ func TestResendsAndDoseLimitsHoldThereAndBackAgain(t *testing.T) {
 	if resent := a.Offer(a.Order("o1", "ann", "saline")); resent.Record == nil || a.Lookup("o1").Cell != "b" {
 		t.Errorf("a resend got %+v", resent)
 	}
-	if doses := pharmacy.ReadDoses(a.Engine, et.Hospital, "ann", a.LastPosition()).Doses; len(doses) != 4 {
+	if doses := a.Doses("ann", a.LastPosition()).Doses; len(doses) != 4 {
 		t.Errorf("the doses are %v", doses)
 	}
 	a.Place(a.Order("fifth", "ann", "saline"), et.Free)

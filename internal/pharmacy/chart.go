@@ -17,6 +17,12 @@ import (
 // eachDose calls visit with the doses in the order that they were released, until it
 // returns false. The second argument is a chart of that dose alone.
 func eachDose(store engine.Store, chart []byte, visit func(dose dose, alone []byte) bool) {
+	if err := decodeChart(chart, visit); err != nil {
+		store.Damaged(err)
+	}
+}
+
+func decodeChart(chart []byte, visit func(dose dose, alone []byte) bool) error {
 	for len(chart) > 0 {
 		var decoded wire.Dose
 		field, rest, err := wire.CutField(chart)
@@ -24,15 +30,15 @@ func eachDose(store engine.Store, chart []byte, visit func(dose dose, alone []by
 			err = decoded.UnmarshalVTUnsafe(field.Content)
 		}
 		if err != nil {
-			store.Damaged(fmt.Errorf("decoding a chart: %w", err))
-			return
+			return fmt.Errorf("decoding a chart: %w", err)
 		}
 		d := dose{decoded.OrderId, decoded.Drug, decoded.OrderedAt, decoded.Quantity, decoded.AdmittedMs, decoded.Position, decoded.Incident}
 		if !visit(d, field.Whole) {
-			return
+			break
 		}
 		chart = rest
 	}
+	return nil
 }
 
 // A dose is a line of a chart.
@@ -42,6 +48,11 @@ type dose struct {
 	position                 uint64
 	// incident is set for a dose that no record shows.
 	incident string
+}
+
+// counts reports whether an order up to the position released it, and was admitted after sinceMS.
+func (d dose) counts(position uint64, sinceMS int64) bool {
+	return d.position <= position && d.admittedMS > sinceMS
 }
 
 // outlived reports whether no order can find a dose of that time recent any more.
@@ -70,7 +81,7 @@ func recentDoses(store engine.Store, patient string, position uint64, atMS int64
 	return func(yield func(dose) bool) {
 		sinceMS := store.WindowStartMS(atMS)
 		eachDose(store, store.Get(patient), func(dose dose, _ []byte) bool {
-			return dose.position > position || dose.admittedMS <= sinceMS || yield(dose)
+			return !dose.counts(position, sinceMS) || yield(dose)
 		})
 	}
 }
@@ -122,19 +133,42 @@ type Dose struct {
 	AdmittedAt time.Time `json:"admitted_at"`
 }
 
-// ReadDoses returns nil while an order up to the position may still release a
+// Chart is a patient's doses, still encoded. It shares nothing that the engine will
+// change, so a long one can be decoded without holding up any order.
+type Chart struct {
+	header  Doses
+	encoded []byte
+	sinceMS int64
+}
+
+// ReadChart returns nil while an order up to the position may still release a
 // dose for the patient. To answer without it would break real time: a later
 // order may already have been acknowledged on the strength of it.
-func ReadDoses(e *engine.Engine, hospital, patient string, position uint64) *Doses {
+func ReadChart(e *engine.Engine, hospital, patient string, position uint64) *Chart {
 	if e.Held(hospital, patient, position) {
 		return nil
 	}
 	store := e.Store(hospital)
-	doses := slices.Collect(recentDoses(store, patient, position, e.NowMS()))
+	return &Chart{Doses{Cell: e.Cell(), Position: position, Moves: e.Moves(hospital)}, store.Get(patient), store.WindowStartMS(e.NowMS())}
+}
+
+// Doses returns the recent ones, in position order.
+func (c *Chart) Doses() (*Doses, error) {
+	var doses []dose
+	err := decodeChart(c.encoded, func(dose dose, _ []byte) bool {
+		if dose.counts(c.header.Position, c.sinceMS) {
+			doses = append(doses, dose)
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
 	slices.SortStableFunc(doses, func(a, b dose) int { return cmp.Compare(a.position, b.position) })
-	answer := &Doses{Cell: e.Cell(), Position: position, Moves: e.Moves(hospital), Doses: make([]Dose, len(doses))}
+	answer := c.header
+	answer.Doses = make([]Dose, len(doses))
 	for i, dose := range doses {
 		answer.Doses[i] = Dose{dose.orderID, dose.drug, dose.quantity, dose.orderedAt, time.UnixMilli(dose.admittedMS).UTC()}
 	}
-	return answer
+	return &answer, nil
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	et "unidose/internal/engine/enginetest"
-	"unidose/internal/pharmacy"
 )
 
 const day = 24 * time.Hour
@@ -32,7 +31,7 @@ func TestAnOrderDatedAlmostADayAgoCountsFromWhenItWasAdmitted(t *testing.T) {
 	c.Tick(2 * time.Second)
 	c.Place(c.Order("o2", "ann", "aspirin"), et.Free)
 	c.Want("o2", "rejected dose_limit")
-	if doses := pharmacy.ReadDoses(c.Engine, et.Hospital, "ann", 2).Doses; len(doses) != 1 {
+	if doses := c.Doses("ann", 2).Doses; len(doses) != 1 {
 		t.Errorf("the patient's doses are %+v", doses)
 	}
 }

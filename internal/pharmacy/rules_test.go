@@ -98,11 +98,11 @@ func TestAReadWaitsForTheCabinetButNotForBillingAndIgnoresLaterOrders(t *testing
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Priced)
 	c.WantSent("cabinet", "o1")
 	c.Dispense(c.Order("o2", "ann", "saline"))
-	if doses := pharmacy.ReadDoses(c.Engine, et.Hospital, "ann", 1); doses != nil {
+	if doses := c.Doses("ann", 1); doses != nil {
 		t.Fatalf("the read did not wait: %+v", doses)
 	}
 	c.Reply("cabinet", "o1", et.Released)
-	if doses := pharmacy.ReadDoses(c.Engine, et.Hospital, "ann", 1); doses == nil || len(doses.Doses) != 1 || doses.Doses[0].OrderID != "o1" {
+	if doses := c.Doses("ann", 1); doses == nil || len(doses.Doses) != 1 || doses.Doses[0].OrderID != "o1" {
 		t.Fatalf("the read gave %+v", doses)
 	}
 }

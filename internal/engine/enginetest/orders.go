@@ -67,3 +67,16 @@ func (c *Cell) Want(id, state string) {
 		c.t.Fatalf("%s is %q, want %q", id, got, state)
 	}
 }
+
+// Doses returns a patient's as of the position, or nil if the read would have to wait.
+func (c *Cell) Doses(patient string, position uint64) *pharmacy.Doses {
+	chart := pharmacy.ReadChart(c.Engine, Hospital, patient, position)
+	if chart == nil {
+		return nil
+	}
+	doses, err := chart.Doses()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return doses
+}

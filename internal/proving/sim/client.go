@@ -214,10 +214,23 @@ func (w *world) following(o *order, read func(*order, *replicaNode)) func(status
 }
 
 // readDoses reads the doses of the order's patient.
+// dosesOf returns those of the order's patient, or nil if the read must wait.
+func (w *world) dosesOf(e *engine.Engine, o *order, position uint64) *pharmacy.Doses {
+	chart := pharmacy.ReadChart(e, o.Hospital, o.Patient, position)
+	if chart == nil {
+		return nil
+	}
+	doses, err := chart.Doses()
+	if err != nil {
+		w.fail("%v", err)
+	}
+	return doses
+}
+
 func (w *world) readDoses(o *order, r *replicaNode) {
 	var doses *pharmacy.Doses
 	request := &replica.Request{Read: func(e *engine.Engine, position uint64) bool {
-		doses = pharmacy.ReadDoses(e, o.Hospital, o.Patient, position)
+		doses = w.dosesOf(e, o, position)
 		return doses != nil
 	}}
 	line := history.Attempt{Op: "doses", Request: history.Request{Hospital: o.Hospital, Patient: o.Patient}}

@@ -200,7 +200,7 @@ func (w *world) demandDosesCharted(guesses map[string]guess, raised map[string]i
 		}
 		e := w.homeOf(o.Hospital).furthest()
 		others := func(dose pharmacy.Dose) bool { return dose.OrderID != o.OrderID }
-		if charted := slices.DeleteFunc(pharmacy.ReadDoses(e, o.Hospital, o.Patient, e.LastPosition()).Doses, others); len(charted) != doses[o.OrderID] {
+		if charted := slices.DeleteFunc(w.dosesOf(e, o, e.LastPosition()).Doses, others); len(charted) != doses[o.OrderID] {
 			w.fail("order %s has %d doses on its patient's chart, and should have %d", o.OrderID, len(charted), doses[o.OrderID])
 		}
 	}
