@@ -24,6 +24,9 @@ each call of its record.
 The rules name the fields that say what happened. A wrong `remaining` counts, though no dose depends on it, because the
 register is told that figure. A formulary call that was voided and yet performed does not, because it changed nothing.
 
+At first a malformed reply was compared like any other. The simulator then had one with `remaining` at -1 contradict a
+resolution that was right. Such a reply now shows only that the call was performed.
+
 A dose that a record shows is never taken off the chart. To count one too many can only reject an order, which a person sees.
 Orders that had passed the limit but not reached the cabinet check it again. Without that, an extra dose would not have
 counted against the very orders that were queued behind the doubt.

@@ -67,11 +67,12 @@ func TestATrueReplyIsHeldAgainstAResolution(t *testing.T) {
 		units           int64
 		kinds           []string
 	}{
-		"out of stock, but released": {et.Empty, et.Released, 4, []string{engine.DifferentReply}},
-		"released, but refused":      {et.Released, et.Empty, 4, []string{engine.DifferentReply}},
-		"miscounted":                 {`{"released":true,"remaining":7}`, et.Released, 4, []string{engine.DifferentReply}},
-		"right, but for the ref":     {`{"ref":"manual","released":true,"remaining":96}`, et.Released, 4, nil},
-		"right, as far as it went":   {`{"released":false}`, et.Empty, 0, nil},
+		"out of stock, but released":  {et.Empty, et.Released, 4, []string{engine.DifferentReply}},
+		"released, but refused":       {et.Released, et.Empty, 4, []string{engine.DifferentReply}},
+		"miscounted":                  {`{"released":true,"remaining":7}`, et.Released, 4, []string{engine.DifferentReply}},
+		"right, but for the ref":      {`{"ref":"manual","released":true,"remaining":96}`, et.Released, 4, nil},
+		"right, and the reply is bad": {et.Released, `{"released":true,"remaining":-1}`, 4, nil},
+		"right, as far as it went":    {`{"released":false}`, et.Empty, 0, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := et.New(t)
@@ -80,6 +81,9 @@ func TestATrueReplyIsHeldAgainstAResolution(t *testing.T) {
 			record := c.Record(et.Hospital, "o1")
 			for range 2 {
 				c.ReplyTo(call, test.truth)
+				wantIncidents(t, c, test.units, test.kinds...)
+			}
+			if len(test.kinds) > 0 {
 				showLog(c, call, false, test.truth)
 				wantIncidents(t, c, test.units, test.kinds...)
 			}

@@ -81,8 +81,17 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	} else if !e.secondReply(attempt, reply) {
 		return Accepted
 	}
-	e.weigh(attempt, reply.Body, witness{shim: reply.Shim})
+	e.weigh(attempt, e.readable(attempt, reply.Body), witness{shim: reply.Shim})
 	return Accepted
+}
+
+// readable lets a malformed reply show that the attempt was performed, and nothing more.
+func (e *Engine) readable(a attempt, body []byte) []byte {
+	// The task's own program may keep what it reads.
+	if fresh, err := e.rules.Start(a.task.Request); len(body) > 0 && (err != nil || !fresh.Understands(a.system.index, body)) {
+		return []byte(unreadable)
+	}
+	return body
 }
 
 // secondReply reports whether the shim that answered an attempt now gives other bytes.

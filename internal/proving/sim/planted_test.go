@@ -145,7 +145,7 @@ var plantedBugs = []plantedBug{
 	{"the last of two fields wins", "strictjson/strictjson.go",
 		"values[i] != nil || string(name) != wanted", "string(name) != wanted"},
 	{"a late reply is dropped", "engine/reply.go",
-		"e.weigh(attempt, reply.Body, witness{shim: reply.Shim})", ""},
+		"e.weigh(attempt, e.readable(attempt, reply.Body), witness{shim: reply.Shim})", ""},
 	{"a reply that differs in its ref is an incident", "pharmacy/incident.go",
 		"billing:   {},", `billing:   {"ref"},`},
 	{"an extra dose does not count", "pharmacy/incident.go",
