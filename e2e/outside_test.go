@@ -77,7 +77,8 @@ func TestAReplyOf66000BytesHoldsUpOnlyItsOwnOrder(t *testing.T) {
 	traffic.finish()
 
 	log, name := c.log("shim-cabinet"), fmt.Sprintf("a:%d:*:*:cabinet:1", c.caller.get("a1", padded).record().Position)
-	if !strings.Contains(log, name) || strings.Contains(log, "padded") || strings.Contains(log, "lost a connection") {
+	connections := strings.Count(log, "the outside system address="+cabinet.Address) // Made or lost.
+	if !strings.Contains(log, name) || strings.Contains(log, "padded") || connections != 1 {
 		t.Errorf("the shim should name the call as %s, and keep its connection:\n%s", name, log)
 	}
 
