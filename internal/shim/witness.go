@@ -24,7 +24,7 @@ type witness struct {
 	epoch uint64
 	// pending is the testimony that is on its way into the log, or nil.
 	pending   *wire.Testimony
-	testifyAt time.Duration
+	verdictAt time.Duration
 	// summons has the last roll call that each replica asked it to answer.
 	summons [cellSize + 1]uint64
 }
@@ -85,7 +85,7 @@ func (c *cell) check(id uint64, message *wire.ToShim) (recognized bool) {
 		w.told[id] = message.Index
 	}
 	// A replica that is cut off may stay far behind for hours, and says nothing of its cell.
-	if summoned || !recognized && message.Fresh && w.pending == nil && c.shim.now >= w.testifyAt {
+	if summoned || !recognized && message.Fresh && c.mayTestifyAgain(message) {
 		w.pending, c.announce = c.testimony(), true
 		w.pending.RollCall = message.RollCall
 		c.outbox.add(&wire.Command{Kind: &wire.Command_Testimony{Testimony: w.pending}})
@@ -93,16 +93,23 @@ func (c *cell) check(id uint64, message *wire.ToShim) (recognized bool) {
 	return recognized
 }
 
+// mayTestifyAgain keeps a shim from filling the log of a cell that is fenced already.
+func (c *cell) mayTestifyAgain(message *wire.ToShim) bool {
+	gap := c.shim.pulseInterval()
+	if message.Fenced {
+		gap = c.shim.Silence
+	}
+	w := &c.witness
+	return w.pending == nil && (w.verdictAt == 0 || c.shim.now-w.verdictAt >= gap)
+}
+
 // takeVerdict takes the message of a replica that has applied the pending testimony.
 // Unless that replica is fenced, its history has the point, or a person has written it off.
 func (c *cell) takeVerdict(message *wire.ToShim) {
-	w, s := &c.witness, c.shim
+	w := &c.witness
 	point := w.pending.Point
-	w.pending, w.testifyAt = nil, s.now+s.pulseInterval()
-	switch {
-	case message.Fenced:
-		w.testifyAt = s.now + s.Silence
-	case point.Stretch == w.seen.stretch && point.Index == w.seen.index:
+	w.pending, w.verdictAt = nil, c.shim.now
+	if !message.Fenced && point.Stretch == w.seen.stretch && point.Index == w.seen.index {
 		w.seen, w.told = placeOf(message), [cellSize + 1]uint64{}
 		c.outbox.term = min(c.outbox.term, message.Term) // A lost history may have had later terms.
 	}
