@@ -137,6 +137,9 @@ func (r *restoration) strike() (seen uint64) {
 		}
 	}
 	c.restored, c.digests, c.applied, c.time.applied = true, map[uint64]uint64{}, 0, 0
+	for _, b := range w.builds {
+		clear(b.rejects) // They are only for the past, and a forgotten order may get its old position again.
+	}
 	w.run(w.between(50*ms, 1500*ms)) // The shims close their epochs only if it is long.
 
 	shims := shuffled(w.random, w.shims())
