@@ -1,5 +1,5 @@
 # Prometheus alert rules. Each runbook annotation names a section of docs/runbook.md.
-# They expect the job names of prometheus.yml. Disks and clocks are for your node exporter.
+# They expect the job names of prometheus.yml. Disks are for your node exporter.
 groups:
   - name: unidose
     rules:
@@ -70,6 +70,21 @@ groups:
         annotations:
           summary: "{{ $labels.node }} found its disk damaged, and has not caught up yet"
           runbook: a-diverged-or-damaged-replica
+
+      - alert: UnidoseClockWrong
+        expr: max by (cell, replica) (unidose_clock_wrong) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.replica }} disagrees with the time of cell {{ $labels.cell }}"
+          runbook: a-wrong-clock
+
+      - alert: UnidoseMostClocksWrong
+        expr: sum by (cell) (max by (cell, replica) (unidose_clock_wrong)) >= 3
+        labels: {severity: page}
+        annotations:
+          summary: "Most clocks of cell {{ $labels.cell }} disagree with its time; at an hour apart, it halts"
+          runbook: a-wrong-clock
 
       - alert: UnidoseSystemOutOfReach
         expr: max by (cell, system) ((unidose_system_open - unidose_system_on_probation) and on (cell, node) unidose_replica_serving == 1) < 1

@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [trust](trust.md) | Replicas that come back with an old or empty disk |
 | [fence](fence.md) | How a cell finds out that it has forgotten something |
 | [builds](builds.md) | A changed rule must not rewrite a finished order |
+| [time](time.md) | What a dose counts from, and a time that wrong clocks can't move |
 | [storage](storage.md) | What is written, and when |
 
 | Speed and scale | |

@@ -352,3 +352,23 @@ cabinet's log. Each field was allowed on its own. What was missing was to hold i
 | An RXO for 4 mg, followed by an RXE for a bare 4, released 4 items. | That RXE needs a unit. | `TestAPrescribersMilligramsDoNotBecomeItemsByLosingTheirUnit` |
 | A second dose got a success and was never released, if it differed only in the amount to give, RXE-32, a start before ORC-15, or a FHIR identifier's assigner. | Each is compared with the first sending. | `TestANextDoseThatDiffersInAmountOrTimeIsNoResend`, `TestTheSameIDFromAnotherAssignerIsNoResend` |
 | Ordinary orders were refused: `tab(s)`, the SNOMED CT and NCI codes for a tablet, a TQ1-2 of `1.0`, "x1 dose". | They pass. | `TestTheUsualWaysToSayTwoTabletsOncePass`, `TestTheUsualCodesForATabletCount` |
+
+## A dose counted from its order's date
+
+An order dated almost a day ago was released, and seconds later no longer counted: 8 units went out against a limit of 4. One replica's
+slow clock did the same to undated FHIR orders. And an order whose cabinet call was proven void a day later made a new attempt, whose dose
+would have counted for nothing. Doses now count from `admitted_at`, the engine dates undated orders, and a late order fails. See
+[time](time.md), and the tests `AnOrderDatedAlmostADayAgoCountsFromWhenItWasAdmitted`, `AnUndatedOrderGetsTheCellsTimeAndItsResendIsKnown`
+and `AVoidFailsAnOrderThatIsPastItsDeadline`.
+
+## Two wrong clocks erased the cell
+
+Two replicas were 8 days fast while two others were paused, so the wrong clocks were the median of the three that the leader heard.
+The cell's time never went back, so every record expired and every new order was too old. The time now moves with monotonic clocks, and
+a majority that is over an hour away halts the cell. The tests are `TwoClocksEightDaysFastChangeNothingWhileTwoOtherReplicasArePaused`,
+`ThreeClocksTenHoursOffHaltTheCellUntilTheyAreMended` and, with real processes, `WrongClocksExpireNothingAndAMajorityOfThemHaltsTheCell`.
+
+## Setting the time back crashed a cell that was not halted
+
+Found by the simulator, before it was released. The step made the waiting orders late but woke none of them, and the next tick failed one
+while it was still looking at its lane. Confirming a time now wakes every task. The test is `SettingARunningCellBackFailsItsWaitingOrdersAtOnce`.

@@ -43,7 +43,7 @@ func (e *Engine) keepTime(entry *wire.Entry) {
 	nowMS := e.state.NowMs + elapsedMS
 	readClocks(k, entry.ClocksMs, nowMS)
 	if k.Gap != wire.Timekeeping_NONE {
-		nowMS += closeGap(k)
+		nowMS += e.closeGap(nowMS)
 	} else {
 		slewMS := min(max(majorityOffsetMS(k), -maxSlewMS), maxSlewMS)
 		nowMS += slewMS

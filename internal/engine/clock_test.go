@@ -101,6 +101,18 @@ func TestHowAnOutageOfTwentyMinutesIsMadeUpFor(t *testing.T) {
 	}
 }
 
+func TestAnOutageThatFewerThanThreeClocksBearOutFailsWaitingOrdersAndAgesNoDose(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.TickWith(day-10*minute, rightClocks)
+	c.Offer(c.Order("waiting", "bob", "aspirin"))
+	c.WantSent("formulary", "waiting")
+	c.Outage(time.Second, et.Clocks{-day, -day, 30 * minute})
+	c.Want("waiting", "failed deadline")
+	c.Place(c.Order("o2", "ann", "warfarin"), et.Clashing)
+	c.Want("o2", "rejected interaction")
+}
+
 func TestANewCellWaitsForThreeClocksThatAgree(t *testing.T) {
 	e, err := engine.Restore("a", pharmacy.Rules{}, et.Disk{}, nil)
 	if err != nil {

@@ -38,7 +38,7 @@ func (e *Engine) confirmTime(statedMS int64) error {
 	case wire.Timekeeping_FOUNDING:
 		passedMS = stepMS
 	case wire.Timekeeping_OUTAGE:
-		lengthMS, _ := outageMS(k)
+		lengthMS, _, _ := outageMS(k)
 		passedMS = min(lengthMS, max(0, stepMS))
 	}
 	if k.Gap != wire.Timekeeping_NONE {
@@ -57,8 +57,9 @@ func (e *Engine) confirmTime(statedMS int64) error {
 
 // correct moves the cell's time because it was wrong, and not because time has passed.
 //
-// Forward, that must age nothing. Say a cell has run ten hours behind since it was founded.
-// A dose from 15 hours ago would look 25 hours old once that is put right.
+// Forward, that must let nothing expire. Say a cell has run ten hours behind since it was
+// founded. A dose from 15 hours ago would look 25 hours old once that is put right. Deadlines
+// do pass, since a task that fails early harms nobody.
 //
 // Backward, it brings back nothing that has expired. What is left lasts longer, except for
 // the tasks in flight: their deadlines can no longer be told, so they count as past.

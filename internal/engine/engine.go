@@ -187,6 +187,6 @@ func (e *Engine) runWoken() {
 			e.woken.Delete(next.Position)
 			next.woken = false
 		}
-		next.run()
+		next.resume()
 	}
 }

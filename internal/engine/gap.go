@@ -27,22 +27,28 @@ func (e *Engine) openGap() {
 	}
 }
 
-// closeGap returns the step that makes up for the gap. If the clocks can't be believed
-// on that, it leaves the gap open and returns zero.
-func closeGap(k *wire.Timekeeping) (stepMS int64) {
-	var known bool
+// closeGap returns the step that makes up for the gap, from nowMS. If the clocks can't be
+// believed on that, it leaves the gap open and returns zero.
+func (e *Engine) closeGap(nowMS int64) (stepMS int64) {
+	k := e.state.Timekeeping
 	if k.Gap == wire.Timekeeping_FOUNDING {
-		stepMS, known = agreedOffsetMS(k)
-	} else if stepMS, known = outageMS(k); !known {
-		// Three clocks are behind the cell. If they are near it, it goes on without a step.
-		known = !outvoted(k)
-	} else {
-		known = !far(stepMS)
+		stepMS, agreed := agreedOffsetMS(k)
+		if agreed {
+			endGap(k, stepMS)
+		}
+		return stepMS
 	}
-	if !known {
+	stepMS, provenMS, known := outageMS(k)
+	// If it is not known, three clocks are behind the cell. If they are near it, it goes on.
+	if far(stepMS) || !known && outvoted(k) {
 		return 0
 	}
 	endGap(k, stepMS)
+	if provenMS < stepMS {
+		// Fewer than three clocks say that this much passed. That is enough to date new
+		// tasks by and to give up on old ones, but not to let anything expire.
+		k.Corrections = append(k.Corrections, &wire.Correction{FromMs: nowMS + provenMS, ToMs: nowMS + stepMS})
+	}
 	return stepMS
 }
 
@@ -55,29 +61,33 @@ func endGap(k *wire.Timekeeping, stepMS int64) {
 	}
 }
 
-// outageMS returns how long the gap lasted. While at most two clocks are wrong, the
-// answer is never too long, even if they are two of only three that are heard.
+// outageMS returns how long the gap lasted, and how much of that three clocks bear out.
+// While at most two clocks are wrong, neither is ever too long.
 //
-// Of any three clocks one is right, so the third longest of their answers is safe. A clock
-// that says that time went backwards has shown itself to be one of the two, and takes
-// the place of one of those three.
-func outageMS(k *wire.Timekeeping) (lengthMS int64, known bool) {
+// Of any three clocks one is right, so the third longest of their answers is safe. But it
+// is useless if only three are heard and a wrong one says that time went backwards. Such
+// a clock has shown itself to be one of the two, so the rest are asked without it.
+func outageMS(k *wire.Timekeeping) (lengthMS, provenMS int64, known bool) {
 	var lengths []int64
-	needed := majority
+	backwards := 0
 	for _, clock := range k.Clocks {
 		switch length := outageByClockMS(clock); {
 		case !clock.Heard:
 		case length < -toleranceMS:
-			needed--
+			backwards++
 		default:
-			lengths = append(lengths, length)
+			lengths = append(lengths, max(0, length))
 		}
 	}
-	if needed < 1 || len(lengths) < needed {
-		return 0, false
-	}
 	slices.Sort(lengths)
-	return max(0, lengths[min(len(lengths)-needed, (len(lengths)-1)/2)]), true
+	switch {
+	case backwards >= majority || backwards+len(lengths) < majority:
+		return 0, 0, false
+	case len(lengths) < majority:
+		return lengths[0], 0, true
+	}
+	provenMS = lengths[len(lengths)-majority]
+	return provenMS, provenMS, true
 }
 
 // outageByClockMS leaves out the lead that a clock had before the gap, unless the clock

@@ -145,19 +145,25 @@ func (t *Task) canFail() bool {
 	return true
 }
 
+// resume runs a task that was woken, unless it is too late.
+//
+// A tick fails every late task that can fail. This one could not then: its cell was
+// halted, or its call was out and has since been proven void. Another attempt might
+// release a dose a day after its admission, when it would count toward no limit.
+func (t *Task) resume() {
+	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() && t.Result == "" {
+		t.decide(Outcome{Failed, "deadline"})
+		return
+	}
+	t.run()
+}
+
 func (t *Task) run() {
 	if t.Result != "" {
 		return
 	}
 	if t.Stranded && t.canFail() {
 		t.decide(strandedFailure)
-		return
-	}
-	// A tick fails every late task that can fail. This one could not then: its cell was
-	// halted, or its call was out and has since been proven void. Another attempt might
-	// release a dose a day after its admission, when it would count toward no limit.
-	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() {
-		t.decide(Outcome{Failed, "deadline"})
 		return
 	}
 	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil

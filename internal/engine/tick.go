@@ -67,7 +67,7 @@ func (e *Engine) due(nowMS int64) (tasks []*Task) {
 }
 
 func (e *Engine) late(task *Task, nowMS int64) bool {
-	return task.AdmittedMs <= e.before(nowMS, e.state.Settings.DeadlineMs) || task.Position <= e.state.Timekeeping.SetBackPosition
+	return nowMS >= task.AdmittedMs+e.state.Settings.DeadlineMs || task.Position <= e.state.Timekeeping.SetBackPosition
 }
 
 // timeIsUp counts ticks and not the clock. While a cell has no majority, replies

@@ -22,6 +22,9 @@ var ErrOutOfStep = errors.New("the move was undone, by another command or becaus
 // ErrHandedOver is why a move can no longer be undone.
 var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
 
+// ErrTimesDiffer is why a hospital may not go to a cell that would age its doses.
+var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, or the source's was corrected within the last day, so doses would stop counting early")
+
 // Cells reaches each cell by name. Every method resends until it has an answer.
 type Cells interface {
 	Names() []string
@@ -134,7 +137,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	case len(destination.ClosedSystems) > 0:
 		return m.giveUp(ctx, move, fmt.Errorf("cell %s has no shim for %s, so orders would fail there", to, strings.Join(destination.ClosedSystems, ", ")))
 	case engine.TooFarAhead(destination.WindowStartMs, source.WindowStartMs):
-		return m.giveUp(ctx, move, fmt.Errorf("the time of cell %s is ahead of cell %s's, or that was lately corrected, so doses would stop counting early", to, source.Cell))
+		return m.giveUp(ctx, move, ErrTimesDiffer)
 	case move == nil:
 		move = &wire.Move{Group: m.Hospital, Version: source.Group.Home.Version + 1, From: source.Cell, To: to}
 		if err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}); err != nil {

@@ -243,7 +243,7 @@ func (x *WallClock) GetOverruled() bool {
 	return false
 }
 
-// Correction is a step forward of the cell's time during which no time passed.
+// Correction is a step forward of the cell's time during which no time is known to have passed.
 type Correction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`

@@ -44,9 +44,9 @@ func (h *hospital) dateAdmission(o *order) {
 // recent says whether a dose was admitted within the window before some moment of a period.
 func (h *hospital) recent(dose *order, at period) certainty {
 	switch {
-	case dose.admitted.fromUS > at.toUS-(h.Window-h.WindowSlack).Microseconds():
+	case dose.admitted.fromUS > at.toUS-(h.Window-h.Shorter).Microseconds():
 		return yes
-	case dose.admitted.toUS <= at.fromUS-(h.Window+h.WindowSlack).Microseconds():
+	case dose.admitted.toUS <= at.fromUS-(h.Window+h.Longer).Microseconds():
 		return no
 	}
 	return maybe

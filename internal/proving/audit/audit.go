@@ -32,9 +32,9 @@ type Evidence struct {
 	Retention time.Duration
 	// ClockSlack is how far a cell's time may be from the history's: 5 seconds.
 	ClockSlack time.Duration
-	// WindowSlack is how much longer or shorter than the window a dose may have counted.
-	// It is for a run in which an operator corrected a cell's time, and otherwise zero.
-	WindowSlack time.Duration
+	// Longer and Shorter are how far from the window a dose may have counted. They are
+	// for a run in which a cell's time was corrected, and otherwise zero.
+	Longer, Shorter time.Duration
 	// Total says that the run used total ordering.
 	Total bool
 	// Stock is what each bin started with. If 0, a bin's first line is believed.

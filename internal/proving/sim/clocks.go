@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"unidose/internal/engine"
+	"unidose/internal/proving/audit"
 	"unidose/internal/replica"
 	"unidose/internal/wire"
 )
@@ -20,6 +21,9 @@ type timeWatch struct {
 	// unsteady are the replicas whose clocks may go wrong, and wrong and fast those that have.
 	unsteady    []*replicaNode
 	wrong, fast map[*replicaNode]bool
+	anySlow     bool
+	// byUnsteadiness has all five, the unsteady ones first.
+	byUnsteadiness []*replicaNode
 	// misfounded says that three clocks were wrong before every replica had the time.
 	misfounded bool
 	// longOff says that the cell was off for so long that it may need its operator.
@@ -45,12 +49,15 @@ func (c *cell) drawUnsteadyClocks() {
 	if c.w.setup.minority {
 		count = min(count, 2)
 	}
-	c.time = timeWatch{unsteady: shuffled(c.w.random, c.replicas)[:count], wrong: map[*replicaNode]bool{}, fast: map[*replicaNode]bool{}}
+	replicas := shuffled(c.w.random, c.replicas)
+	c.time = timeWatch{byUnsteadiness: replicas, unsteady: replicas[:count], wrong: map[*replicaNode]bool{}, fast: map[*replicaNode]bool{}}
 }
 
-// clocksJump is often one bad time server, which puts several clocks wrong alike.
-var clocksJump = fault{name: "clocks jump", strike: func(w *world) {
-	unsteady := w.anyCell().time.unsteady
+var clocksJump = fault{name: "clocks jump", strike: func(w *world) { w.anyCell().jumpClocks() }}
+
+// jumpClocks is often one bad time server, which puts several clocks wrong alike.
+func (c *cell) jumpClocks() {
+	w, unsteady := c.w, c.time.unsteady
 	draw := func() time.Duration {
 		return oneOf[time.Duration](w.random, -1, 1) * oneOf(w.random, w.spread(100*ms, 365*day), w.spread(time.Minute, 10*day))
 	}
@@ -63,6 +70,26 @@ var clocksJump = fault{name: "clocks jump", strike: func(w *world) {
 			w.undo(func() { r.setClock(0) })
 		}
 	}
+}
+
+// clocksJumpUnseen strikes while there is no leader, so that the next one can't tell the
+// jump from time that has passed. If the whole cell was down, those with the unsteady
+// clocks come back first, and two others much later.
+var clocksJumpUnseen = fault{name: "ambush: clocks jump between two leaders", strike: func(w *world) {
+	c := w.anyCell()
+	c.jumpClocks()
+	if leader := c.leader(); leader != nil && w.chance(0.5) {
+		leader.crash()
+		w.undo(leader.start)
+		return
+	}
+	for _, r := range c.replicas {
+		r.crash()
+		w.later(w.between(time.Second, maxFault), r.start)
+	}
+	for _, r := range c.time.byUnsteadiness[:3] {
+		w.later(w.spread(ms, 100*ms), r.start)
+	}
 }}
 
 func (r *replicaNode) setClock(clockError time.Duration) {
@@ -73,6 +100,8 @@ func (r *replicaNode) setClock(clockError time.Duration) {
 	r.w.logf("the clock of %s is off by %v", r, clockError)
 	if t.wrong[r] = true; clockError > 0 {
 		t.fast[r] = true
+	} else {
+		t.anySlow = true
 	}
 	t.misfounded = t.misfounded || len(t.wrong) > 2 && c.count(func(r *replicaNode) bool { return !r.hasServed }) > 0
 }
@@ -131,6 +160,14 @@ func (c *cell) checkTime(r *replicaNode) {
 		slack += clocksAgree
 	}
 	if c.misled() || t.confirmed {
+		return
+	}
+	if len(t.wrong) > 2 && c.hadGap() {
+		// It may date orders by a wrong clock, but only three fast ones can age a dose.
+		hidden := time.UnixMilli(e.Store("").WindowStartMS(e.NowMS())).Sub(w.clock().Add(-w.setup.window))
+		if hidden > slack+clocksAgree && w.setup.window > time.Hour && !t.longOff {
+			w.fail("cell %s stops counting doses %v early", c.name, hidden)
+		}
 		return
 	}
 	if t.lead > slack+clocksAgree {
@@ -210,19 +247,25 @@ func (w *world) confirmTime(c *cell, stated time.Time, done func(*replica.Answer
 	})
 }
 
-// timeError is the most that a cell's time was off while it served, among the cells that
-// had an excuse. The audit holds the others to its usual few seconds.
-func (w *world) timeError() (worst time.Duration) {
+// allowForWrongTime relaxes the audit only for the cells that had an excuse, and only by
+// as much as their time was seen to be off.
+func (w *world) allowForWrongTime(evidence *audit.Evidence) {
+	var worst, unproven time.Duration
 	for _, c := range w.cells {
 		if c.mayBeWrong() {
 			worst = max(worst, c.time.worstError)
 		}
+		if c.time.anySlow && c.hadGap() {
+			unproven = w.skipped + w.now // An outage that three clocks do not bear out ages no dose.
+		}
 	}
-	return worst
+	evidence.ClockSlack, evidence.Longer = audit.DefaultClockSlack+worst, unproven+2*worst
+	if w.setup.moving.moves > 0 || w.timeWasCorrected() {
+		// A dose may have been judged by another time than the one that admitted it.
+		evidence.Shorter = 2 * worst
+	}
 }
 
-// timeWasMoved reports whether a dose can have been judged by another time than the one
-// that admitted it, through a correction or in another cell.
-func (w *world) timeWasMoved() bool {
-	return w.setup.moving.moves > 0 || slices.ContainsFunc(w.cells, func(c *cell) bool { return c.time.confirmed })
+func (w *world) timeWasCorrected() bool {
+	return slices.ContainsFunc(w.cells, func(c *cell) bool { return c.time.confirmed })
 }

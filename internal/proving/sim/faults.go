@@ -103,6 +103,7 @@ var cellFaults = []fault{
 	}},
 	{name: "ambush: forgetful majority", strike: forgetfulMajority},
 	{name: "ambush: rollback to the marker", strike: rollbackToMarker},
+	clocksJumpUnseen,
 	{name: "ambush: stale leader", strike: staleLeader},
 	{name: "ambush: blackout with lost disks", strike: blackoutWithLostDisks},
 }

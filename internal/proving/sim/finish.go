@@ -144,9 +144,7 @@ func (w *world) audit() {
 		Attempts: w.attempts, Actions: map[string][]history.Action{},
 		Window: w.setup.window, Retention: w.setup.retention, Total: w.setup.total, Stock: w.setup.stock,
 	}
-	if evidence.ClockSlack = audit.DefaultClockSlack + w.timeError(); w.timeWasMoved() {
-		evidence.WindowSlack = 2 * w.timeError()
-	}
+	w.allowForWrongTime(&evidence)
 	for _, s := range w.systems {
 		evidence.Actions[s.name] = s.log
 	}

@@ -105,7 +105,8 @@ func (w *world) demandMoves() {
 		hospital := fmt.Sprint("h", i)
 		to := w.cells[(w.soleOwner(hospital).index+1)%len(w.cells)].name
 		w.runMover(&moverRun{}, hospital, func(m mover.Mover) error { return m.Move(context.Background(), to) }, func(err error) {
-			if err != nil {
+			// A hospital rightly stays, for a day, in a cell whose time was corrected.
+			if err != nil && !(errors.Is(err, mover.ErrTimesDiffer) && w.timeWasCorrected()) {
 				w.fail("no progress: moving %s to cell %s: %v", hospital, to, err)
 			}
 		})
