@@ -21,15 +21,14 @@ const internal = "unidose/internal/"
 // pure has each package that must be deterministic, with what it may import
 // beyond pureLibraries.
 var pure = map[string][]string{
-	"fair":       {},
-	"pace":       {},
-	"placement":  {"wire"},
-	"prefetch":   {"reflect", "unsafe"},
-	"engine":     {"fair", "placement", "prefetch", "wire"},
-	"pharmacy":   {"engine", "strictjson", "wire"},
-	"strictjson": {},
-	"replica":    {"engine", "fair", "pace", "placement", "wire"},
-	"shim":       {"pace", "wire"},
+	"fair":      {},
+	"pace":      {},
+	"placement": {"wire"},
+	"prefetch":  {"reflect", "unsafe"},
+	"engine":    {"fair", "placement", "prefetch", "wire"},
+	"pharmacy":  {"engine", "unidose/once", "unidose/once/strictjson", "wire"},
+	"replica":   {"engine", "fair", "pace", "placement", "wire"},
+	"shim":      {"pace", "wire"},
 }
 
 // pureLibraries are what any of them may import.

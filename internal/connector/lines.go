@@ -9,8 +9,8 @@ import (
 	"strconv"
 
 	"unidose/internal/spool"
-	"unidose/internal/strictjson"
 	"unidose/internal/wire"
+	"unidose/once/strictjson"
 )
 
 // lines is the contract's protocol: one JSON object a line, over TCP.

@@ -62,8 +62,8 @@ const (
 )
 
 const (
-	// maxSubjectLane is small because leaving that lane wakes all who are in it.
-	maxSubjectLane = 256
+	// maxStateLane is small because leaving that lane wakes all who are in it.
+	maxStateLane = 256
 	// maxSteppedLane is for a lane whose calls go one at a time. The last in it
 	// is still answered well within the deadline.
 	maxSteppedLane   = 64
@@ -98,7 +98,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 		}
 	}
 	plan := program.Plan()
-	if refusal := e.checkDate(admit.Group, plan.DatedNS); refusal != Accepted {
+	if refusal := e.checkDate(admit.Group, plan.DatedNS); refusal != Accepted && !plan.Undated {
 		return Receipt{Refusal: refusal, TimelyUS: plan.DatedNS/1000 - e.state.Settings.GetAheadMs()*1000}
 	}
 	if receipt := e.checkValidity(plan.Validity); receipt.Refusal != Accepted {
@@ -114,11 +114,11 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	task.PlacedBy = e.keepName(admit.By)
 	// The key is a copy of both names.
 	task.key, task.Group, task.Id = key, key[1:1+len(admit.Group)], key[len(key)-len(admit.Id):]
-	task.Request, task.AdmittedMs, task.StampUs, task.HoldsSubject = request, e.state.NowMs, e.stampUS, true
+	task.Request, task.AdmittedMs, task.StampUs, task.HoldsClaims = request, e.state.NowMs, e.stampUS, true
 	for i := range task.calls {
 		task.calls[i].Stage = wire.Call_PLANNED
 	}
-	e.enter(task, program, plan)
+	e.enter(task, program)
 	return Receipt{Position: task.Position, Created: true}
 }
 
@@ -154,17 +154,26 @@ func (e *Engine) checkDate(group string, datedNS int64) Refusal {
 	return Accepted
 }
 
-func (e *Engine) anyLaneFull(group string, plan Plan) bool {
-	if subject := e.lanes[string(e.subjectKey(group, plan.Subject))]; subject != nil && subject.claims >= maxSubjectLane {
-		return true
+func (e *Engine) anyLaneFull(group string, plan *Plan) bool {
+	for _, claim := range plan.Claims {
+		if set := e.lanes[string(e.stateKey(group, claim))]; set != nil && set.claims >= maxStateLane {
+			return true
+		}
 	}
-	place := e.lanes[string(e.placeKey(group, plan))]
-	if place == nil {
-		return false
-	}
-	for i, system := range e.systems {
-		length := place.lanes[i].claims
-		stepped := system.Number > 0 && !system.Ordered
+	var set *laneSet
+	var looked string
+	for i, spec := range e.calls {
+		name, inLane := e.laneOf(plan, i)
+		if !inLane {
+			continue
+		}
+		if name != looked {
+			set, looked = e.lanes[string(e.callLanesKey(group, name))], name
+		}
+		if set == nil {
+			continue
+		}
+		length, stepped := set.lanes[spec.system.index].claims, spec.system.Number > 0 && !spec.system.Ordered
 		if stepped && length >= maxSteppedLane || !e.state.Settings.Total && length >= maxPipelinedLane {
 			return true
 		}
@@ -172,18 +181,21 @@ func (e *Engine) anyLaneFull(group string, plan Plan) bool {
 	return false
 }
 
-// blankTask returns a task with a call for each system, and nothing else.
+// blankTask returns a task with one of each call, and nothing else.
 func (e *Engine) blankTask() *Task {
 	task := e.spareTasks.take()
 	if task == nil {
-		task = &Task{Task: wire.Task{Calls: make([]*wire.Call, len(e.systems))}, calls: make([]call, len(e.systems))}
+		task = &Task{Task: wire.Task{Calls: make([]*wire.Call, len(e.calls))}, calls: make([]call, len(e.calls))}
 	}
 	if cap(task.replies) != usualReplyBytes {
 		task.replies = make([]byte, 0, usualReplyBytes)
 	}
-	*task = Task{Task: wire.Task{Calls: task.Calls}, engine: e, calls: task.calls, replies: task.replies[:0]}
-	for i, system := range e.systems {
-		task.calls[i] = call{task: task, system: system}
+	*task = Task{
+		Task:   wire.Task{Calls: task.Calls, Reads: task.Reads[:0], Notes: task.Notes[:0]},
+		engine: e, claims: task.claims[:0], calls: task.calls, replies: task.replies[:0],
+	}
+	for i := range e.calls {
+		task.calls[i] = call{task: task, spec: &e.calls[i], system: e.calls[i].system}
 		task.Calls[i] = &task.calls[i].Call
 	}
 	return task
@@ -191,23 +203,27 @@ func (e *Engine) blankTask() *Task {
 
 // enter puts a new or restored task in flight. Tasks enter in position order,
 // which is therefore the order of every lane.
-func (e *Engine) enter(task *Task, program Program, plan Plan) {
-	task.program, task.tag, task.mark = program, plan.Tag, markOf(task.Group, plan.Subject)
+func (e *Engine) enter(task *Task, program Program) {
+	plan := program.Plan()
+	task.program, task.plan, task.mark = program, plan, markOf(task.Group, plan.Subject)
 	e.tasks.add(task)
 	e.byName[task.key] = task
 	e.share.Take(task.Group)
 
-	if task.HoldsSubject {
-		e.openLanes(e.subjectKey(task.Group, plan.Subject)).lanes[0].join(&task.subject, task, nil)
+	task.claims = append(task.claims, make([]claim, len(plan.Claims))...)
+	for i := 0; task.HoldsClaims && i < len(plan.Claims); i++ {
+		e.openLanes(e.stateKey(task.Group, plan.Claims[i])).lanes[0].join(&task.claims[i], task, nil)
+		task.claims[i].tag = plan.Claims[i].Tag
 	}
-	var place *laneSet
+	var set *laneSet
+	var opened string
 	for i := range task.calls {
 		call := &task.calls[i]
-		if e.hasLane(call.system) && call.unfinished() && !call.LeftLane {
-			if place == nil {
-				place = e.openLanes(e.placeKey(task.Group, plan))
+		if name, inLane := e.laneOf(plan, i); inLane && call.unfinished() && !call.LeftLane {
+			if name != opened { // A task's calls mostly share one set.
+				set, opened = e.openLanes(e.callLanesKey(task.Group, name)), name
 			}
-			place.lanes[i].join(&call.claim, task, call)
+			set.lanes[call.system.index].join(&call.claim, task, call)
 		}
 		call.count(+1)
 	}

@@ -21,7 +21,9 @@ func (e *Engine) Expect(commands []*wire.Command) {
 	fetchSaved(tasks)
 	for _, task := range tasks {
 		prefetch.Pointee(task.program)
-		task.subject.fetchAhead()
+		for i := range task.claims {
+			task.claims[i].fetchAhead()
+		}
 		for i := range task.calls {
 			task.calls[i].claim.fetchAhead()
 		}
@@ -35,6 +37,7 @@ func fetchSaved(tasks []*Task) {
 		prefetch.Pointee(task)
 	}
 	for _, task := range tasks {
+		prefetch.Slice(task.claims)
 		prefetch.Slice(task.calls)
 		prefetch.Slice(task.Calls)
 		prefetch.Slice(task.Request)

@@ -53,7 +53,7 @@ func (b *backlog) order() *pharmacy.Record {
 
 func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
 	b := &backlog{t: t}
-	b.Engine, _ = engine.Restore("a", pharmacy.Rules{}, b, nil)
+	b.Engine, _ = engine.Restore("a", pharmacy.Rules, b, nil)
 	const hourMS = 3_600_000
 	b.Begin(&wire.Entry{
 		TickMs:   time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli(),

@@ -65,7 +65,7 @@ func (c *call) mayLeaveLane() bool {
 		return false
 	}
 	for i := range c.task.calls {
-		if other := &c.task.calls[i]; other != c && other.unfinished() && e.hasLane(other.system) {
+		if other := &c.task.calls[i]; other != c && other.unfinished() && c.task.plan.Lanes[i] != "" {
 			return false
 		}
 	}

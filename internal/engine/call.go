@@ -7,10 +7,11 @@ import (
 	"unidose/internal/wire"
 )
 
-// A call is one task's business with one system.
+// A call is one task's part in one of the calls that the rules declare.
 type call struct {
 	wire.Call
 	task   *Task
+	spec   *declaredCall
 	system *system
 	claim  claim
 	// binding is the memory for Binding.
@@ -21,24 +22,30 @@ type call struct {
 	counted struct{ needed, awaited, probing, inDoubt, unsure bool }
 }
 
+type declaredCall struct {
+	CallSpec
+	index  int
+	system *system
+}
+
 // attemptID comes from the log alone, never from a replica, term or connection,
 // so that every replica, under every leader, means the same call by it.
 func (c *call) attemptID() string { return string(c.scratchID()) }
 
 func (c *call) scratchID() []byte {
 	e := c.task.engine
-	e.scratch = appendAttemptID(e.scratch[:0], &c.task.Task, c.system.Name, c.Voids+1)
+	e.scratch = appendAttemptID(e.scratch[:0], &c.task.Task, c.spec.Name, c.Voids+1)
 	return e.scratch
 }
 
 // AttemptID returns the id of an attempt, counted from 1, at a task's call.
-func AttemptID(task *wire.Task, system string, attempt uint32) string {
-	return string(appendAttemptID(nil, task, system, attempt))
+func AttemptID(task *wire.Task, callName string, attempt uint32) string {
+	return string(appendAttemptID(nil, task, callName, attempt))
 }
 
-func appendAttemptID(id []byte, task *wire.Task, system string, attempt uint32) []byte {
+func appendAttemptID(id []byte, task *wire.Task, callName string, attempt uint32) []byte {
 	id = strconv.AppendUint(append(append(id, task.Cell...), ':'), task.Position, 10)
-	for _, name := range [...]string{task.Group, task.Id, system} {
+	for _, name := range [...]string{task.Group, task.Id, callName} {
 		id = append(append(id, ':'), name...)
 	}
 	return strconv.AppendUint(append(id, ':'), uint64(attempt), 10)
@@ -66,11 +73,18 @@ func (e *Engine) boundCall(id string) *call {
 
 // ParseCall returns the task and the system that a call's id names.
 func ParseCall(call string) (group, id, system string) {
-	var parts [5]string
+	parts := splitCall(call)
+	return parts[2], parts[3], SystemOf(parts[4])
+}
+
+// CallName returns the name of the CallSpec in a call's id.
+func CallName(call string) string { return splitCall(call)[4] }
+
+func splitCall(call string) (parts [5]string) {
 	for i := range parts {
 		parts[i], call, _ = strings.Cut(call, ":")
 	}
-	return parts[2], parts[3], parts[4]
+	return parts
 }
 
 // ParseOrigin returns the cell that made a call, and the task's position there.
@@ -83,6 +97,11 @@ func ParseOrigin(call string) (cell string, position uint64) {
 
 func (c *call) unfinished() bool {
 	return c.Stage != wire.Call_DROPPED && c.Stage != wire.Call_ANSWERED
+}
+
+// changesOutside reports whether the call has changed something outside, or still may.
+func (c *call) changesOutside() bool {
+	return !c.spec.Harmless && (c.Stage == wire.Call_BOUND || c.Stage == wire.Call_ANSWERED)
 }
 
 func (c *call) inDoubt() bool { return c.Binding.GetInDoubt() }

@@ -114,7 +114,7 @@ func TestAnOutageThatFewerThanThreeClocksBearOutFailsWaitingOrdersAndAgesNoDose(
 }
 
 func TestANewCellWaitsForThreeClocksThatAgree(t *testing.T) {
-	e, err := engine.Restore("a", pharmacy.Rules{}, et.Disk{}, nil)
+	e, err := engine.Restore("a", pharmacy.Rules, et.Disk{}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,8 +41,8 @@ func (e *Engine) BlankPage(name string, after uint64) *wire.Page {
 		return nil
 	}
 	page := &wire.Page{
-		Move: proto.CloneOf(group.Move), After: after, Last: e.drained(name),
-		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.windowStartMS(e.state.NowMs),
+		Move: proto.CloneOf(group.Move), After: after, Last: e.drained(name), AsOf: e.state.Lineage.Index,
+		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.WindowStartMS(e.state.NowMs),
 	}
 	if page.Last {
 		page.Incidents = e.copyIncidents(func(incident *wire.Incident) bool { return groupOf(incident) == name })
@@ -57,7 +58,7 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 	bytes := 0
 	page.Through = v.scan(page.After, func(_ uint64, record *wire.Task, encoded []byte) bool {
 		if record.Group == page.Move.Group && !record.Superseded {
-			page.Records, bytes = append(page.Records, encoded), bytes+len(encoded)
+			page.Records, bytes = append(page.Records, encoded), bytes+len(encoded)+v.addValues(page, record)
 		}
 		return len(page.Records) < maxPageRecords && bytes < maxPageBytes
 	})
@@ -65,6 +66,24 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 		page.Incidents = nil
 	}
 	return page
+}
+
+// addValues adds the stored values that a record claims, and returns their size. A value
+// that a task in flight changes later is sent again with that task's record.
+func (v *View) addValues(page *wire.Page, record *wire.Task) (bytes int) {
+	program, err := v.rules.Start(record.Request)
+	if err != nil {
+		v.table.fail(fmt.Errorf("decoding a record: %w", err))
+		return 0
+	}
+	for _, claim := range program.Plan().Claims {
+		if !slices.ContainsFunc(page.Values, func(sent *wire.StoredValue) bool { return sent.State == claim.State && sent.Key == claim.Key }) {
+			value := v.get(string(appendStateKey(nil, record.Group, claim)))
+			page.Values = append(page.Values, &wire.StoredValue{State: claim.State, Key: claim.Key, History: claim.History, Value: value})
+			bytes += len(claim.Key) + len(value)
+		}
+	}
+	return bytes
 }
 
 // Export is the records of the tasks that ended in this cell, from a run of slots.
@@ -103,18 +122,29 @@ func TooFarAhead(destinationMS, sourceMS int64) bool {
 func (e *Engine) copyPage(page *wire.Page) Refusal {
 	move := page.GetMove()
 	group := e.groupOrFounding(move.GetGroup())
-	copied := group.CopiedThrough
+	copied, asOf := group.CopiedThrough, group.CopiedAsOf
 	if group.CopiedFrom != move.GetFrom() {
-		copied = 0
+		copied, asOf = 0, 0
 	}
 	if move.GetTo() != e.cell || move.From == e.cell || group.Home.Cell == e.cell ||
 		move.Version <= group.Home.Version || move.Version < group.Move.GetVersion() || page.After > copied ||
-		TooFarAhead(e.windowStartMS(e.state.NowMs), page.WindowStartMs) {
+		TooFarAhead(e.WindowStartMS(e.state.NowMs), page.WindowStartMs) {
 		return OutOfStep
 	}
+	if page.AsOf < asOf {
+		// It was delayed, and its values may be older than those that this cell has.
+		if page.Through > copied || page.Last && group.Move.GetStage() != wire.Move_COPIED {
+			return OutOfStep
+		}
+		return Accepted
+	}
 	records, programs, ok := e.decodePage(page)
-	if !ok || !soundIncidents(page) {
+	values, sound := adoptedValues(page)
+	if !ok || !sound || !soundIncidents(page) {
 		return Malformed
+	}
+	for i, value := range page.Values {
+		e.setStored(move.Group, Claim{State: value.State, Key: value.Key}, values[i])
 	}
 	for i, record := range records {
 		e.adopt(group, record, programs[i])
@@ -122,7 +152,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	e.expire(len(records))
 	e.adoptIncidents(page.Incidents)
 
-	group.CopiedFrom, group.CopiedThrough = move.From, max(copied, page.Through)
+	group.CopiedFrom, group.CopiedThrough, group.CopiedAsOf = move.From, max(copied, page.Through), page.AsOf
 	group.ForgottenMs = max(group.ForgottenMs, page.ForgottenMs)
 	if page.Last {
 		group.Move = atStage(move, wire.Move_COPIED)
@@ -137,7 +167,7 @@ func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []P
 	for _, encoded := range page.Records {
 		record := &wire.Task{}
 		if record.UnmarshalVT(encoded) != nil || record.Group != page.Move.Group ||
-			record.EndedMs == 0 || record.Superseded || len(record.Calls) != len(e.systems) {
+			record.EndedMs == 0 || record.Superseded || len(record.Calls) != len(e.calls) {
 			return nil, nil, false
 		}
 		program, err := e.rules.Start(record.Request)
@@ -149,11 +179,33 @@ func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []P
 	return records, programs, true
 }
 
+// adoptedValues returns a page's values as this cell will store them. Another cell's
+// positions mean nothing here, and all its entries come before any of this cell's tasks.
+func adoptedValues(page *wire.Page) (values [][]byte, sound bool) {
+	for _, stored := range page.Values {
+		value := stored.Value
+		if stored.History {
+			value = nil
+			for history := stored.Value; len(history) > 0; {
+				entry, rest, err := CutEntry(history)
+				if err != nil {
+					return nil, false
+				}
+				entry.position = 0
+				value, history = appendEntry(value, entry), rest
+			}
+		}
+		values = append(values, value)
+	}
+	return values, true
+}
+
 // adopt stores another cell's record, unless this cell has it already.
 func (e *Engine) adopt(group *wire.Group, record *wire.Task, program Program) {
 	if record.EndedMs <= e.expiredMS() {
 		// Or a group that kept moving would keep its records for ever.
 		group.ForgottenMs = max(group.ForgottenMs, dateMS(program))
+		e.pruneHistories(record.Group, program.Plan())
 		return
 	}
 	if slot := e.table.get(indexKey(record.Group, record.Id)); slot != nil {
@@ -169,7 +221,6 @@ func (e *Engine) adopt(group *wire.Group, record *wire.Task, program Program) {
 	}
 	record.Copied = true
 	e.file(indexKey(record.Group, record.Id), markOf(record.Group, program.Plan().Subject), record)
-	program.Adopt(record, e.state.LastPosition, e.Store(record.Group))
 }
 
 // forgottenMS is the latest date of any request of the group whose record may be gone.

@@ -56,7 +56,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 		return Receipt{Refusal: NotInDoubt}
 	}
 	body := resolve.Reply.Body
-	if len(body) > 0 && !call.task.program.Understands(call.system.index, body) {
+	if len(body) > 0 && !call.task.program.Understands(call.spec.index, body) {
 		return Receipt{Refusal: Malformed}
 	}
 	if len(body) == 0 && call.Stranded {
@@ -90,13 +90,13 @@ func (t *Task) inDoubt() bool {
 	return false
 }
 
-// blocked reports whether the task's latest run waited behind a call in doubt.
+// blocked reports whether the task's latest run waited behind a call in doubt, or a fault.
 func (t *Task) blocked() bool {
 	if t.waitsInLane == nil {
 		return false
 	}
 	for claim := range t.waitsInLane.lane.all() {
-		if claim.task.inDoubt() {
+		if claim.task.inDoubt() || claim.task.Fault != "" {
 			return true
 		}
 	}

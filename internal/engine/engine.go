@@ -25,6 +25,7 @@ type Engine struct {
 	// state holds the scalars. Its epochs and tasks are kept elsewhere.
 	state   *wire.EngineState
 	systems []*system
+	calls   []declaredCall
 	stampUS int64
 	// founding and tokens are kept in the table.
 	founding *placement.Founding
@@ -46,6 +47,8 @@ type Engine struct {
 	oldestEvent *wire.Event
 	ended       []Ended
 
+	// pass is that of the task that is running.
+	pass pass
 	// endedTasks become spare after a Run, when nothing points to them.
 	endedTasks []*Task
 	spareTasks spares[Task]

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"iter"
+
 	"github.com/tidwall/btree"
 
 	"unidose/internal/wire"
@@ -8,7 +10,7 @@ import (
 
 // A system is an outside system with its latest epoch.
 type system struct {
-	System
+	Name string
 	*wire.Epoch
 	index int
 	// waiters are the tasks that wait for it to have room, and heldBack those that
@@ -40,6 +42,19 @@ func (e *Engine) system(name string) *system {
 	return nil
 }
 
+// callsTo goes through the calls of every task in flight, in position order.
+func (e *Engine) callsTo(system *system) iter.Seq[*call] {
+	return func(yield func(*call) bool) {
+		for task := range e.tasks.all() {
+			for i := range task.calls {
+				if call := &task.calls[i]; call.system == system && !yield(call) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	system := e.system(open.System)
 	// Zero is what a shim with no epoch says that it holds, so nobody would find
@@ -52,11 +67,10 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 		Number: open.Number, Owner: open.Owner, Shim: open.Shim, Open: true,
 		Ordered: open.Ordered, Settle: open.Settle, Health: system.Health,
 	}
-	for task := range e.tasks.all() {
-		call := &task.calls[system.index]
+	for call := range e.callsTo(system) {
 		e.trySettle(call)
 		if call.unfinished() {
-			e.wake(task) // The system may have become ordered.
+			e.wake(call.task) // The system may have become ordered.
 		}
 	}
 }
@@ -80,8 +94,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 	if close.Forwarded == nil {
 		return
 	}
-	for task := range e.tasks.all() {
-		call := &task.calls[system.index]
+	for call := range e.callsTo(system) {
 		if b := call.Binding; b != nil && b.Owner == close.Owner && b.Number > *close.Forwarded {
 			call.void()
 		}
@@ -96,8 +109,8 @@ func (e *Engine) shut(system *system, doubt bool) {
 	}
 	e.noteLoss(system)
 	system.Open, system.Stream = false, nil
-	for task := range e.tasks.all() {
-		if call := &task.calls[system.index]; call.counted.awaited {
+	for call := range e.callsTo(system) {
+		if call.counted.awaited {
 			call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // An incident is proof that an outside system did something other than what a task's
 // record says, or will say. The record never changes. The incident is kept beside it
-// until a person closes it, and the rules amend their store to allow for it.
+// until a person closes it, and the histories are amended to allow for it.
 
 // The kinds of incident.
 const (
@@ -26,6 +26,8 @@ const (
 	PerformedTwice = "performed_twice"
 	// RepeatedVoids: shims have called too many attempts at one call void.
 	RepeatedVoids = "repeated_voids"
+	// RulesFault: the rules went wrong after the attempt was made. See fault.go.
+	RulesFault = "rules_fault"
 )
 
 const (
@@ -76,22 +78,6 @@ func (e *Engine) insertIncident(incident *wire.Incident) {
 	e.amend(incident)
 }
 
-// amend lets the rules put in the store what the incident proves. Tasks that have
-// already read the store, but can still stop, then read it again.
-func (e *Engine) amend(incident *wire.Incident) {
-	group := groupOf(incident)
-	program, err := e.rules.Start(incident.Request)
-	if err != nil || !program.Amend(incident, e.Store(group)) {
-		return
-	}
-	if set := e.lanes[string(e.subjectKey(group, program.Plan().Subject))]; set != nil {
-		for claim := range set.lanes[0].all() {
-			claim.task.StaleMemo = true
-			e.wake(claim.task)
-		}
-	}
-}
-
 func (e *Engine) incidentsChanged(group string) {
 	if e.stage(group) == wire.Move_FROZEN {
 		// The destination may already have the last page, which lacks this change.
@@ -112,6 +98,7 @@ func (e *Engine) closeIncidents(closure *wire.Closure) Receipt {
 			group, id, _ := ParseCall(incident.Call)
 			e.fileChange("incident", closure.By, group, id, incident.Request)
 			e.incidentsChanged(group)
+			e.retryAfterFault(incident)
 		}
 	}
 	return receipt

@@ -13,8 +13,8 @@ type lane struct {
 	unsure int
 }
 
-// A laneSet is the lanes of one name: a place's, one for each system, or a
-// subject's, which is the first. It exists while any of them has a claim.
+// A laneSet is the lanes of one name: those of calls, one for each system, or that of
+// a stored value, which is the first. It exists while any of them has a claim.
 type laneSet struct {
 	key    string
 	claims int
@@ -26,30 +26,30 @@ type claim struct {
 	lane          *lane
 	ahead, behind *claim
 	task          *Task
-	// call is nil in a subject's lane.
+	// call is nil in a stored value's lane, where tag is that of the plan's Claim.
 	call *call
-	// awaited says that a task in a subject's lane has had to wait for this one.
+	tag  string
+	// awaited says that a task in a stored value's lane has had to wait for this one.
 	awaited bool
 }
 
-// The keys of lane sets. Each is valid until the next use of the engine's scratch.
+// laneOf names the lane of one of a task's calls. Total ordering is nothing more than
+// one lane for every system.
+func (e *Engine) laneOf(plan *Plan, call int) (name string, inLane bool) {
+	if e.state.Settings.GetTotal() {
+		return "total", true
+	}
+	return plan.Lanes[call], plan.Lanes[call] != ""
+}
 
-func (e *Engine) subjectKey(group, subject string) []byte { return e.scratchKey('s', group, subject) }
-
-// Total ordering is nothing more than one place, with a lane for every system.
-func (e *Engine) placeKey(group string, plan Plan) []byte {
+// callLanesKey is valid until the next use of the engine's scratch.
+func (e *Engine) callLanesKey(group, name string) []byte {
 	if e.state.Settings.GetTotal() {
 		return nil
 	}
-	return e.scratchKey('p', group, plan.Place)
-}
-
-func (e *Engine) scratchKey(kind byte, group, name string) []byte {
-	e.scratch = append(append(append(append(e.scratch[:0], kind), group...), '/'), name...)
+	e.scratch = append(append(append(append(e.scratch[:0], 'c'), group...), '/'), name...)
 	return e.scratch
 }
-
-func (e *Engine) hasLane(system *system) bool { return system.InOrder || e.state.Settings.GetTotal() }
 
 // openLanes returns a set that the caller must join.
 func (e *Engine) openLanes(key []byte) *laneSet {
@@ -58,7 +58,7 @@ func (e *Engine) openLanes(key []byte) *laneSet {
 	}
 	set := e.spareLanes.take()
 	if set == nil {
-		set = &laneSet{lanes: make([]lane, len(e.systems))}
+		set = &laneSet{lanes: make([]lane, max(1, len(e.systems)))}
 		for i := range set.lanes {
 			set.lanes[i].set = set
 		}
@@ -93,7 +93,7 @@ func (e *Engine) leave(c *claim) {
 	if l == nil {
 		return
 	}
-	// A call waits only for the one just ahead, but a task in a subject's lane
+	// A call waits only for the one just ahead, but a task in a stored value's lane
 	// may wait for any.
 	if c.call != nil && c.behind != nil {
 		e.wake(c.behind.task)

@@ -161,7 +161,7 @@ func (e *Engine) inDoubtOf(group string) (tasks uint64) {
 func (e *Engine) Standing(group string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Group: e.groupOrFounding(group), LastSlot: e.state.LastSlot,
-		InFlight: uint64(e.share.Held(group)), InDoubt: e.inDoubtOf(group), WindowStartMs: e.windowStartMS(e.state.NowMs),
+		InFlight: uint64(e.share.Held(group)), InDoubt: e.inDoubtOf(group), WindowStartMs: e.WindowStartMS(e.state.NowMs),
 	}
 	for _, system := range e.systems {
 		if !system.Open {

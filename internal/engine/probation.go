@@ -79,7 +79,15 @@ func (e *Engine) probeIsOut(s *system) bool {
 		return false
 	}
 	probe := e.tasks.get(s.Health.Probe)
-	return probe != nil && !probe.canFail() && probe.calls[s.index].unfinished()
+	if probe == nil || probe.canFail() {
+		return false
+	}
+	for i := range probe.calls {
+		if call := &probe.calls[i]; call.system == s && call.unfinished() {
+			return true
+		}
+	}
+	return false
 }
 
 // mayStake reports whether one more task that needs the system may pass its point of

@@ -20,7 +20,7 @@ type attempt struct {
 	number  uint32
 	task    *wire.Task
 	program Program
-	system  *system
+	spec    *declaredCall
 }
 
 // A witness brings proof. It is either a shim or a person.
@@ -34,17 +34,18 @@ func attemptNumber(id string) uint32 {
 
 // findAttempt also finds the attempts that a group made in another cell.
 func (e *Engine) findAttempt(id string) (found attempt, made bool) {
-	group, name, system := ParseCall(id)
-	a := attempt{id: strings.Clone(id), number: attemptNumber(id), system: e.system(system)}
-	if a.number == 0 || a.system == nil {
+	group, name, _ := ParseCall(id)
+	index, known := FindCall(e.rules, CallName(id))
+	if attemptNumber(id) == 0 || !known {
 		return attempt{}, false
 	}
+	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
 	if task := e.byName[indexKey(group, name)]; task != nil {
 		a.task, a.program = &task.Task, task.program
 	} else if record := e.storedRecord(indexKey(group, name)); record != nil {
 		a.task, a.program = e.decodeRecord(record)
 	}
-	if a.program == nil || AttemptID(a.task, system, a.number) != id {
+	if a.program == nil || AttemptID(a.task, a.spec.Name, a.number) != id {
 		return attempt{}, false
 	}
 	call := a.call()
@@ -56,7 +57,7 @@ func LatestIsMade(call *wire.Call) bool {
 	return call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED && call.Taken == 0
 }
 
-func (a attempt) call() *wire.Call { return a.task.Calls[a.system.index] }
+func (a attempt) call() *wire.Call { return a.task.Calls[a.spec.index] }
 
 // settled returns nil unless the attempt ended on somebody's word.
 func (a attempt) settled() *wire.Settled {
@@ -86,10 +87,10 @@ func (a attempt) contradiction(truth []byte) string {
 	switch {
 	case !held, len(believed) == 0 && len(truth) == 0:
 	case len(believed) > 0 && len(truth) > 0:
-		if !a.program.Agree(a.system.index, believed, truth) {
+		if !a.program.Agree(a.spec.index, believed, truth) {
 			return DifferentReply
 		}
-	case a.system.Harmless: // Whether such a call was performed matters to nobody.
+	case a.spec.Harmless: // Whether such a call was performed matters to nobody.
 	case len(truth) == 0:
 		return PerformedButVoid
 	default:
@@ -124,7 +125,7 @@ func (e *Engine) weigh(a attempt, truth []byte, from witness) {
 	}
 	e.raise(a.incident(kind, truth, from))
 	if task := e.byName[indexKey(a.task.Group, a.task.Id)]; task != nil {
-		task.calls[a.system.index].takeProof()
+		task.calls[a.spec.index].takeProof()
 	}
 }
 
@@ -145,7 +146,7 @@ func (c *call) takeProof() {
 		if incident.Kind != VoidedButPerformed {
 			continue
 		}
-		if performed = true; task.program.Understands(c.system.index, incident.Truth) {
+		if performed = true; task.program.Understands(c.spec.index, incident.Truth) {
 			incident.Taken, c.Taken = true, attemptNumber(incident.Call)
 			e.amend(incident) // The task's own record will show it now.
 			c.answer(incident.Truth)
@@ -197,7 +198,7 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 	believed, _ := a.believed()
 	own := max(0, slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) }))
 	e.weigh(a, evidence.Replies[own], from)
-	if a.system.Harmless {
+	if a.spec.Harmless {
 		return
 	}
 	if evidence.Void {

@@ -1,6 +1,10 @@
 package engine
 
-import "unidose/internal/wire"
+import (
+	"iter"
+
+	"unidose/internal/wire"
+)
 
 // Nothing in this file changes the engine, so a replica may ask on its own.
 
@@ -18,6 +22,17 @@ func (e *Engine) Ticks() uint64 { return e.state.Ticks }
 
 // LastPosition is the position of the newest task.
 func (e *Engine) LastPosition() uint64 { return e.state.LastPosition }
+
+// Systems names the outside systems.
+func (e *Engine) Systems() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, system := range e.systems {
+			if !yield(system.Name) {
+				return
+			}
+		}
+	}
+}
 
 // Epoch returns the system's latest epoch, or nil for an unknown system.
 func (e *Engine) Epoch(system string) *wire.Epoch {
@@ -63,12 +78,6 @@ func (e *Engine) FullFor(group, id string) bool {
 		return false
 	}
 	return e.Serves(group) == Accepted && e.byName[indexKey(group, id)] == nil && e.storedRecord(indexKey(group, id)) == nil
-}
-
-// Held reports whether a task up to the position may still change the subject.
-func (e *Engine) Held(group, subject string, position uint64) bool {
-	set := e.lanes[string(e.subjectKey(group, subject))]
-	return set != nil && set.lanes[0].first.task.Position <= position
 }
 
 // Doubt is a call in doubt.

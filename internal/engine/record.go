@@ -87,7 +87,7 @@ func (e *Engine) expire(limit int) {
 		if record.EndedMs > e.expiredMS() {
 			return
 		}
-		e.oldest.program.Forget(e.Store(record.Group))
+		e.pruneHistories(record.Group, e.oldest.program.Plan())
 		if !record.Superseded {
 			e.table.set(indexKey(record.Group, record.Id), nil)
 		}

@@ -30,7 +30,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	case void:
 		// This ends no probation: a system may settle calls and yet perform none.
 		e.settleAsVoid(call, reply.Shim)
-	case call.task.program.Understands(call.system.index, reply.Body):
+	case call.task.program.Understands(call.spec.index, reply.Body):
 		call.system.Health.BadInARow = 0
 		e.hear(call)
 		e.conclude(call, reply.Body)
@@ -88,7 +88,7 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 // readable lets a malformed reply show that the attempt was performed, and nothing more.
 func (e *Engine) readable(a attempt, body []byte) []byte {
 	// The task's own program may keep what it reads.
-	if fresh, err := e.rules.Start(a.task.Request); len(body) > 0 && (err != nil || !fresh.Understands(a.system.index, body)) {
+	if fresh, err := e.rules.Start(a.task.Request); len(body) > 0 && (err != nil || !fresh.Understands(a.spec.system.index, body)) {
 		return []byte(unreadable)
 	}
 	return body
@@ -99,6 +99,6 @@ func (e *Engine) readable(a attempt, body []byte) []byte {
 // still known by name.
 func (e *Engine) secondReply(a attempt, reply *wire.Reply) bool {
 	call := a.call()
-	sameShim := a.task.Cell == e.cell && call.Epoch == a.system.Number && reply.Shim == a.system.Shim
+	sameShim := a.task.Cell == e.cell && call.Epoch == a.spec.system.Number && reply.Shim == a.spec.system.Shim
 	return sameShim && a.number > call.Voids && len(reply.Body) > 0 && !bytes.Equal(reply.Body, call.Reply)
 }

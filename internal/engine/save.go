@@ -29,12 +29,15 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 			return nil, err
 		}
 	}
-	for i, described := range rules.Systems() {
+	for i, name := range Systems(rules) {
 		epoch := &wire.Epoch{Health: &wire.Health{}}
 		if i < len(e.state.Epochs) {
 			epoch = e.state.Epochs[i]
 		}
-		e.systems = append(e.systems, &system{System: described, Epoch: epoch, index: i})
+		e.systems = append(e.systems, &system{Name: name, Epoch: epoch, index: i})
+	}
+	for i, spec := range rules.Calls() {
+		e.calls = append(e.calls, declaredCall{spec, i, e.system(SystemOf(spec.Name))})
 	}
 	for _, task := range e.state.Tasks {
 		if err := e.restoreTask(task); err != nil {
@@ -57,6 +60,9 @@ func (e *Engine) restoreTask(saved *wire.Task) error {
 	if err != nil {
 		return err
 	}
+	if len(saved.Calls) != len(e.calls) {
+		return fmt.Errorf("%w: it has other calls", ErrDecidedDifferently)
+	}
 	task := e.blankTask()
 	for i, call := range task.Calls {
 		proto.Merge(call, saved.Calls[i])
@@ -64,7 +70,7 @@ func (e *Engine) restoreTask(saved *wire.Task) error {
 	saved.Calls = nil
 	proto.Merge(&task.Task, saved)
 	task.key = indexKey(task.Group, task.Id)
-	e.enter(task, program, program.Plan())
+	e.enter(task, program)
 	return nil
 }
 

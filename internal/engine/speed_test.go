@@ -24,7 +24,7 @@ func BenchmarkAnOrder(b *testing.B) {
 		"billing":   `{"ref":"0123456789abcdef"}`,
 	}
 	now, disk := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), enginetest.Disk{}
-	e, _ := engine.Restore("a", pharmacy.Rules{}, disk, nil)
+	e, _ := engine.Restore("a", pharmacy.Rules, disk, nil)
 	const dayMS = 86_400_000
 	e.Begin(&wire.Entry{TickMs: now.UnixMilli(), Settings: &wire.Settings{MaxInFlight: 1 << 15, WindowMs: dayMS, DeadlineMs: dayMS, RetentionMs: 7 * dayMS}})
 	for _, system := range []string{"formulary", "cabinet", "billing"} {

@@ -20,7 +20,7 @@ func (t *Task) strand() {
 	for i := range t.calls {
 		switch call := &t.calls[i]; {
 		case !call.unfinished():
-		case !call.system.Harmless:
+		case !call.spec.Harmless:
 			call.Stranded = true
 			if call.Stage == wire.Call_BOUND {
 				call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = true, t.engine.state.Ticks })
@@ -47,12 +47,10 @@ func (c *call) doubtUnsent() {
 // earlier call has changed something outside, neither has any later one.
 func (c *call) neverMade() {
 	c.Stranded = false
-	calls := c.task.calls
-	for i := range calls {
-		if !calls[i].system.Harmless && calls[i].Stage == wire.Call_ANSWERED {
-			return
-		}
+	if c.task.hasActed() {
+		return
 	}
+	calls := c.task.calls
 	for i := range calls {
 		calls[i].Stranded = false
 	}

@@ -83,40 +83,7 @@ func (t *table) openLayer(size int) {
 	t.layers = append(t.layers, layer{writes: make([]Write, 0, size), byKey: make(map[string]int, size)})
 }
 
-// Store is the state that the rules keep for one group.
-type Store struct {
-	engine *Engine
-	group  string
-}
-
-// Store returns a group's state. Only a Program may change it.
-func (e *Engine) Store(group string) Store { return Store{e, group} }
-
-// Get returns nil for a key that is not there. The value must not be changed.
-func (s Store) Get(key string) []byte { return s.engine.table.getRecent(s.key(key)) }
-
-// Set deletes the key if the value is empty.
-func (s Store) Set(key string, value []byte) {
-	if len(value) == 0 {
-		value = nil
-	}
-	s.engine.table.set(string(s.key(key)), value)
-}
-
-// Damaged reports a value that can't be decoded, which stops the replica.
-func (s Store) Damaged(err error) { s.engine.table.fail(err) }
-
-func (s Store) key(key string) []byte { return s.engine.scratchKey('s', s.group, key) }
-
 // WindowStartMS is where the window that ends at that time begins.
-func (s Store) WindowStartMS(endMS int64) int64 { return s.engine.windowStartMS(endMS) }
-
-// LateMS is earlier than the admission of every task, now or later, that can both run
-// and still fail.
-func (s Store) LateMS() int64 {
-	return s.engine.before(s.engine.state.NowMs, s.engine.state.Settings.GetDeadlineMs())
-}
-
-func (e *Engine) windowStartMS(endMS int64) int64 {
+func (e *Engine) WindowStartMS(endMS int64) int64 {
 	return e.before(endMS, e.state.Settings.GetWindowMs())
 }

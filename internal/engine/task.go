@@ -1,94 +1,119 @@
 package engine
 
-import (
-	"slices"
+import "unidose/internal/wire"
 
-	"unidose/internal/wire"
-)
-
-// Task is a request in flight. Its exported methods are what a Program may do.
+// Task is a request in flight. Its exported methods are the steps that a Program may take.
 type Task struct {
 	wire.Task
 	// key finds the task by name, and then its record.
 	key     string
 	engine  *Engine
 	program Program
-	tag     string
+	plan    *Plan
 	mark    mark
-	subject claim
-	calls   []call
+	// claims has one for each in the plan, and calls one for each in the rules.
+	claims []claim
+	calls  []call
 	// replies is the memory for its calls' replies.
 	replies []byte
 	woken   bool
 
-	// What the latest run waited for, and whether it found the task hopeless.
+	// What the latest pass waited for, and whether it found the task hopeless.
 	waitsForSystem *system
 	waitsInLane    *claim
 	hopeless       *system
 }
 
-// Need says whether the task will call the system. If not, it leaves that lane.
-// If so, no call that is beyond recall is made while that system is out of reach.
-func (t *Task) Need(system int, needed bool) {
-	call := &t.calls[system]
-	if call.Stage != wire.Call_PLANNED {
+// Expect says whether the task will make the call. If not, it leaves that lane. If so,
+// no call that is beyond recall is made while that system is out of reach.
+func (t *Task) Expect(index int, needed bool) {
+	if !t.beginStep() {
 		return
 	}
-	if !needed {
+	switch call := &t.calls[index]; {
+	case call.Stage != wire.Call_PLANNED:
+	case !needed:
 		call.drop()
+	default:
+		call.change(func() { call.Stage = wire.Call_NEEDED })
+		// Those who wait for one system must not fill the cell, or tasks that need
+		// none of it would be refused too. But one that is merely busy, as after a
+		// stall somewhere else, is within reach and fails nobody.
+		if t.engine.away(call.system) && call.system.needed > int(t.engine.state.Settings.MaxInFlight)/3 {
+			t.hopeless = call.system
+		}
+	}
+	t.endStep()
+}
+
+// Make makes a call, and does not wait for it. It reports whether the call's turn has
+// come just now, and then the program must Send its request.
+func (t *Task) Make(index int) (due bool) {
+	if !t.beginStep() {
+		return false
+	}
+	switch call := &t.calls[index]; {
+	case !t.mayMake(index), call.Stage == wire.Call_BOUND, call.Stage == wire.Call_ANSWERED:
+	case call.Stranded:
+		call.doubtUnsent()
+	case call.Overtaken && t.canFail():
+		t.hopeless = call.system
+	default:
+		due = t.mayBind(call)
+	}
+	t.endStep()
+	return due
+}
+
+// mayMake notes the call as made, unless that is a misuse.
+//
+// Calls to one system may share a lane, which they join in the order that the rules list
+// them. So they must be made in that order, or the task would wait behind itself.
+func (t *Task) mayMake(index int) bool {
+	call := &t.calls[index]
+	switch {
+	case t.hasMade(index):
+		t.Misused("the rules made the call " + call.spec.Name + " twice; declare a second call to its system")
+	case call.Stage == wire.Call_DROPPED:
+		t.Misused("the rules made the call " + call.spec.Name + " after a later call to its system, or after saying that they would not")
+	}
+	for i := 0; i < index && !t.Stopped(); i++ {
+		switch earlier := &t.calls[i]; {
+		case earlier.system != call.system || t.hasMade(i) || earlier.Stage == wire.Call_DROPPED:
+		case earlier.Stage == wire.Call_PLANNED:
+			earlier.drop()
+		default:
+			t.Misused("the rules made the call " + call.spec.Name + " before " + earlier.spec.Name + ", which is listed first")
+		}
+	}
+	t.engine.pass.made |= 1 << index
+	return !t.Stopped()
+}
+
+// Send follows a Make that was due.
+func (t *Task) Send(index int, request []byte) {
+	if !t.beginStep() {
 		return
 	}
-	call.change(func() { call.Stage = wire.Call_NEEDED })
-	// Those who wait for one system must not fill the cell, or tasks that need
-	// none of it would be refused too. But one that is merely busy, as after a
-	// stall somewhere else, is within reach and fails nobody.
-	if t.engine.away(call.system) && call.system.needed > int(t.engine.state.Settings.MaxInFlight)/3 {
-		t.hopeless = call.system
+	call := &t.calls[index]
+	if !call.spec.Harmless && t.canFail() {
+		t.stake(call)
 	}
+	call.bind(request)
+	t.endStep()
 }
 
-// Call makes the task's one call to the system as soon as its turn comes, and
-// returns the reply once that is agreed. The program must not keep those bytes.
-func (t *Task) Call(system int, request func() []byte) (reply []byte, answered bool) {
-	call := &t.calls[system]
-	switch call.Stage {
-	case wire.Call_ANSWERED:
-		return call.Reply, true
-	case wire.Call_PLANNED, wire.Call_NEEDED:
-		if call.Stranded {
-			call.doubtUnsent()
-		} else if call.Overtaken && t.canFail() {
-			t.hopeless = call.system
-		} else if t.mayBind(call) {
-			if !call.system.Harmless && t.canFail() {
-				t.stake(call)
-			}
-			call.bind(request())
-		}
+// Reply returns the agreed reply to a call that was made. The program must not keep the bytes.
+func (t *Task) Reply(index int) (reply []byte, answered bool) {
+	call := &t.calls[index]
+	if !t.hasMade(index) {
+		t.Misused("the rules waited for the call " + call.spec.Name + ", which they have not made")
 	}
-	return nil, false
-}
-
-// Behind reports whether an earlier task with one of the tags still holds this
-// task's subject.
-func (t *Task) Behind(tags ...string) bool {
-	for c := t.subject.ahead; c != nil; c = c.ahead {
-		if slices.Contains(tags, c.task.tag) {
-			t.waitsInLane, c.awaited = c, true
-			return true
-		}
+	if !t.Stopped() && call.Stage != wire.Call_ANSWERED {
+		t.engine.pass.waiting = true
 	}
-	return false
+	return call.Reply, !t.Stopped()
 }
-
-// LeaveSubject says that the task has made its last change to the store.
-func (t *Task) LeaveSubject() {
-	t.HoldsSubject = false
-	t.engine.leave(&t.subject)
-}
-
-// Store returns the stored state of the task's group.
-func (t *Task) Store() Store { return t.engine.Store(t.Group) }
 
 func (t *Task) mayBind(call *call) bool {
 	if !t.reachable(call) {
@@ -98,7 +123,7 @@ func (t *Task) mayBind(call *call) bool {
 		t.waitsInLane = ahead
 		return false
 	}
-	if call.system.Harmless || !t.canFail() {
+	if call.spec.Harmless || !t.canFail() {
 		return true
 	}
 	// After this call the task can only wait, so don't start what can't be finished.
@@ -138,55 +163,28 @@ func (t *Task) reachable(call *call) bool {
 func (t *Task) canFail() bool {
 	for i := range t.calls {
 		call := &t.calls[i]
-		if call.Stranded || !call.system.Harmless && (call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED) {
+		if call.Stranded || call.changesOutside() {
 			return false
 		}
 	}
 	return true
 }
 
-// resume runs a task that was woken, unless it is too late.
-//
-// A tick fails every late task that can fail. This one could not then: its cell was
-// halted, or its call was out and has since been proven void. Another attempt might
-// release a dose a day after its admission, when it would count toward no limit.
-func (t *Task) resume() {
-	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() && t.Result == "" {
-		t.decide(Outcome{Failed, "deadline"})
-		return
+// hasActed reports whether the task is certain to have changed something outside.
+func (t *Task) hasActed() bool {
+	for i := range t.calls {
+		if call := &t.calls[i]; !call.spec.Harmless && call.Stage == wire.Call_ANSWERED {
+			return true
+		}
 	}
-	t.run()
-}
-
-func (t *Task) run() {
-	if t.Result != "" {
-		return
-	}
-	if t.Stranded && t.canFail() {
-		t.decide(strandedFailure)
-		return
-	}
-	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
-	memo := t.Memo
-	if t.StaleMemo && t.canFail() {
-		t.Memo, t.StaleMemo = 0, false
-	}
-	outcome := t.program.Run(t)
-	if t.Memo != memo { // A client can see it before the task ends.
-		t.engine.table.digest.addNumber(uint64(t.Memo))
-	}
-	if outcome != Waiting {
-		t.decide(outcome)
-	} else if t.hopeless != nil && t.canFail() {
-		t.decide(t.hopeless.unavailable())
-	}
+	return false
 }
 
 // decide fixes the task's outcome and lets go of all that it holds.
 func (t *Task) decide(outcome Outcome) {
 	e := t.engine
-	t.Result, t.Reason = outcome.Result, outcome.Reason
-	t.LeaveSubject()
+	t.Result, t.Reason, t.Reads = outcome.Result, outcome.Reason, t.Reads[:0]
+	t.leaveClaims()
 	for i := range t.calls {
 		call := &t.calls[i]
 		call.system.waiters.Delete(t.Position)

@@ -19,7 +19,7 @@ func (e *Engine) tick(nowMS int64) {
 		tasks = e.due(nowMS)
 	}
 	for _, task := range tasks {
-		if outcome := e.overdue(task, nowMS); outcome != Waiting {
+		if outcome := e.overdue(task, nowMS); outcome != pending {
 			failures = append(failures, failure{task, outcome})
 		}
 	}
@@ -80,7 +80,7 @@ func (e *Engine) timeIsUp(sinceTick uint64) bool {
 func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
 	late := e.late(task, nowMS)
 	if !late && !task.inDoubt() || task.Result != "" || !task.canFail() {
-		return Waiting
+		return pending
 	}
 	for i := range task.calls {
 		// Only a harmless call can be in doubt here. It is not worth a person's time.
@@ -89,7 +89,7 @@ func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
 		}
 	}
 	if !late {
-		return Waiting
+		return pending
 	}
 	task.run() // It can't go on: this only brings up to date what it waits for.
 	switch {

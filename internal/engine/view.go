@@ -10,6 +10,7 @@ import (
 // engine will change, so a scan can read it on another goroutine while the engine
 // goes on. It is for one goroutine at a time.
 type View struct {
+	rules Rules
 	table table
 	// open is the writes since the last checkpoint, which get indexes when first needed.
 	open []Write
@@ -24,7 +25,7 @@ func (e *Engine) View(disk Disk) *View {
 	layers := e.table.layers
 	open, trail := len(layers)-1, e.state.Trail
 	return &View{
-		table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
+		rules: e.rules, table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
 		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts,
 		trail: &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks, RecordMarks: trail.RecordMarks},
 	}

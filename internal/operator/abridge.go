@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 
 	"unidose/internal/pharmacy"
-	"unidose/internal/strictjson"
+	"unidose/once/strictjson"
 )
 
 const (

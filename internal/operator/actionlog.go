@@ -16,7 +16,7 @@ import (
 	"unidose/internal/config"
 	"unidose/internal/engine"
 	"unidose/internal/proving/history"
-	"unidose/internal/strictjson"
+	"unidose/once/strictjson"
 )
 
 // readActions calls visit with each line of a system's action log. The action's bytes

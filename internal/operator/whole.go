@@ -14,7 +14,7 @@ import (
 	"unidose/client"
 	"unidose/internal/engine"
 	"unidose/internal/proving/history"
-	"unidose/internal/strictjson"
+	"unidose/once/strictjson"
 )
 
 // A call that a log lacks was never performed only if the log is whole, from before the

@@ -29,8 +29,8 @@ const maxListedVoids = 64
 
 // Attempts lists an order's attempts at one system.
 func Attempts(task *wire.Task, system string) (attempts []Attempt) {
-	index := slices.IndexFunc(systems, func(s engine.System) bool { return s.Name == system })
-	if index < 0 || index >= len(task.Calls) {
+	index, known := engine.FindCall(Rules, system)
+	if !known || index >= len(task.Calls) {
 		return nil
 	}
 	call := task.Calls[index]

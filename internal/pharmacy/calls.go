@@ -3,83 +3,86 @@ package pharmacy
 import (
 	"strconv"
 
-	"unidose/internal/engine"
+	"unidose/once"
 )
 
-const (
-	formulary = iota
-	cabinet
-	billing
-	register
+var (
+	formulary = once.NewCall[lookup, listing]("formulary", once.ReadOnly)
+	cabinet   = once.NewCall[withdrawal, release]("cabinet")
+	billing   = once.NewCall[charge, receipt]("billing")
+	register  = once.NewCall[registration, registerEntry]("register")
 )
 
-var systems = []engine.System{
-	formulary: {Name: "formulary", Harmless: true},
-	cabinet:   {Name: "cabinet", InOrder: true},
-	billing:   {Name: "billing"},
-	register:  {Name: "register", InOrder: true},
-}
-
-// Systems implements engine.Rules.
-func (Rules) Systems() []engine.System { return systems }
-
-func (o *order) askFormulary(task *engine.Task) (*listing, bool) {
-	reply, answered := task.Call(formulary, func() []byte {
-		return about(task).text("drug", o.Drug).end()
-	})
-	if answered && !o.drug.understood {
-		o.drug, _ = decodeListing(reply) // It was understood before it was agreed.
+// The requests. They write their own JSON, which is several times quicker than
+// reflection. CheckName has seen to it that no value needs escaping.
+type (
+	orderName struct{ hospital, orderID string }
+	item      struct {
+		orderName
+		cabinet, drug, patient string
+		quantity               int64
 	}
-	return &o.drug, answered
-}
 
-func (o *order) askCabinet(task *engine.Task, dailyTotal int64) (*release, bool) {
-	reply, answered := task.Call(cabinet, func() []byte {
-		return o.aboutDose(task).number("daily_total", dailyTotal).end()
-	})
-	if answered && !o.bin.understood {
-		o.bin, _ = decodeRelease(reply) // It was understood before it was agreed.
+	lookup struct {
+		orderName
+		drug string
 	}
-	return &o.bin, answered
+	withdrawal struct {
+		item
+		dailyTotal int64
+	}
+	charge struct {
+		orderName
+		patient, drug string
+		amountCents   int64
+	}
+	registration struct {
+		item
+		remaining int64
+	}
+)
+
+func about(t *once.Task) orderName { return orderName{t.Tenant(), t.ID()} }
+
+func (o order) item(t *once.Task) item {
+	return item{about(t), o.cabinet, o.drug, o.patient, o.quantity}
 }
 
-func (o *order) tellBilling(task *engine.Task, amountCents int64) (answered bool) {
-	_, answered = task.Call(billing, func() []byte {
-		return about(task).text("patient", o.Patient).text("drug", o.Drug).number("amount_cents", amountCents).end()
-	})
-	return answered
+func (r *lookup) AppendJSON(to []byte) []byte { return r.begin(to).text("drug", r.drug).end() }
+
+func (r *withdrawal) AppendJSON(to []byte) []byte {
+	return r.begin(to).number("daily_total", r.dailyTotal).end()
 }
 
-func (o *order) tellRegister(task *engine.Task, remaining int64) (answered bool) {
-	_, answered = task.Call(register, func() []byte {
-		return o.aboutDose(task).number("remaining", remaining).end()
-	})
-	return answered
+func (r *charge) AppendJSON(to []byte) []byte {
+	return r.begin(to).text("patient", r.patient).text("drug", r.drug).number("amount_cents", r.amountCents).end()
 }
 
-// A request is a JSON object under construction. Votes match only if their
-// bytes do, so no library's choice of spacing or field order may come into it.
-// CheckName has seen to it that no value needs escaping.
-type request []byte
-
-func about(task *engine.Task) request {
-	return append(make(request, 0, 160), '{').text("hospital", task.Group).text("order_id", task.Id)
+func (r *registration) AppendJSON(to []byte) []byte {
+	return r.begin(to).number("remaining", r.remaining).end()
 }
 
-func (o *order) aboutDose(task *engine.Task) request {
-	return about(task).text("cabinet", o.Cabinet).text("drug", o.Drug).number("quantity", o.Quantity).text("patient", o.Patient)
+func (n *orderName) begin(to []byte) object {
+	return object(append(to, '{')).text("hospital", n.hospital).text("order_id", n.orderID)
 }
 
-func (r request) field(name string) request {
-	return append(append(append(r, '"'), name...), '"', ':')
+func (i *item) begin(to []byte) object {
+	return i.orderName.begin(to).text("cabinet", i.cabinet).text("drug", i.drug).number("quantity", i.quantity).text("patient", i.patient)
 }
 
-func (r request) text(name, value string) request {
-	return append(append(append(r.field(name), '"'), value...), '"', ',')
+// An object is a JSON object under construction.
+type object []byte
+
+func (o object) field(name string) object {
+	return append(append(append(o, '"'), name...), '"', ':')
 }
 
-func (r request) number(name string, value int64) request {
-	return append(strconv.AppendInt(r.field(name), value, 10), ',')
+func (o object) text(name, value string) object {
+	return append(append(append(o.field(name), '"'), value...), '"', ',')
 }
 
-func (r request) end() []byte { return append(r[:len(r)-1], '}') }
+func (o object) number(name string, value int64) object {
+	return append(strconv.AppendInt(o.field(name), value, 10), ',')
+}
+
+func (o object) end() []byte { return append(o[:len(o)-1], '}') }

@@ -4,16 +4,14 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"unidose/internal/wire"
+	"unidose/once"
 )
 
 // An order's date, ordered_at, tells a resend from another order under the same id,
 // and lets the cell refuse a resend that comes after the record is gone. No dose
 // counts from it.
 
-func (o Order) encodeDate(request *wire.Order) error {
+func (o Order) encodeDate(request *order) error {
 	if o.Undated && o.OrderedAt == "" {
 		return nil
 	}
@@ -24,34 +22,43 @@ func (o Order) encodeDate(request *wire.Order) error {
 	// Sub saturates where UnixNano would wrap a far-off year round to today.
 	dateNS := int64(date.Sub(time.Unix(0, 0)))
 	if o.Undated {
-		request.SentAtNs = new(dateNS)
+		request.sentAtNS = new(dateNS)
 	} else {
-		request.OrderedAt, request.OrderedAtNs = o.OrderedAt, dateNS
+		request.orderedAt, request.orderedAtNS = o.OrderedAt, dateNS
 	}
 	return nil
 }
 
-// Date implements engine.Program.
-func (o *order) Date(nowMS int64) []byte {
-	if o.OrderedAt != "" {
-		return nil
+// stamp gives an undated order the cell's time.
+func (o *order) stamp(now time.Time) (changed bool) {
+	if o.orderedAt != "" {
+		return false
 	}
-	now, dated := time.Unix(nowMS/1000, 0).UTC(), proto.CloneOf(&o.Order)
-	dated.OrderedAt, dated.OrderedAtNs = now.Format(time.RFC3339), now.UnixNano()
-	return wire.Marshal(dated)
+	now = now.Truncate(time.Second)
+	o.orderedAt, o.orderedAtNS = now.Format(time.RFC3339), now.UnixNano()
+	return true
 }
 
-// datedNS prefers the time of an undated order's message to the one that the cell
+// planDates prefers the time of an undated order's message to the one that the cell
 // gave it. Otherwise a message that is replayed after a month would look new.
-func (o *order) datedNS() int64 {
-	if o.SentAtNs != nil {
-		return *o.SentAtNs
+func (o order) planDates(p *once.Plan) {
+	if o.sentAtNS != nil {
+		p.Dated(time.Unix(0, *o.sentAtNS))
+	} else {
+		p.Dated(time.Unix(0, o.orderedAtNS))
 	}
-	return o.OrderedAtNs
+	p.Valid(bound(o.validity.NotBeforeNS), bound(o.validity.NotAfterNS))
+}
+
+func bound(unixNS int64) time.Time {
+	if unixNS == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, unixNS)
 }
 
 // sameDate takes two spellings of one instant for the same time. A resend with no
 // date contradicts none.
-func (o *order) sameDate(resend *order) bool {
-	return resend.OrderedAt == "" || o.OrderedAtNs == resend.OrderedAtNs
+func (o order) sameDate(resend order) bool {
+	return resend.orderedAt == "" || o.orderedAtNS == resend.orderedAtNS
 }

@@ -1,76 +1,29 @@
 package pharmacy
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/segmentio/encoding/json"
 
 	"unidose/internal/engine"
 	"unidose/internal/wire"
+	"unidose/once"
 )
 
-// statements has, for each system, the fields of a reply that say what happened. The
-// others, such as ref, differ between a person's account and the system's own.
-var statements = [][]string{
-	formulary: {"listed", "max_daily", "interacts", "controlled", "price_cents"},
-	cabinet:   {"released", "remaining"},
-	billing:   {},
-	register:  {"entry"},
+// chartExtraDose counts a dose that left the cabinet, and that no record shows.
+func chartExtraDose(incident *once.Incident, o order) {
+	if incident.Call == cabinet && saysReleased(incident.Truth) && !saysReleased(incident.Believed) {
+		chart.Amend(incident, o.patient, o.drug, o.dose())
+	}
 }
 
-// Agree implements engine.Program. A field that one reply leaves out contradicts nothing.
-func (*order) Agree(system int, believed, truth []byte) bool {
-	var a, b map[string]any
-	if json.Unmarshal(believed, &a) != nil || json.Unmarshal(truth, &b) != nil {
-		return true
-	}
-	for _, field := range statements[system] {
-		if a[field] != nil && b[field] != nil && fmt.Sprint(a[field]) != fmt.Sprint(b[field]) {
-			return false
-		}
-	}
-	return true
-}
-
-// provesExtraDose reports whether a dose left the cabinet that no record shows.
-func provesExtraDose(system string, incident *wire.Incident) bool {
-	if system != systems[cabinet].Name || incident.Taken || !saysReleased(incident.Truth) {
-		return false
-	}
-	return incident.Kind == engine.PerformedTwice || !saysReleased(incident.Believed)
-}
-
-// saysReleased asks less of a reply than Understands does: the dose counts even if the
+// saysReleased asks less of a reply than the rules do: the dose counts even if the
 // rest of the reply is of no use.
 func saysReleased(reply []byte) bool {
 	var fields struct {
 		Released bool `json:"released"`
 	}
 	return json.Unmarshal(reply, &fields) == nil && fields.Released
-}
-
-// Amend implements engine.Program. It charts an extra dose, and never takes away one
-// that a record shows: counting a dose that was not given is the safer mistake.
-func (o *order) Amend(incident *wire.Incident, store engine.Store) bool {
-	_, orderID, system := engine.ParseCall(incident.Call)
-	var chart []byte
-	eachDose(store, store.Get(o.Patient), func(dose dose, alone []byte) bool {
-		if dose.incident != incident.Id {
-			chart = append(chart, alone...)
-		}
-		return true
-	})
-	extra := provesExtraDose(system, incident) && !outlived(store, incident.AdmittedMs)
-	if extra {
-		// With no position, it counts for every order and every read from now on.
-		chart = wire.AppendField(chart, wire.ChartDoses, &wire.Dose{
-			OrderId: orderID, Drug: o.Drug, Quantity: o.Quantity,
-			OrderedAt: o.OrderedAt, AdmittedMs: incident.AdmittedMs, Incident: incident.Id,
-		})
-	}
-	store.Set(o.Patient, chart)
-	return extra
 }
 
 // Incident is proof that an outside system did other than an order's record says.
@@ -89,6 +42,8 @@ type Incident struct {
 	// ExtraDose says that a dose was released which the record does not show. It counts
 	// toward the patient's limit.
 	ExtraDose bool `json:"extra_dose"`
+	// Fault is what the rules did wrong, in an incident of that kind.
+	Fault string `json:"fault,omitempty"`
 	// Taken says that the proof came in time, and the order went by the true reply.
 	Taken bool `json:"taken"`
 	// Resolved is the person whose resolution was contradicted.
@@ -112,6 +67,7 @@ func DecodeIncident(cell string, kept *wire.Incident) (Incident, error) {
 	if err := o.UnmarshalVT(kept.Request); err != nil {
 		return Incident{}, err
 	}
+	_, amendments := engine.Amendments(Rules, kept)
 	hospital, orderID, system := engine.ParseCall(kept.Call)
 	return Incident{
 		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
@@ -119,7 +75,7 @@ func DecodeIncident(cell string, kept *wire.Incident) (Incident, error) {
 			Hospital: hospital, OrderID: orderID, Patient: o.Patient, Cabinet: o.Cabinet, Drug: o.Drug,
 			Quantity: o.Quantity, OrderedAt: o.OrderedAt,
 		},
-		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), ExtraDose: provesExtraDose(system, kept), Taken: kept.Taken,
+		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), ExtraDose: len(amendments) > 0, Fault: kept.Fault, Taken: kept.Taken,
 		Resolved: signature(kept.Resolved), Shim: kept.Shim, Reporter: kept.Reporter, Closed: signature(kept.Closed),
 	}, nil
 }

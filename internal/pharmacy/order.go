@@ -65,46 +65,67 @@ func (o Order) Admit() (*wire.Admit, error) {
 	if err := o.Origin.check(); err != nil {
 		return nil, err
 	}
-	request := &wire.Order{
-		Patient: o.Patient, Cabinet: o.Cabinet, Drug: o.Drug, Quantity: o.Quantity,
-		Door: o.Door, Sender: o.Sender, Namespace: o.Namespace, Occurrence: o.Occurrence,
-		NotBeforeNs: o.Validity.NotBeforeNS, NotAfterNs: o.Validity.NotAfterNS,
-	}
+	request := &order{patient: o.Patient, cabinet: o.Cabinet, drug: o.Drug, quantity: o.Quantity, origin: o.Origin, validity: o.Validity}
 	if err := o.encodeDate(request); err != nil {
 		return nil, err
 	}
-	return &wire.Admit{Group: o.Hospital, Id: o.OrderID, Request: wire.Marshal(request)}, nil
+	encoded, err := request.AppendBinary(nil)
+	return &wire.Admit{Group: o.Hospital, Id: o.OrderID, Request: encoded}, err
 }
 
-// Rules plugs the pharmacy into the engine. A hospital is a group, an order a
-// task, and a patient a subject.
-type Rules struct{}
-
-// Start implements engine.Rules.
-func (Rules) Start(request []byte) (engine.Program, error) {
-	o := &order{}
-	if err := o.UnmarshalVTUnsafe(request); err != nil {
-		return nil, err
-	}
-	if o.Quantity < 1 || o.Quantity > maxQuantity {
-		return nil, errors.New("an order's quantity is out of range")
-	}
-	return o, nil
-}
-
-// An order is the engine's Program for one order.
+// An order is a task's request, as the cell keeps it.
 type order struct {
-	wire.Order
-	// The replies, decoded once.
-	drug listing
-	bin  release
+	patient, cabinet, drug string
+	quantity               int64
+	// orderedAt is as the client wrote it. An undated order has none until it is admitted.
+	orderedAt   string
+	orderedAtNS int64
+	// sentAtNS is when the message of an undated order says that it was sent, if it says.
+	sentAtNS *int64
+	origin   Origin
+	validity engine.Validity
 }
 
-// Same implements engine.Program.
-func (o *order) Same(other engine.Program) bool {
-	p := other.(*order)
-	return o.Patient == p.Patient && o.Cabinet == p.Cabinet && o.Drug == p.Drug &&
-		o.Quantity == p.Quantity && o.sameDate(p) && o.sameOrigin(p)
+func (o *order) AppendBinary(to []byte) ([]byte, error) {
+	encoded, err := (&wire.Order{
+		Patient: o.patient, Cabinet: o.cabinet, Drug: o.drug, Quantity: o.quantity,
+		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS, SentAtNs: o.sentAtNS,
+		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
+		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS,
+	}).MarshalVT()
+	return extend(to, encoded), err
+}
+
+func (o *order) UnmarshalBinary(encoded []byte) error {
+	var s wire.Order
+	err := s.UnmarshalVTUnsafe(encoded)
+	*o = order{
+		patient: s.Patient, cabinet: s.Cabinet, drug: s.Drug, quantity: s.Quantity,
+		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs, sentAtNS: s.SentAtNs,
+		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Occurrence: s.Occurrence},
+		validity: engine.Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
+	}
+	return err
+}
+
+// extend is append, without the copy when there is nothing to append to.
+func extend(to, more []byte) []byte {
+	if len(to) == 0 {
+		return more
+	}
+	return append(to, more...)
+}
+
+func (o order) check() error {
+	if o.quantity < 1 || o.quantity > maxQuantity {
+		return errors.New("an order's quantity is out of range")
+	}
+	return nil
+}
+
+func (o order) isResentBy(p order) bool {
+	return o.patient == p.patient && o.cabinet == p.cabinet && o.drug == p.drug &&
+		o.quantity == p.quantity && o.sameDate(p) && o.sameOrigin(p)
 }
 
 // maxPriceCents keeps every amount within an int64.

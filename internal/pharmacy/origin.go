@@ -30,16 +30,16 @@ func (o Origin) check() error {
 
 // sameOrigin holds a resend through the same door to everything that the first
 // sending said. Another door cannot say all of that, so it must only not contradict it.
-func (o *order) sameOrigin(p *order) bool {
-	if contradict(o.Namespace, p.Namespace) {
+func (o order) sameOrigin(p order) bool {
+	if contradict(o.origin.Namespace, p.origin.Namespace) {
 		return false
 	}
-	if o.Door != p.Door {
-		return !contradict(o.NotBeforeNs, p.NotBeforeNs)
+	if o.origin.Door != p.origin.Door {
+		return !contradict(o.validity.NotBeforeNS, p.validity.NotBeforeNS)
 	}
 	// An id with no namespace is one of its sender's own.
-	sameAssigner := o.Namespace == p.Namespace && (o.Namespace != "" || o.Sender == p.Sender)
-	return sameAssigner && o.Occurrence == p.Occurrence && o.NotBeforeNs == p.NotBeforeNs && o.NotAfterNs == p.NotAfterNs
+	sameAssigner := o.origin.Namespace == p.origin.Namespace && (o.origin.Namespace != "" || o.origin.Sender == p.origin.Sender)
+	return sameAssigner && o.origin.Occurrence == p.origin.Occurrence && o.validity == p.validity
 }
 
 // contradict reports whether both values are given, and differ.

@@ -1,6 +1,7 @@
 package pharmacy
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -26,6 +27,7 @@ type Record struct {
 	PlacedBy    string       `json:"placed_by,omitempty"`
 	State       string       `json:"state"`
 	Reason      string       `json:"reason,omitempty"`
+	Fault       string       `json:"fault,omitempty"`
 	DailyTotal  int64        `json:"daily_total,omitempty"`
 	Replies     Replies      `json:"replies"`
 	Resolutions []Resolution `json:"resolutions,omitempty"`
@@ -61,7 +63,7 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 	if err := order.UnmarshalVTUnsafe(task.Request); err != nil {
 		return nil, err
 	}
-	if len(task.Calls) != len(systems) {
+	if len(task.Calls) != len(app.Calls) {
 		return nil, fmt.Errorf("a record has %d calls", len(task.Calls))
 	}
 	record := &Record{
@@ -71,9 +73,12 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 			Origin:   Origin{Door: order.Door, Namespace: order.Namespace, Sender: order.Sender, Occurrence: order.Occurrence},
 			Validity: engine.Validity{NotBeforeNS: order.NotBeforeNs, NotAfterNS: order.NotAfterNs},
 		},
-		Cell: task.Cell, Position: task.Position, Moves: task.Moves, PlacedBy: task.PlacedBy, State: Pending, DailyTotal: task.Memo,
+		Cell: task.Cell, Position: task.Position, Moves: task.Moves, PlacedBy: task.PlacedBy, State: Pending, Fault: task.Fault,
 		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(),
-		Replies:    Replies{task.Calls[formulary].Reply, task.Calls[cabinet].Reply, task.Calls[billing].Reply, task.Calls[register].Reply},
+		Replies:    Replies{task.Calls[0].Reply, task.Calls[1].Reply, task.Calls[2].Reply, task.Calls[3].Reply},
+	}
+	if total, noted := bytes.CutPrefix(task.Notes, []byte(`"daily_total":`)); noted {
+		record.DailyTotal, _ = count(total)
 	}
 	for _, call := range task.Calls {
 		if call.Binding.GetInDoubt() {

@@ -8,54 +8,24 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"unidose/internal/engine"
-	"unidose/internal/strictjson"
+	"unidose/once/strictjson"
 )
 
-// A listing is the formulary's reply.
+// The replies decode themselves, because which fields are needed depends on the others.
+// No missing or odd field is taken for false or zero: that would be a guess.
+
 type listing struct {
-	understood           bool
-	listed, controlled   bool
-	maxDaily, priceCents int64
-	interacts            []string
+	Listed     bool     `json:"listed"`
+	Controlled bool     `json:"controlled"`
+	MaxDaily   int64    `json:"max_daily"`
+	PriceCents int64    `json:"price_cents"`
+	Interacts  []string `json:"interacts"`
 }
 
-// A release is the cabinet's reply.
-type release struct {
-	understood bool
-	released   bool
-	remaining  int64
-}
-
-// Understands implements engine.Program.
-func (o *order) Understands(system int, reply []byte) bool { return o.read(system, reply) == nil }
-
-// CheckReply says why an order could not act on this reply of the named system, in
-// words that may be logged. It returns nil for a good reply.
-func CheckReply(system string, reply []byte) error {
-	var o order
-	return o.read(slices.IndexFunc(systems, func(s engine.System) bool { return s.Name == system }), reply)
-}
-
-// read takes no missing or odd field for false or zero: that would be a guess.
-func (o *order) read(system int, reply []byte) (err error) {
-	if err := strictjson.Check(reply); err != nil {
-		return err
-	}
-	switch system {
-	case formulary:
-		o.drug, err = decodeListing(reply)
-	case cabinet:
-		o.bin, err = decodeRelease(reply)
-	default:
-		err = checkReceipt(reply)
-	}
-	return err
-}
-
-func decodeListing(reply []byte) (listing, error) {
+func (l *listing) UnmarshalJSON(reply []byte) error {
 	var fields [5][]byte
 	if err := strictjson.Members(reply, []string{"listed", "controlled", "max_daily", "price_cents", "interacts"}, fields[:]); err != nil {
-		return listing{}, err
+		return err
 	}
 	listed, hasListed := boolean(fields[0])
 	controlled, hasControlled := boolean(fields[1])
@@ -64,42 +34,57 @@ func decodeListing(reply []byte) (listing, error) {
 	interacts, hasInteracts := drugList(fields[4])
 	switch {
 	case !hasListed:
-		return listing{}, errors.New("listed is not true or false")
+		return errors.New("listed is not true or false")
 	case !listed:
-		return listing{understood: true}, nil
+		return nil
 	case !hasControlled:
-		return listing{}, errors.New("controlled is not true or false")
+		return errors.New("controlled is not true or false")
 	case !hasMaxDaily:
-		return listing{}, errors.New("max_daily is not a whole number, from 0 up")
+		return errors.New("max_daily is not a whole number, from 0 up")
 	case !hasPrice || priceCents > maxPriceCents:
-		return listing{}, errors.New("price_cents is not a whole number, from 0 up, or is too large")
+		return errors.New("price_cents is not a whole number, from 0 up, or is too large")
 	case !hasInteracts:
-		return listing{}, errors.New("interacts is not a list of drugs")
+		return errors.New("interacts is not a list of drugs")
 	}
-	return listing{understood: true, listed: true, controlled: controlled, maxDaily: maxDaily, priceCents: priceCents, interacts: interacts}, nil
+	*l = listing{Listed: true, Controlled: controlled, MaxDaily: maxDaily, PriceCents: priceCents, Interacts: interacts}
+	return nil
 }
 
-func decodeRelease(reply []byte) (release, error) {
+type release struct {
+	Released  bool  `json:"released"`
+	Remaining int64 `json:"remaining"`
+}
+
+func (r *release) UnmarshalJSON(reply []byte) error {
 	var fields [2][]byte
 	if err := strictjson.Members(reply, []string{"released", "remaining"}, fields[:]); err != nil {
-		return release{}, err
+		return err
 	}
 	released, hasReleased := boolean(fields[0])
 	remaining, hasRemaining := count(fields[1])
 	switch {
 	case !hasReleased:
-		return release{}, errors.New("released is not true or false")
+		return errors.New("released is not true or false")
 	case !released:
-		return release{understood: true}, nil
+		return nil
 	case !hasRemaining:
-		return release{}, errors.New("remaining is not a whole number, from 0 up")
+		return errors.New("remaining is not a whole number, from 0 up")
 	}
-	return release{understood: true, released: true, remaining: remaining}, nil
+	*r = release{Released: true, Remaining: remaining}
+	return nil
 }
 
-// checkReceipt is for billing and the register. The order needs nothing from their
-// replies, but one such as {"error": "busy"} is no proof that the call was done.
-func checkReceipt(reply []byte) error {
+// A receipt has nothing that the order needs. But a reply such as {"error": "busy"} is
+// no proof that the call was done.
+type receipt struct{}
+
+func (*receipt) UnmarshalJSON(reply []byte) error { return new(registerEntry).UnmarshalJSON(reply) }
+
+type registerEntry struct {
+	Entry int64 `json:"entry"`
+}
+
+func (e *registerEntry) UnmarshalJSON(reply []byte) error {
 	var fields [2][]byte
 	if err := strictjson.Members(reply, []string{"ref", "entry"}, fields[:]); err != nil {
 		return err
@@ -108,10 +93,20 @@ func checkReceipt(reply []byte) error {
 		return errors.New("ref is not text")
 	}
 	// A pharmacist who resolves a register's call need not know its entry.
-	if entry, _ := count(fields[1]); fields[1] != nil && entry < 1 {
+	if e.Entry, _ = count(fields[1]); fields[1] != nil && e.Entry < 1 {
 		return errors.New("entry is not a whole number, from 1 up")
 	}
 	return nil
+}
+
+// CheckReply says why an order could not act on this reply of the named system, in
+// words that may be logged. It returns nil for a good reply.
+func CheckReply(system string, reply []byte) error {
+	call, known := engine.FindCall(Rules, system)
+	if !known {
+		return errors.New("there is no such system")
+	}
+	return Rules.CheckReply(call, reply)
 }
 
 func boolean(field []byte) (value, ok bool) {

@@ -1,10 +1,9 @@
-// Package pharmacy says what an order means. The rules themselves are Run, below.
+// Package pharmacy says what an order means. The rules themselves are dispense, below.
 package pharmacy
 
 import (
-	"slices"
-
 	"unidose/internal/engine"
+	"unidose/once"
 )
 
 // The states in which an order is acknowledged.
@@ -13,80 +12,90 @@ const (
 	Rejected  = "rejected"
 )
 
-// Run takes an order as far as it can go. The engine calls it again, from the
-// top, whenever something that it waited for has happened. A call that was
-// already made is not made again: it gives the reply that was agreed.
-func (o *order) Run(task *engine.Task) engine.Outcome {
-	// 1. Is the drug on the formulary?
-	drug, answered := o.askFormulary(task)
-	if !answered {
-		return engine.Waiting
-	}
-	if !drug.listed {
-		return rejected("not_on_formulary")
-	}
-	task.Need(billing, drug.priceCents > 0)
-	task.Need(register, drug.controlled)
+// app is the pharmacy. A hospital is a tenant, and an order a task.
+var app = &once.App[order]{
+	Name:  "unidose",
+	Calls: []once.AnyCall{formulary, cabinet, billing, register},
+	Plan:  plan,
+	Run:   dispense,
+	Done:  Dispensed,
+	Check: order.check,
+	Same:  order.isResentBy,
+	Stamp: (*order).stamp,
+	Amend: chartExtraDose,
+}
 
-	if task.Memo == 0 { // The daily total, once it has been found safe.
-		// This patient's earlier orders count too, so hear how they end. Those for
-		// unrelated drugs can't matter, and run side by side with this one.
-		if task.Behind(o.Drug) || task.Behind(drug.interacts...) {
-			return engine.Waiting
-		}
-		dailyTotal := o.Quantity
-		for dose := range recentDoses(task.Store(), o.Patient, task.Position, task.AdmittedMs) {
-			// 2. Does it interact with a recent dose?
-			if slices.Contains(drug.interacts, dose.drug) {
-				return rejected("interaction")
-			}
-			if dose.drug == o.Drug {
-				dailyTotal += dose.quantity
-			}
-		}
-		// 3. Is it within the daily limit?
-		if dailyTotal > drug.maxDaily {
-			return rejected("dose_limit")
-		}
-		task.Memo = dailyTotal
+// Rules plugs the pharmacy into the engine.
+var Rules engine.Rules = app.Rules()
+
+// plan queues the order with its patient, and with its bin at the cabinet and at the
+// register. Its other calls commute with everyone's.
+func plan(p *once.Plan, o order) {
+	p.About(o.patient)
+	o.planDates(p)
+	chart.Claim(p, o.patient, o.drug)
+	bin := o.cabinet + "/" + o.drug
+	cabinet.InOrder(p, bin)
+	register.InOrder(p, bin)
+}
+
+// dispense takes an order as far as it can go. It is run again, from the top, whenever
+// something that it waited for has happened. The steps are those of the contract.
+func dispense(t *once.Task, o order) error {
+	// 1. Is the drug on the formulary?
+	drug, err := formulary.Do(t, lookup{about(t), o.drug})
+	if err != nil {
+		return err
 	}
+	if !drug.Listed {
+		return once.Reject("not_on_formulary")
+	}
+	billing.Expect(t, drug.PriceCents > 0)
+	register.Expect(t, drug.Controlled)
+
+	// 2. Does it interact with a recent dose? Reading the chart waits for this patient's
+	// earlier orders of those drugs. Orders for unrelated drugs run side by side.
+	interacting, err := chart.RecentWith(t, o.patient, drug.Interacts...)
+	if err != nil {
+		return err
+	}
+	if len(interacting) > 0 {
+		return once.Reject("interaction")
+	}
+
+	// 3. Is it within the daily limit?
+	recent, err := chart.RecentWith(t, o.patient, o.drug)
+	if err != nil {
+		return err
+	}
+	dailyTotal := o.quantity
+	for _, dose := range recent {
+		dailyTotal += dose.Value.quantity
+	}
+	if dailyTotal > drug.MaxDaily {
+		return once.Reject("dose_limit")
+	}
+	t.Note("daily_total", dailyTotal)
 
 	// 4. Release the dose. From here on the order can wait, but never fail.
-	bin, answered := o.askCabinet(task, task.Memo)
-	if !answered {
-		return engine.Waiting
+	bin, err := cabinet.Do(t, withdrawal{o.item(t), dailyTotal})
+	if err != nil {
+		return err
 	}
-	if !bin.released {
-		return rejected("out_of_stock")
+	if !bin.Released {
+		return once.Reject("out_of_stock")
 	}
-	if task.HoldsSubject {
-		o.chartDose(task.Store(), &task.Task, task.Position)
-		task.LeaveSubject()
-	}
+	chart.Add(t, o.patient, o.drug, o.dose())
+	t.Commit()
 
 	// 5. Bill it and register it, side by side.
-	billed := drug.priceCents <= 0 || o.tellBilling(task, drug.priceCents*o.Quantity)
-	registered := !drug.controlled || o.tellRegister(task, bin.remaining)
-	if !billed || !registered {
-		return engine.Waiting
+	if drug.PriceCents > 0 {
+		billing.Start(t, charge{about(t), o.patient, o.drug, drug.PriceCents * o.quantity})
+	}
+	if drug.Controlled {
+		register.Start(t, registration{o.item(t), bin.Remaining})
 	}
 
-	// 6.
-	return engine.Outcome{Result: Dispensed}
-}
-
-// Plan queues the order with its patient, and with its bin at the cabinet and
-// at the register. Its other calls commute with everyone's.
-func (o *order) Plan() engine.Plan {
-	return engine.Plan{
-		DatedNS:  o.datedNS(),
-		Validity: engine.Validity{NotBeforeNS: o.NotBeforeNs, NotAfterNS: o.NotAfterNs},
-		Subject:  o.Patient,
-		Tag:      o.Drug,
-		Place:    o.Cabinet + "/" + o.Drug,
-	}
-}
-
-func rejected(reason string) engine.Outcome {
-	return engine.Outcome{Result: Rejected, Reason: reason}
+	// 6. The order is dispensed once those have been answered.
+	return nil
 }

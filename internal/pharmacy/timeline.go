@@ -46,13 +46,13 @@ func DecodeTimeline(encoded []byte) (Timeline, error) {
 		return Timeline{}, err
 	}
 	timeline := Timeline{AdmittedAt: time.UnixMicro(task.StampUs).UTC(), Steps: []Step{}}
-	for i, call := range task.Calls[:min(len(task.Calls), len(systems))] {
+	for i, call := range task.Calls[:min(len(task.Calls), len(app.Calls))] {
 		if call.Stage == wire.Call_DROPPED {
 			continue
 		}
 		// A new leader's clock may be behind the last one's.
 		sent := max(0, call.BoundAfterUs)
-		step := Step{System: systems[i].Name, Stage: stages[call.Stage], Voids: call.Voids, SentAfterUS: sent}
+		step := Step{System: app.Calls[i].Name(), Stage: stages[call.Stage], Voids: call.Voids, SentAfterUS: sent}
 		if call.Stage == wire.Call_ANSWERED {
 			step.AnsweredAfterUS = max(sent, call.AnsweredAfterUs)
 		} else if call.Binding.GetInDoubt() {

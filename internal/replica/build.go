@@ -79,13 +79,13 @@ func (r *Replica) shareDigest() {
 	}
 }
 
-// running counts the replicas that are known to run the build, this one included.
+// running counts the replicas that run the build and are in touch with this one, itself included.
 func (r *Replica) running(build uint64) (replicas int) {
 	if r.Build == build {
 		replicas++
 	}
 	for _, peer := range r.heard() {
-		if peer.pulse.Build == build {
+		if peer.pulse.Build == build && peer.pulse.HearsYou {
 			replicas++
 		}
 	}

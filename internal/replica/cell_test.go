@@ -35,7 +35,7 @@ func newCell(t *testing.T) *cell {
 		var err error
 		c.disks[id] = enginetest.Disk{}
 		c.replicas[id], err = replica.New(replica.Config{
-			ID: id, Cell: "a", Rules: pharmacy.Rules{}, Life: 100 + id,
+			ID: id, Cell: "a", Rules: pharmacy.Rules, Life: 100 + id,
 			Settings: &wire.Settings{WindowMs: 1000, DeadlineMs: 1000, RetentionMs: 10_000, MaxInFlight: 100, CallTicks: 10},
 			Election: 400 * time.Millisecond, Silence: time.Second, KeepLogBytes: 1 << 20,
 			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},

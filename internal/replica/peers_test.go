@@ -18,7 +18,7 @@ func TestAVoteGoesOnlyToTheLifeThatAskedForIt(t *testing.T) {
 	const candidate, askingLife = 2, 7
 	for heardLife, want := range map[uint64]bool{askingLife: true, askingLife + 1: false} {
 		voter, err := New(Config{
-			ID: 1, Rules: pharmacy.Rules{}, Life: 1, Election: time.Second,
+			ID: 1, Rules: pharmacy.Rules, Life: 1, Election: time.Second,
 			Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 		}, Saved{Head: &wire.LogHead{}})
 		if err != nil {

@@ -99,8 +99,8 @@ func (r *Replica) vote(pulse bool) {
 
 // silentOwners lists the open epochs whose shims this replica does not hear.
 func (r *Replica) silentOwners() (owners []uint64) {
-	for _, system := range r.Rules.Systems() {
-		epoch := r.engine.Epoch(system.Name)
+	for system := range r.engine.Systems() {
+		epoch := r.engine.Epoch(system)
 		heard := slices.ContainsFunc(r.shims, func(link *shimLink) bool {
 			return link.holds(epoch) && r.now-link.heardAt <= r.Silence
 		})
@@ -118,15 +118,15 @@ func (r *Replica) closeSilentEpochs() {
 	for _, peer := range r.heard() {
 		silent = append(silent, peer.pulse.SilentOwners...)
 	}
-	for _, system := range r.Rules.Systems() {
-		epoch, deaf := r.engine.Epoch(system.Name), 0
+	for system := range r.engine.Systems() {
+		epoch, deaf := r.engine.Epoch(system), 0
 		for _, owner := range silent {
 			if owner == epoch.Owner {
 				deaf++
 			}
 		}
 		if epoch.Open && deaf > Size-quorum {
-			closing := &wire.CloseEpoch{System: system.Name, Number: epoch.Number, Owner: epoch.Owner}
+			closing := &wire.CloseEpoch{System: system, Number: epoch.Number, Owner: epoch.Owner}
 			r.enqueue(r.newProposal([]*wire.Command{{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}}}))
 		}
 	}

@@ -138,7 +138,7 @@ func (n *Node) openCore() error {
 	}
 	d := n.deployment
 	n.core, err = replica.New(replica.Config{
-		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules{}, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Life: rand.Uint64(),
+		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Life: rand.Uint64(),
 		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
 	}, saved)

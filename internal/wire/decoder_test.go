@@ -43,10 +43,10 @@ func FuzzEntryDecoderAgreesWithTheGeneratedCode(f *testing.F) {
 }
 
 func TestAppendingFieldsIsEncodingTheList(t *testing.T) {
-	dose, task := &wire.Dose{Drug: "aspirin"}, &wire.Task{Id: "o1"}
-	chart := wire.AppendField(wire.AppendField(nil, wire.ChartDoses, dose), wire.ChartDoses, dose)
-	if want := wire.Marshal(&wire.Chart{Doses: []*wire.Dose{dose, dose}}); !bytes.Equal(chart, want) {
-		t.Errorf("a chart is %q, not %q", chart, want)
+	entry, task := &wire.HistoryEntry{Tag: "a"}, &wire.Task{Id: "o1"}
+	history := wire.AppendField(wire.AppendField(nil, wire.HistoryEntries, entry), wire.HistoryEntries, entry)
+	if want := wire.Marshal(&wire.History{Entries: []*wire.HistoryEntry{entry, entry}}); !bytes.Equal(history, want) {
+		t.Errorf("a history is %q, not %q", history, want)
 	}
 	state := wire.AppendField(nil, wire.EngineStateTasks, task)
 	if want := wire.Marshal(&wire.EngineState{Tasks: []*wire.Task{task}}); !bytes.Equal(state, want) {

@@ -58,5 +58,5 @@ const (
 	EntryProposals   protowire.Number = 4
 	ProposalCommands protowire.Number = 4
 	EngineStateTasks protowire.Number = 9
-	ChartDoses       protowire.Number = 1
+	HistoryEntries   protowire.Number = 1
 )

@@ -47,7 +47,9 @@ type Incident struct {
 	// The proof came after the group had left this cell.
 	Stray bool `protobuf:"varint,13,opt,name=stray,proto3" json:"stray,omitempty"`
 	// Set once a person has closed it.
-	Closed        *Signature `protobuf:"bytes,14,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed *Signature `protobuf:"bytes,14,opt,name=closed,proto3" json:"closed,omitempty"`
+	// For a fault in the rules, what they did wrong.
+	Fault         string `protobuf:"bytes,15,opt,name=fault,proto3" json:"fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *Incident) GetClosed() *Signature {
 		return x.Closed
 	}
 	return nil
+}
+
+func (x *Incident) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
 }
 
 // Signature says who did something, why and when.
@@ -377,7 +386,7 @@ var File_incident_proto protoreflect.FileDescriptor
 
 const file_incident_proto_rawDesc = "" +
 	"\n" +
-	"\x0eincident.proto\x12\aunidose\"\xfc\x02\n" +
+	"\x0eincident.proto\x12\aunidose\"\x92\x03\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -394,7 +403,8 @@ const file_incident_proto_rawDesc = "" +
 	"\x05at_ms\x18\v \x01(\x03R\x04atMs\x12\x14\n" +
 	"\x05taken\x18\f \x01(\bR\x05taken\x12\x14\n" +
 	"\x05stray\x18\r \x01(\bR\x05stray\x12*\n" +
-	"\x06closed\x18\x0e \x01(\v2\x12.unidose.SignatureR\x06closed\"B\n" +
+	"\x06closed\x18\x0e \x01(\v2\x12.unidose.SignatureR\x06closed\x12\x14\n" +
+	"\x05fault\x18\x0f \x01(\tR\x05fault\"B\n" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +

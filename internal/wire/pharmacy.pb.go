@@ -169,68 +169,18 @@ func (x *Order) GetNotAfterNs() int64 {
 	return 0
 }
 
-// Chart is the doses released for one patient.
-type Chart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Doses         []*Dose                `protobuf:"bytes,1,rep,name=doses,proto3" json:"doses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Chart) Reset() {
-	*x = Chart{}
-	mi := &file_pharmacy_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Chart) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Chart) ProtoMessage() {}
-
-func (x *Chart) ProtoReflect() protoreflect.Message {
-	mi := &file_pharmacy_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Chart.ProtoReflect.Descriptor instead.
-func (*Chart) Descriptor() ([]byte, []int) {
-	return file_pharmacy_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Chart) GetDoses() []*Dose {
-	if x != nil {
-		return x.Doses
-	}
-	return nil
-}
-
+// Dose is an entry of a patient's chart.
 type Dose struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Position   uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	OrderId    string                 `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	Drug       string                 `protobuf:"bytes,3,opt,name=drug,proto3" json:"drug,omitempty"`
-	Quantity   int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	OrderedAt  string                 `protobuf:"bytes,5,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
-	AdmittedMs int64                  `protobuf:"varint,6,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
-	// For a dose that no record shows, the id of the incident that proves it.
-	Incident      string `protobuf:"bytes,60,opt,name=incident,proto3" json:"incident,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Quantity      int64                  `protobuf:"varint,1,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	OrderedAt     string                 `protobuf:"bytes,2,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dose) Reset() {
 	*x = Dose{}
-	mi := &file_pharmacy_proto_msgTypes[2]
+	mi := &file_pharmacy_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +192,7 @@ func (x *Dose) String() string {
 func (*Dose) ProtoMessage() {}
 
 func (x *Dose) ProtoReflect() protoreflect.Message {
-	mi := &file_pharmacy_proto_msgTypes[2]
+	mi := &file_pharmacy_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,28 +205,7 @@ func (x *Dose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dose.ProtoReflect.Descriptor instead.
 func (*Dose) Descriptor() ([]byte, []int) {
-	return file_pharmacy_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Dose) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *Dose) GetOrderId() string {
-	if x != nil {
-		return x.OrderId
-	}
-	return ""
-}
-
-func (x *Dose) GetDrug() string {
-	if x != nil {
-		return x.Drug
-	}
-	return ""
+	return file_pharmacy_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Dose) GetQuantity() int64 {
@@ -289,20 +218,6 @@ func (x *Dose) GetQuantity() int64 {
 func (x *Dose) GetOrderedAt() string {
 	if x != nil {
 		return x.OrderedAt
-	}
-	return ""
-}
-
-func (x *Dose) GetAdmittedMs() int64 {
-	if x != nil {
-		return x.AdmittedMs
-	}
-	return 0
-}
-
-func (x *Dose) GetIncident() string {
-	if x != nil {
-		return x.Incident
 	}
 	return ""
 }
@@ -332,19 +247,11 @@ const file_pharmacy_proto_rawDesc = "" +
 	"\rnot_before_ns\x18\x0e \x01(\x03R\vnotBeforeNs\x12 \n" +
 	"\fnot_after_ns\x18\x0f \x01(\x03R\n" +
 	"notAfterNsB\r\n" +
-	"\v_sent_at_ns\",\n" +
-	"\x05Chart\x12#\n" +
-	"\x05doses\x18\x01 \x03(\v2\r.unidose.DoseR\x05doses\"\xc9\x01\n" +
+	"\v_sent_at_ns\"A\n" +
 	"\x04Dose\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
-	"\border_id\x18\x02 \x01(\tR\aorderId\x12\x12\n" +
-	"\x04drug\x18\x03 \x01(\tR\x04drug\x12\x1a\n" +
-	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x1d\n" +
+	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +
-	"ordered_at\x18\x05 \x01(\tR\torderedAt\x12\x1f\n" +
-	"\vadmitted_ms\x18\x06 \x01(\x03R\n" +
-	"admittedMs\x12\x1a\n" +
-	"\bincident\x18< \x01(\tR\bincidentB\x17Z\x15unidose/internal/wireb\x06proto3"
+	"ordered_at\x18\x02 \x01(\tR\torderedAtB\x17Z\x15unidose/internal/wireb\x06proto3"
 
 var (
 	file_pharmacy_proto_rawDescOnce sync.Once
@@ -358,19 +265,17 @@ func file_pharmacy_proto_rawDescGZIP() []byte {
 	return file_pharmacy_proto_rawDescData
 }
 
-var file_pharmacy_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_pharmacy_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_pharmacy_proto_goTypes = []any{
 	(*Order)(nil), // 0: unidose.Order
-	(*Chart)(nil), // 1: unidose.Chart
-	(*Dose)(nil),  // 2: unidose.Dose
+	(*Dose)(nil),  // 1: unidose.Dose
 }
 var file_pharmacy_proto_depIdxs = []int32{
-	2, // 0: unidose.Chart.doses:type_name -> unidose.Dose
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_pharmacy_proto_init() }
@@ -385,7 +290,7 @@ func file_pharmacy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pharmacy_proto_rawDesc), len(file_pharmacy_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

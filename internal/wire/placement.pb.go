@@ -286,6 +286,8 @@ type Group struct {
 	// This cell has the group's records from that cell's slots up to that one.
 	CopiedFrom    string `protobuf:"bytes,4,opt,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
 	CopiedThrough uint64 `protobuf:"varint,5,opt,name=copied_through,json=copiedThrough,proto3" json:"copied_through,omitempty"`
+	// The as_of of the latest page from that cell.
+	CopiedAsOf uint64 `protobuf:"varint,8,opt,name=copied_as_of,json=copiedAsOf,proto3" json:"copied_as_of,omitempty"`
 	// The cell's last position when it last became the owner.
 	SincePosition uint64 `protobuf:"varint,6,opt,name=since_position,json=sincePosition,proto3" json:"since_position,omitempty"`
 	// The latest date of any request of the group whose record another cell forgot.
@@ -359,6 +361,13 @@ func (x *Group) GetCopiedThrough() uint64 {
 	return 0
 }
 
+func (x *Group) GetCopiedAsOf() uint64 {
+	if x != nil {
+		return x.CopiedAsOf
+	}
+	return 0
+}
+
 func (x *Group) GetSincePosition() uint64 {
 	if x != nil {
 		return x.SincePosition
@@ -382,8 +391,12 @@ type Page struct {
 	// Encoded Tasks, in slot order.
 	Records [][]byte `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	// The group is frozen and drained, and has no record after these.
-	Last        bool  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
-	ForgottenMs int64 `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	// The stored values that those records claim, as the source had them after it had
+	// applied as_of entries.
+	Values      []*StoredValue `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
+	AsOf        uint64         `protobuf:"varint,8,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	ForgottenMs int64          `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// Where the source's window began when the page was read.
 	WindowStartMs int64 `protobuf:"varint,40,opt,name=window_start_ms,json=windowStartMs,proto3" json:"window_start_ms,omitempty"`
 	// The last page has all of the group's incidents.
@@ -457,6 +470,20 @@ func (x *Page) GetLast() bool {
 	return false
 }
 
+func (x *Page) GetValues() []*StoredValue {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Page) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 func (x *Page) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
@@ -474,6 +501,75 @@ func (x *Page) GetWindowStartMs() int64 {
 func (x *Page) GetIncidents() []*Incident {
 	if x != nil {
 		return x.Incidents
+	}
+	return nil
+}
+
+type StoredValue struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	State   string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	History bool                   `protobuf:"varint,3,opt,name=history,proto3" json:"history,omitempty"`
+	// Empty if there is none.
+	Value         []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredValue) Reset() {
+	*x = StoredValue{}
+	mi := &file_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredValue) ProtoMessage() {}
+
+func (x *StoredValue) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredValue.ProtoReflect.Descriptor instead.
+func (*StoredValue) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoredValue) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *StoredValue) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *StoredValue) GetHistory() bool {
+	if x != nil {
+		return x.History
+	}
+	return false
+}
+
+func (x *StoredValue) GetValue() []byte {
+	if x != nil {
+		return x.Value
 	}
 	return nil
 }
@@ -498,7 +594,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_placement_proto_msgTypes[5]
+	mi := &file_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +606,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[5]
+	mi := &file_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +619,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{5}
+	return file_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveStep) GetKind() isMoveStep_Kind {
@@ -658,7 +754,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +766,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +779,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{6}
+	return file_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Standing) GetCell() string {
@@ -760,7 +856,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\x80\x02\n" +
+	"\x06COPIED\x10\x04\"\xa2\x02\n" +
 	"\x05Group\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -768,18 +864,27 @@ const file_placement_proto_rawDesc = "" +
 	"frozenTick\x12\x1f\n" +
 	"\vcopied_from\x18\x04 \x01(\tR\n" +
 	"copiedFrom\x12%\n" +
-	"\x0ecopied_through\x18\x05 \x01(\x04R\rcopiedThrough\x12%\n" +
+	"\x0ecopied_through\x18\x05 \x01(\x04R\rcopiedThrough\x12 \n" +
+	"\fcopied_as_of\x18\b \x01(\x04R\n" +
+	"copiedAsOf\x12%\n" +
 	"\x0esince_position\x18\x06 \x01(\x04R\rsincePosition\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\"\x83\x02\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\"\xc6\x02\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\x12!\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x12,\n" +
+	"\x06values\x18\a \x03(\v2\x14.unidose.StoredValueR\x06values\x12\x13\n" +
+	"\x05as_of\x18\b \x01(\x04R\x04asOf\x12!\n" +
 	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12&\n" +
 	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMs\x12/\n" +
-	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"\x91\x02\n" +
+	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"e\n" +
+	"\vStoredValue\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\bR\ahistory\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"\x91\x02\n" +
 	"\bMoveStep\x12%\n" +
 	"\x05offer\x18\x01 \x01(\v2\r.unidose.MoveH\x00R\x05offer\x12'\n" +
 	"\x06freeze\x18\x02 \x01(\v2\r.unidose.MoveH\x00R\x06freeze\x12#\n" +
@@ -811,17 +916,18 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_placement_proto_goTypes = []any{
-	(Move_Stage)(0),   // 0: unidose.Move.Stage
-	(*Placement)(nil), // 1: unidose.Placement
-	(*Home)(nil),      // 2: unidose.Home
-	(*Move)(nil),      // 3: unidose.Move
-	(*Group)(nil),     // 4: unidose.Group
-	(*Page)(nil),      // 5: unidose.Page
-	(*MoveStep)(nil),  // 6: unidose.MoveStep
-	(*Standing)(nil),  // 7: unidose.Standing
-	(*Incident)(nil),  // 8: unidose.Incident
+	(Move_Stage)(0),     // 0: unidose.Move.Stage
+	(*Placement)(nil),   // 1: unidose.Placement
+	(*Home)(nil),        // 2: unidose.Home
+	(*Move)(nil),        // 3: unidose.Move
+	(*Group)(nil),       // 4: unidose.Group
+	(*Page)(nil),        // 5: unidose.Page
+	(*StoredValue)(nil), // 6: unidose.StoredValue
+	(*MoveStep)(nil),    // 7: unidose.MoveStep
+	(*Standing)(nil),    // 8: unidose.Standing
+	(*Incident)(nil),    // 9: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -829,19 +935,20 @@ var file_placement_proto_depIdxs = []int32{
 	2,  // 2: unidose.Group.home:type_name -> unidose.Home
 	3,  // 3: unidose.Group.move:type_name -> unidose.Move
 	3,  // 4: unidose.Page.move:type_name -> unidose.Move
-	8,  // 5: unidose.Page.incidents:type_name -> unidose.Incident
-	3,  // 6: unidose.MoveStep.offer:type_name -> unidose.Move
-	3,  // 7: unidose.MoveStep.freeze:type_name -> unidose.Move
-	3,  // 8: unidose.MoveStep.undo:type_name -> unidose.Move
-	3,  // 9: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	5,  // 10: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 11: unidose.MoveStep.learn:type_name -> unidose.Home
-	4,  // 12: unidose.Standing.group:type_name -> unidose.Group
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 5: unidose.Page.values:type_name -> unidose.StoredValue
+	9,  // 6: unidose.Page.incidents:type_name -> unidose.Incident
+	3,  // 7: unidose.MoveStep.offer:type_name -> unidose.Move
+	3,  // 8: unidose.MoveStep.freeze:type_name -> unidose.Move
+	3,  // 9: unidose.MoveStep.undo:type_name -> unidose.Move
+	3,  // 10: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	5,  // 11: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 12: unidose.MoveStep.learn:type_name -> unidose.Home
+	4,  // 13: unidose.Standing.group:type_name -> unidose.Group
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -850,7 +957,7 @@ func file_placement_proto_init() {
 		return
 	}
 	file_incident_proto_init()
-	file_placement_proto_msgTypes[5].OneofWrappers = []any{
+	file_placement_proto_msgTypes[6].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),
 		(*MoveStep_Freeze)(nil),
 		(*MoveStep_Undo)(nil),
@@ -864,7 +971,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,7 +76,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7, 0}
+	return file_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -650,11 +650,15 @@ type Task struct {
 	AdmittedMs int64  `protobuf:"varint,6,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
 	EndedMs    int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	StampUs    int64  `protobuf:"varint,8,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
-	// It still has its place in its subject's lane.
-	HoldsSubject bool `protobuf:"varint,9,opt,name=holds_subject,json=holdsSubject,proto3" json:"holds_subject,omitempty"`
-	// A number that the rules worked out and must not work out again.
-	Memo int64 `protobuf:"varint,10,opt,name=memo,proto3" json:"memo,omitempty"`
-	// One for each system.
+	// It has not let go of the stored values that it claimed.
+	HoldsClaims bool `protobuf:"varint,9,opt,name=holds_claims,json=holdsClaims,proto3" json:"holds_claims,omitempty"`
+	// What each of the rules' reads gave, in order. A record has none.
+	Reads [][]byte `protobuf:"bytes,15,rep,name=reads,proto3" json:"reads,omitempty"`
+	// The members of a JSON object, which the rules have noted for the record to show.
+	Notes []byte `protobuf:"bytes,10,opt,name=notes,proto3" json:"notes,omitempty"`
+	// What the rules did wrong, if they did.
+	Fault string `protobuf:"bytes,16,opt,name=fault,proto3" json:"fault,omitempty"`
+	// One for each call that the rules may make.
 	Calls       []*Call    `protobuf:"bytes,11,rep,name=calls,proto3" json:"calls,omitempty"`
 	Result      string     `protobuf:"bytes,12,opt,name=result,proto3" json:"result,omitempty"`
 	Reason      string     `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -670,8 +674,8 @@ type Task struct {
 	Stranded bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// The attempts that ended on a person's word, or on a shim's that they were void.
 	Settled []*Settled `protobuf:"bytes,60,rep,name=settled,proto3" json:"settled,omitempty"`
-	// An incident has changed the subject's stored state since memo was worked out.
-	StaleMemo     bool `protobuf:"varint,61,opt,name=stale_memo,json=staleMemo,proto3" json:"stale_memo,omitempty"`
+	// An incident has changed a history since the task read it.
+	StaleReads    bool `protobuf:"varint,61,opt,name=stale_reads,json=staleReads,proto3" json:"stale_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,18 +773,32 @@ func (x *Task) GetStampUs() int64 {
 	return 0
 }
 
-func (x *Task) GetHoldsSubject() bool {
+func (x *Task) GetHoldsClaims() bool {
 	if x != nil {
-		return x.HoldsSubject
+		return x.HoldsClaims
 	}
 	return false
 }
 
-func (x *Task) GetMemo() int64 {
+func (x *Task) GetReads() [][]byte {
 	if x != nil {
-		return x.Memo
+		return x.Reads
 	}
-	return 0
+	return nil
+}
+
+func (x *Task) GetNotes() []byte {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+func (x *Task) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
 }
 
 func (x *Task) GetCalls() []*Call {
@@ -846,11 +864,140 @@ func (x *Task) GetSettled() []*Settled {
 	return nil
 }
 
-func (x *Task) GetStaleMemo() bool {
+func (x *Task) GetStaleReads() bool {
 	if x != nil {
-		return x.StaleMemo
+		return x.StaleReads
 	}
 	return false
+}
+
+// History is a stored value that is a list of recent entries. engine.Entry explains them.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*HistoryEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *History) GetEntries() []*HistoryEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type HistoryEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	AdmittedMs    int64                  `protobuf:"varint,3,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	Tag           string                 `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	Value         []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Incident      string                 `protobuf:"bytes,6,opt,name=incident,proto3" json:"incident,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryEntry) Reset() {
+	*x = HistoryEntry{}
+	mi := &file_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryEntry) ProtoMessage() {}
+
+func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
+func (*HistoryEntry) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HistoryEntry) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *HistoryEntry) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HistoryEntry) GetAdmittedMs() int64 {
+	if x != nil {
+		return x.AdmittedMs
+	}
+	return 0
+}
+
+func (x *HistoryEntry) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *HistoryEntry) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *HistoryEntry) GetIncident() string {
+	if x != nil {
+		return x.Incident
+	}
+	return ""
 }
 
 // Settled is an attempt whose true reply may yet arrive.
@@ -868,7 +1015,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1027,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1040,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settled) GetCall() string {
@@ -953,7 +1100,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1112,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1125,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -1093,7 +1240,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1252,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1265,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Binding) GetOwner() uint64 {
@@ -1239,7 +1386,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1398,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1411,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -1336,7 +1483,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1495,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1508,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -1396,7 +1543,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1555,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1568,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Marker) GetLife() uint64 {
@@ -1449,7 +1596,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1608,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1621,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10, 0}
+	return file_state_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -1553,7 +1700,7 @@ const file_state_proto_rawDesc = "" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xe1\x04\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\x8f\x05\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -1564,10 +1711,12 @@ const file_state_proto_rawDesc = "" +
 	"\vadmitted_ms\x18\x06 \x01(\x03R\n" +
 	"admittedMs\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMs\x12\x19\n" +
-	"\bstamp_us\x18\b \x01(\x03R\astampUs\x12#\n" +
-	"\rholds_subject\x18\t \x01(\bR\fholdsSubject\x12\x12\n" +
-	"\x04memo\x18\n" +
-	" \x01(\x03R\x04memo\x12#\n" +
+	"\bstamp_us\x18\b \x01(\x03R\astampUs\x12!\n" +
+	"\fholds_claims\x18\t \x01(\bR\vholdsClaims\x12\x14\n" +
+	"\x05reads\x18\x0f \x03(\fR\x05reads\x12\x14\n" +
+	"\x05notes\x18\n" +
+	" \x01(\fR\x05notes\x12\x14\n" +
+	"\x05fault\x18\x10 \x01(\tR\x05fault\x12#\n" +
 	"\x05calls\x18\v \x03(\v2\r.unidose.CallR\x05calls\x12\x16\n" +
 	"\x06result\x18\f \x01(\tR\x06result\x12\x16\n" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x122\n" +
@@ -1578,9 +1727,19 @@ const file_state_proto_rawDesc = "" +
 	"superseded\x12\x14\n" +
 	"\x05moves\x18\x16 \x01(\x04R\x05moves\x12\x1a\n" +
 	"\bstranded\x182 \x01(\bR\bstranded\x12*\n" +
-	"\asettled\x18< \x03(\v2\x10.unidose.SettledR\asettled\x12\x1d\n" +
-	"\n" +
-	"stale_memo\x18= \x01(\bR\tstaleMemo\"c\n" +
+	"\asettled\x18< \x03(\v2\x10.unidose.SettledR\asettled\x12\x1f\n" +
+	"\vstale_reads\x18= \x01(\bR\n" +
+	"staleReads\":\n" +
+	"\aHistory\x12/\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.unidose.HistoryEntryR\aentries\"\x9f\x01\n" +
+	"\fHistoryEntry\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
+	"\vadmitted_ms\x18\x03 \x01(\x03R\n" +
+	"admittedMs\x12\x10\n" +
+	"\x03tag\x18\x04 \x01(\tR\x03tag\x12\x14\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
+	"\bincident\x18\x06 \x01(\tR\bincident\"c\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +
@@ -1660,7 +1819,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_state_proto_goTypes = []any{
 	(Call_Stage)(0),        // 0: unidose.Call.Stage
 	(*Checkpoint)(nil),     // 1: unidose.Checkpoint
@@ -1669,50 +1828,53 @@ var file_state_proto_goTypes = []any{
 	(*Health)(nil),         // 4: unidose.Health
 	(*Vote)(nil),           // 5: unidose.Vote
 	(*Task)(nil),           // 6: unidose.Task
-	(*Settled)(nil),        // 7: unidose.Settled
-	(*Call)(nil),           // 8: unidose.Call
-	(*Binding)(nil),        // 9: unidose.Binding
-	(*LogHead)(nil),        // 10: unidose.LogHead
-	(*LogFrame)(nil),       // 11: unidose.LogFrame
-	(*Marker)(nil),         // 12: unidose.Marker
-	(*LogFrame_Entry)(nil), // 13: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 14: unidose.Settings
-	(*Timekeeping)(nil),    // 15: unidose.Timekeeping
-	(*Group)(nil),          // 16: unidose.Group
-	(*TrailState)(nil),     // 17: unidose.TrailState
-	(*Lineage)(nil),        // 18: unidose.Lineage
-	(*RollCall)(nil),       // 19: unidose.RollCall
-	(*Fence)(nil),          // 20: unidose.Fence
-	(*Incident)(nil),       // 21: unidose.Incident
-	(*Resolve)(nil),        // 22: unidose.Resolve
+	(*History)(nil),        // 7: unidose.History
+	(*HistoryEntry)(nil),   // 8: unidose.HistoryEntry
+	(*Settled)(nil),        // 9: unidose.Settled
+	(*Call)(nil),           // 10: unidose.Call
+	(*Binding)(nil),        // 11: unidose.Binding
+	(*LogHead)(nil),        // 12: unidose.LogHead
+	(*LogFrame)(nil),       // 13: unidose.LogFrame
+	(*Marker)(nil),         // 14: unidose.Marker
+	(*LogFrame_Entry)(nil), // 15: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 16: unidose.Settings
+	(*Timekeeping)(nil),    // 17: unidose.Timekeeping
+	(*Group)(nil),          // 18: unidose.Group
+	(*TrailState)(nil),     // 19: unidose.TrailState
+	(*Lineage)(nil),        // 20: unidose.Lineage
+	(*RollCall)(nil),       // 21: unidose.RollCall
+	(*Fence)(nil),          // 22: unidose.Fence
+	(*Incident)(nil),       // 23: unidose.Incident
+	(*Resolve)(nil),        // 24: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
-	14, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	15, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	16, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	17, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
 	3,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	6,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	16, // 4: unidose.EngineState.groups:type_name -> unidose.Group
-	17, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
-	18, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	19, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	20, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	21, // 9: unidose.EngineState.incidents:type_name -> unidose.Incident
+	18, // 4: unidose.EngineState.groups:type_name -> unidose.Group
+	19, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
+	20, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	21, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	22, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
+	23, // 9: unidose.EngineState.incidents:type_name -> unidose.Incident
 	5,  // 10: unidose.Epoch.stream:type_name -> unidose.Vote
 	4,  // 11: unidose.Epoch.health:type_name -> unidose.Health
-	8,  // 12: unidose.Task.calls:type_name -> unidose.Call
-	22, // 13: unidose.Task.resolutions:type_name -> unidose.Resolve
-	7,  // 14: unidose.Task.settled:type_name -> unidose.Settled
-	0,  // 15: unidose.Call.stage:type_name -> unidose.Call.Stage
-	9,  // 16: unidose.Call.binding:type_name -> unidose.Binding
-	12, // 17: unidose.LogHead.marker:type_name -> unidose.Marker
-	12, // 18: unidose.LogHead.inherited:type_name -> unidose.Marker
-	10, // 19: unidose.LogFrame.head:type_name -> unidose.LogHead
-	13, // 20: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 12: unidose.Task.calls:type_name -> unidose.Call
+	24, // 13: unidose.Task.resolutions:type_name -> unidose.Resolve
+	9,  // 14: unidose.Task.settled:type_name -> unidose.Settled
+	8,  // 15: unidose.History.entries:type_name -> unidose.HistoryEntry
+	0,  // 16: unidose.Call.stage:type_name -> unidose.Call.Stage
+	11, // 17: unidose.Call.binding:type_name -> unidose.Binding
+	14, // 18: unidose.LogHead.marker:type_name -> unidose.Marker
+	14, // 19: unidose.LogHead.inherited:type_name -> unidose.Marker
+	12, // 20: unidose.LogFrame.head:type_name -> unidose.LogHead
+	15, // 21: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1732,7 +1894,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,14 +70,14 @@ func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*w
 	c := &Cell{t: t, name: name, Disk: Disk{}, Now: time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)}
 	c.Engine = c.restore()
 	c.commit(&wire.Entry{Settings: settings, Placement: founding, TickMs: c.Now.UnixMilli()})
-	for _, system := range (pharmacy.Rules{}).Systems() {
-		c.Open(system.Name, Ordered|Settle)
+	for _, system := range engine.Systems(pharmacy.Rules) {
+		c.Open(system, Ordered|Settle)
 	}
 	return c
 }
 
 func (c *Cell) restore() *engine.Engine {
-	restored, err := engine.Restore(c.name, pharmacy.Rules{}, c.Disk, c.saved)
+	restored, err := engine.Restore(c.name, pharmacy.Rules, c.Disk, c.saved)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -135,7 +135,7 @@ func (w *world) checkBadRepliesHoldUpOnlyTheirOwn() {
 				w.fail("order %s is held up by another's bad reply", o.OrderID)
 			}
 			w.reached["order held up by a bad reply"]++
-			held[patient] = held[patient] || task.HoldsSubject
+			held[patient] = held[patient] || task.HoldsClaims
 			for _, system := range []int{cabinetIndex, registerIndex} {
 				flaw, isOwn := own[system]
 				held[bin] = held[bin] || unfinished(task.Calls[system]) && !(isOwn && flaw.performed)

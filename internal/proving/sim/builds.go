@@ -11,6 +11,7 @@ import (
 // A build is an executable that a replica can run. Its id is its place in world.builds,
 // counted from one.
 type build struct {
+	engine.Rules
 	id uint64
 	// rejects has the positions of the orders that this build's rules would reject,
 	// though the first build's dispensed them.
@@ -21,7 +22,7 @@ type build struct {
 // rejects every order which a client has so far seen dispensed. That is the worst change
 // for the past, and leaves the audit's rules true of the future.
 func (w *world) newBuild(stricter bool) *build {
-	b := &build{id: uint64(len(w.builds) + 1), rejects: map[string]uint64{}}
+	b := &build{Rules: pharmacy.Rules, id: uint64(len(w.builds) + 1), rejects: map[string]uint64{}}
 	for _, o := range w.orders {
 		if stricter && o.record != nil && o.record.State == pharmacy.Dispensed {
 			b.rejects[o.OrderID] = o.record.Position
@@ -31,10 +32,8 @@ func (w *world) newBuild(stricter bool) *build {
 	return b
 }
 
-func (b *build) Systems() []engine.System { return pharmacy.Rules{}.Systems() }
-
 func (b *build) Start(request []byte) (engine.Program, error) {
-	program, err := pharmacy.Rules{}.Start(request)
+	program, err := b.Rules.Start(request)
 	if err != nil || len(b.rejects) == 0 {
 		return program, err
 	}

@@ -164,7 +164,7 @@ func (c *cell) checkTime(r *replicaNode) {
 	}
 	if len(t.wrong) > 2 && c.hadGap() {
 		// It may date orders by a wrong clock, but only three fast ones can age a dose.
-		hidden := time.UnixMilli(e.Store("").WindowStartMS(e.NowMS())).Sub(w.clock().Add(-w.setup.window))
+		hidden := time.UnixMilli(e.WindowStartMS(e.NowMS())).Sub(w.clock().Add(-w.setup.window))
 		if hidden > slack+clocksAgree && w.setup.window > time.Hour && !t.longOff {
 			w.fail("cell %s stops counting doses %v early", c.name, hidden)
 		}

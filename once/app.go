@@ -1,0 +1,80 @@
+package once
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"unidose/internal/engine"
+)
+
+// App is an application whose requests have the type R. Only Name and Run are required.
+// It must not be changed once it is in use.
+//
+// A request is stored as JSON, unless *R implements [encoding.BinaryAppender] and
+// [encoding.BinaryUnmarshaler]. The same goes for the values of a State or a History.
+type App[R any] struct {
+	Name string
+	// Calls lists every call that Run may make. Calls to one system must be made in the
+	// order that they have here.
+	Calls []AnyCall
+	// Plan declares, when a request is admitted, what its task may have to wait for.
+	Plan func(plan *Plan, request R)
+	// Run is the rules. It returns nil for a success, an error from [Reject], or the
+	// error that one of its steps returned.
+	Run func(task *Task, request R) error
+	// Done is the state of a task that has succeeded. The default is "done".
+	Done string
+
+	// Check refuses a request before it is admitted.
+	Check func(request R) error
+	// Same reports whether a request that repeats an id is a resend of the first. If not,
+	// it is refused. By default the two must be equal.
+	Same func(first, resend R) bool
+	// Stamp may change a request as it is admitted, given the cell's time. It reports
+	// whether it has.
+	Stamp func(request *R, now time.Time) (changed bool)
+	// Amend is called when there is proof that a call did other than its task believes,
+	// so that it can add the missing entries with [History.Amend].
+	Amend func(incident *Incident, request R)
+}
+
+// Incident is proof that a call did other than its task believes. That happens when a
+// person has wrongly resolved a call in doubt.
+type Incident struct {
+	Call AnyCall
+	// Truth is the reply that the system gave. It may lack fields, or not be JSON at all.
+	Truth json.RawMessage
+	// Believed is the reply that the task went by. It is empty if the task never knew
+	// that the system did this.
+	Believed json.RawMessage
+
+	plan    *Plan
+	changes []engine.Change
+}
+
+// Rules returns the application in the form that the library's own packages run. It
+// panics if the application is not well formed.
+func (app *App[R]) Rules() engine.Rules {
+	r := &rules[R]{App: app, done: app.Done}
+	if r.done == "" {
+		r.done = "done"
+	}
+	switch {
+	case app.Name == "" || app.Run == nil:
+		panic("once: an App needs a Name and Run")
+	case len(app.Calls) > engine.MaxCalls:
+		panic(fmt.Sprintf("once: an App may have at most %d calls", engine.MaxCalls))
+	case slices.Contains([]string{engine.Failed, engine.Rejected, "pending", "in_doubt"}, r.done):
+		panic("once: " + r.done + " can't be the state of a success")
+	}
+	for _, call := range app.Calls {
+		spec := call.spec()
+		if _, twice := engine.FindCall(r, spec.Name); twice {
+			panic("once: two calls are named " + spec.Name + `; to call one system twice, use names such as "` + engine.SystemOf(spec.Name) + `.second"`)
+		}
+		r.specs = append(r.specs, spec)
+	}
+	return r
+}

@@ -1,0 +1,149 @@
+package once
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"unidose/internal/engine"
+)
+
+// Call is one kind of call to an outside system, with a request of type Q and a reply of
+// type A. A task makes it at most once. To call a system twice, declare two calls.
+//
+// The request is sent as a JSON object. If Q has a method AppendJSON([]byte) []byte, that
+// encodes it.
+//
+// Nothing is guessed from a reply. It must be a JSON object with every field of A, except
+// those that are pointers or are tagged omitempty or omitzero. If *A has a method
+// Check() error, that must pass too. If *A implements [json.Unmarshaler], that is trusted
+// to do all of this. Any other reply leaves the call in doubt, until a good one comes or
+// a person says what happened. If the true reply then turns up and differs from that
+// person's in one of A's fields, it is an incident. So give A only the fields that matter.
+type Call[Q, A any] struct {
+	callSpec engine.CallSpec
+	reply    replyShape
+}
+
+// AnyCall is a [Call] of any types.
+type AnyCall interface {
+	Name() string
+	spec() engine.CallSpec
+	decode(reply []byte) (any, error)
+	agree(believed, truth []byte) bool
+}
+
+// CallOption changes how a call is treated.
+type CallOption int
+
+// ReadOnly says that a call changes nothing that matters in its system. A task can still
+// fail after making it, and a lost reply needs no person.
+const ReadOnly CallOption = 1
+
+// NewCall declares a call. Its name is that of the outside system, such as "card". Where
+// there are several calls to one system, add a dot and the purpose, as in "ledger.debit".
+func NewCall[Q, A any](name string, options ...CallOption) *Call[Q, A] {
+	system, purpose, hasPurpose := strings.Cut(name, ".")
+	if mustBeName(system); hasPurpose {
+		mustBeName(purpose)
+	}
+	return &Call[Q, A]{engine.CallSpec{Name: name, Harmless: slices.Contains(options, ReadOnly)}, shapeOf[A]()}
+}
+
+// Name returns the name that the call was declared with.
+func (c *Call[Q, A]) Name() string { return c.callSpec.Name }
+
+// InOrder puts the call in a lane. Calls to one system in the same lane are performed in
+// the order of their tasks. Use it whenever a reply depends on earlier calls, as a balance
+// or a stock level does. A call with no lane may pass any other.
+func (c *Call[Q, A]) InOrder(plan *Plan, lane string) {
+	index := slices.Index(plan.calls, AnyCall(c))
+	if index < 0 || lane == "" {
+		panic("once: " + c.Name() + " is not in App.Calls, or its lane is empty")
+	}
+	plan.plan.Lanes[index] = lane
+}
+
+// Do makes the call and returns its reply, or [ErrNotYet].
+func (c *Call[Q, A]) Do(t *Task, request Q) (A, error) {
+	c.make(t, request)
+	return c.Wait(t)
+}
+
+// Start makes the call and goes on without its reply, so that several calls can be out
+// side by side. The task does not end until they are all answered.
+func (c *Call[Q, A]) Start(t *Task, request Q) {
+	c.Expect(t, true)
+	c.make(t, request)
+}
+
+// Wait returns the reply to a call that was started, or [ErrNotYet].
+func (c *Call[Q, A]) Wait(t *Task) (reply A, err error) {
+	index, listed := c.indexIn(t)
+	if !listed {
+		return reply, ErrNotYet
+	}
+	encoded, answered := t.task.Reply(index)
+	if !answered {
+		return reply, ErrNotYet
+	}
+	if t.replies[index] == nil { // The task has been restored from a disk.
+		if t.replies[index], err = c.decode(encoded); err != nil {
+			t.task.Misused("the rules can no longer read the reply to " + c.Name())
+			return reply, ErrNotYet
+		}
+	}
+	return *t.replies[index].(*A), nil
+}
+
+// Expect says early whether the task will make the call. It is optional. If it will, the
+// task makes no call that can't be taken back while this call's system is away, so it
+// starts nothing that it can't finish. If it won't, it lets the call's lane go on.
+func (c *Call[Q, A]) Expect(t *Task, will bool) {
+	if index, listed := c.indexIn(t); listed {
+		t.task.Expect(index, will)
+	}
+}
+
+func (c *Call[Q, A]) make(t *Task, request Q) {
+	if index, listed := c.indexIn(t); listed && t.task.Make(index) {
+		c.send(t, index, request)
+	}
+}
+
+// send is apart from make so that only a request that goes out is copied to the heap.
+func (c *Call[Q, A]) send(t *Task, index int, request Q) {
+	const usualBytes = 160
+	var encoded []byte
+	if appender, ok := any(&request).(interface{ AppendJSON([]byte) []byte }); ok {
+		encoded = appender.AppendJSON(make([]byte, 0, usualBytes))
+	} else {
+		encoded, _ = json.Marshal(&request) // An error leaves it empty.
+	}
+	if len(encoded) == 0 || encoded[0] != '{' || len(encoded) > maxValueBytes {
+		t.task.Misused("the request of " + c.Name() + " is not a JSON object of at most 32 KiB")
+	}
+	t.task.Send(index, encoded)
+}
+
+func (c *Call[Q, A]) indexIn(t *Task) (index int, listed bool) {
+	for i, call := range t.plan.calls {
+		if other, ok := call.(*Call[Q, A]); ok && other == c {
+			return i, true
+		}
+	}
+	t.task.Misused("the rules used the call " + c.Name() + ", which is not in App.Calls")
+	return 0, false
+}
+
+func (c *Call[Q, A]) spec() engine.CallSpec { return c.callSpec }
+
+func (c *Call[Q, A]) decode(encoded []byte) (any, error) {
+	reply := new(A)
+	if err := c.reply.decode(encoded, reply); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func (c *Call[Q, A]) agree(believed, truth []byte) bool { return c.reply.agree(believed, truth) }

@@ -1,0 +1,109 @@
+package once_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"unidose/internal/engine"
+	"unidose/internal/wire"
+	"unidose/once"
+)
+
+// A cell is one engine with an open epoch for each system. It is restored from its own
+// checkpoint before every command, so each scenario also checks a restart at each step.
+type cell[R any] struct {
+	t      *testing.T
+	rules  engine.Rules
+	engine *engine.Engine
+	disk   disk
+	saved  []byte
+}
+
+type disk map[string][]byte
+
+func (d disk) Get(key string) ([]byte, error) { return d[key], nil }
+
+func start[R any](t *testing.T, app once.App[R]) *cell[R] {
+	app.Name = "test"
+	c := &cell[R]{t: t, rules: app.Rules(), disk: disk{}}
+	const hourMS = 3_600_000
+	nowMS := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli()
+	c.apply(&wire.Entry{
+		Settings: &wire.Settings{WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, MaxInFlight: 100, CallTicks: 100},
+		Timebase: 1, TickMs: 1, ClocksMs: slices.Repeat([]int64{nowMS}, 5),
+	}, nil)
+	for _, system := range engine.Systems(c.rules) {
+		c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1, Ordered: true}}})
+	}
+	return c
+}
+
+func (c *cell[R]) apply(entry *wire.Entry, command *wire.Command) (receipt engine.Receipt) {
+	c.t.Helper()
+	var err error
+	if c.engine, err = engine.Restore("a", c.rules, c.disk, c.saved); err != nil {
+		c.t.Fatal(err)
+	}
+	if c.engine.Begin(entry); command != nil {
+		receipt = c.engine.Apply(command)
+	}
+	c.engine.End()
+	var writes []engine.Write
+	c.saved, writes = c.engine.Save()
+	for _, write := range writes {
+		c.disk[write.Key] = write.Value
+	}
+	return receipt
+}
+
+func (c *cell[R]) commit(command *wire.Command) engine.Receipt {
+	c.t.Helper()
+	return c.apply(&wire.Entry{}, command)
+}
+
+func (c *cell[R]) submit(id string, request R) engine.Refusal {
+	c.t.Helper()
+	encoded, _ := json.Marshal(request)
+	return c.commit(&wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Group: "t", Id: id, Request: encoded}}}).Refusal
+}
+
+func (c *cell[R]) record(id string) *wire.Task {
+	record := &wire.Task{}
+	if err := record.UnmarshalVT(c.engine.Record("t", id)); err != nil {
+		c.t.Fatal(err)
+	}
+	return record
+}
+
+func (c *cell[R]) reply(id string, call once.AnyCall, body string) {
+	c.t.Helper()
+	c.commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: engine.AttemptID(c.record(id), call.Name(), 1), Body: []byte(body)}}})
+}
+
+// want takes a task's state, such as "pending" or "rejected: declined".
+func (c *cell[R]) want(id, state string) {
+	c.t.Helper()
+	record, got := c.record(id), "pending"
+	if record.Result != "" {
+		got = string(bytes.TrimSuffix(fmt.Appendf(nil, "%s: %s", record.Result, record.Reason), []byte(": ")))
+	}
+	if got != state {
+		c.t.Fatalf("task %s is %q, not %q (fault: %q)", id, got, state, record.Fault)
+	}
+}
+
+// wantSent takes the request of every call that has gone to the system.
+func (c *cell[R]) wantSent(system string, requests ...string) {
+	c.t.Helper()
+	var got []string
+	for _, vote := range c.engine.Epoch(system).Stream {
+		got = append(got, string(vote.Request))
+	}
+	if !slices.Equal(got, requests) {
+		c.t.Fatalf("%s was sent %v, not %v", system, got, requests)
+	}
+}

@@ -1,0 +1,108 @@
+package once
+
+import (
+	"time"
+
+	"unidose/internal/engine"
+)
+
+// History is a table of recent events of type E, by key. It suits a rule such as "no more
+// than so much in a day". An entry counts for one window, which is 24 hours unless the
+// configuration says otherwise, from the admission of the task that added it.
+//
+// Each entry has a tag, and a task waits only for the earlier ones whose tags it reads. So
+// tasks with the same key but unrelated tags run side by side, which with a [State] they
+// could not.
+type History[E any] struct{ name string }
+
+// Entry is one event in a [History].
+type Entry[E any] struct {
+	// ID and AdmittedAt are those of the task that added it.
+	ID         string
+	AdmittedAt time.Time
+	Tag        string
+	Value      E
+}
+
+// NewHistory declares a table. Its name must differ from that of every other History and State.
+func NewHistory[E any](name string) *History[E] {
+	mustBeName(name)
+	return &History[E]{name}
+}
+
+func (h *History[E]) claimOf(key, tag string) engine.Claim {
+	return engine.Claim{State: h.name, Key: key, History: true, Tag: tag}
+}
+
+// Claim declares that the task may read the key's entries, and add some with the tag.
+func (h *History[E]) Claim(plan *Plan, key, tag string) { plan.claim(h.claimOf(key, tag)) }
+
+// Recent returns the key's entries from the window before this task's admission, in the
+// order of their tasks. It returns [ErrNotYet] while an earlier task may still add one.
+func (h *History[E]) Recent(t *Task, key string) ([]Entry[E], error) { return h.recent(t, key, nil) }
+
+// RecentWith is Recent for only the entries with one of the tags.
+func (h *History[E]) RecentWith(t *Task, key string, tags ...string) ([]Entry[E], error) {
+	if len(tags) == 0 {
+		return nil, nil
+	}
+	return h.recent(t, key, tags)
+}
+
+func (h *History[E]) recent(t *Task, key string, tags []string) ([]Entry[E], error) {
+	index, ok := t.claimed(h.claimOf(key, ""), true)
+	if !ok {
+		return nil, ErrNotYet
+	}
+	encoded, ready := t.task.Recent(index, tags)
+	if !ready {
+		return nil, ErrNotYet
+	}
+	entries, err := decodeEntries[E](encoded)
+	if err != nil {
+		t.task.Misused("the rules can't read a stored value of " + h.name)
+		return nil, ErrNotYet
+	}
+	return entries, nil
+}
+
+func decodeEntries[E any](history []byte) (entries []Entry[E], err error) {
+	for len(history) > 0 && err == nil {
+		var stored engine.Entry
+		if stored, history, err = engine.CutEntry(history); err == nil {
+			entries = append(entries, Entry[E]{ID: stored.ID, AdmittedAt: time.UnixMilli(stored.AdmittedMS).UTC(), Tag: stored.Tag})
+			err = decode(stored.Value, &entries[len(entries)-1].Value)
+		}
+	}
+	return entries, err
+}
+
+// Add adds an entry. Other tasks see it once this one has succeeded or committed.
+func (h *History[E]) Add(t *Task, key, tag string, value E) {
+	if index, ok := t.claimed(h.claimOf(key, tag), false); ok {
+		t.task.Change(engine.Change{Claim: index, Value: encodeStored(t, h.name, &value)})
+	}
+}
+
+// Amend adds the entry that an incident's task would have added, had it known the truth.
+// It counts for all tasks from now on, and only once however often the proof is given.
+func (h *History[E]) Amend(incident *Incident, key, tag string, value E) {
+	index := incident.plan.find(h.claimOf(key, tag), false)
+	encoded, err := encode(&value)
+	if index < 0 || err != nil {
+		panic("once: " + h.name + " can't be amended: Plan did not claim that key and tag, or the value can't be stored")
+	}
+	incident.changes = append(incident.changes, engine.Change{Claim: index, Value: encoded})
+}
+
+// ClaimOf and Decode are for the library's own packages. See [engine.Engine.Read].
+func (h *History[E]) ClaimOf(key string) engine.Claim { return h.claimOf(key, "") }
+
+// Decode returns the entries of a reading.
+func (h *History[E]) Decode(reading engine.Reading) ([]Entry[E], error) {
+	encoded, err := reading.Value()
+	if err != nil {
+		return nil, err
+	}
+	return decodeEntries[E](encoded)
+}

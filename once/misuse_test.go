@@ -1,0 +1,120 @@
+package once_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"unidose/internal/engine"
+	"unidose/internal/wire"
+	"unidose/once"
+)
+
+func TestAnOutcomeIsIgnoredWhileACallIsOut(t *testing.T) {
+	for name, rules := range map[string]func(*once.Task, transfer) error{
+		"not yet is taken for no": func(t *once.Task, r transfer) error {
+			if taken, _ := debit.Do(t, posting{r.From, 1}); !taken.OK {
+				return once.Reject("declined")
+			}
+			return nil
+		},
+		"the call is never waited for": func(t *once.Task, r transfer) error {
+			debit.Start(t, posting{r.From, 1})
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := bank(t, rules)
+			c.submit("1", transfer{"a", "b", 5})
+			c.want("1", "pending")
+			c.reply("1", debit, yes)
+			c.want("1", "done")
+		})
+	}
+}
+
+func TestNothingGoesOutOnAReplyThatHasNotCome(t *testing.T) {
+	c := bank(t, func(t *once.Task, r transfer) error {
+		screened, _ := screen.Do(t, r)
+		cents := map[bool]int64{true: r.Cents}[screened.OK]
+		_, err := debit.Do(t, posting{r.From, cents})
+		_ = 1 / cents // It panics until the reply has come.
+		return err
+	})
+	c.submit("1", transfer{"a", "b", 5})
+	c.wantSent("bank")
+	c.reply("1", screen, yes)
+	c.wantSent("bank", `{"Account":"a","Cents":5}`)
+}
+
+func TestAMistakeFailsOnlyItsOwnTaskAndSendsNothing(t *testing.T) {
+	unlisted := once.NewCall[posting, verdict]("bank.other")
+	for says, mistake := range map[string]func(*once.Task, transfer) error{
+		"panicked":            func(*once.Task, transfer) error { panic("oops") },
+		"not from Reject":     func(*once.Task, transfer) error { return errors.New("oops") },
+		"not in App.Calls":    func(t *once.Task, r transfer) error { unlisted.Start(t, posting{}); return nil },
+		"did not claim":       func(t *once.Task, r transfer) error { balance.Set(t, "other", 1); return nil },
+		"after Commit":        func(t *once.Task, r transfer) error { t.Commit(); balance.Set(t, r.To, 1); return nil },
+		"twice":               func(t *once.Task, r transfer) error { screen.Start(t, r); screen.Start(t, r); return nil },
+		"have not made":       func(t *once.Task, r transfer) error { _, _ = credit.Wait(t); return nil },
+		"they would not":      func(t *once.Task, r transfer) error { debit.Expect(t, false); return nil },
+		"is listed first":     func(t *once.Task, r transfer) error { debit.Expect(t, true); credit.Start(t, posting{}); return nil },
+		`be named "position"`: func(t *once.Task, r transfer) error { t.Note("position", 1); return nil },
+	} {
+		t.Run(says, func(t *testing.T) {
+			c := bank(t, func(t *once.Task, r transfer) error {
+				if r.Cents == 13 {
+					if err := mistake(t, r); err != nil {
+						return err
+					}
+				}
+				return moveMoney(t, r)
+			})
+			c.submit("1", transfer{"a", "b", 13})
+			c.want("1", "failed: fault")
+			if fault := c.record("1").Fault; !strings.Contains(fault, says) {
+				t.Errorf("the record says %q", fault)
+			}
+			c.submit("2", transfer{"a", "b", 5})
+			c.wantSent("bank", `{"Account":"a","Cents":-5}`)
+		})
+	}
+}
+
+func TestAPanicAfterACallWaitsForAPersonAndMendedRules(t *testing.T) {
+	mended := false
+	c := bank(t, func(t *once.Task, r transfer) error {
+		if _, err := debit.Do(t, posting{r.From, 1}); err == nil && !mended {
+			panic("oops")
+		}
+		return nil
+	})
+	c.submit("1", transfer{"a", "b", 5})
+	c.reply("1", debit, yes)
+	closeIncident := func() {
+		t.Helper()
+		c.want("1", "pending")
+		incidents := c.engine.Incidents()
+		if c.engine.OpenIncidents() != 1 || incidents[0].Kind != engine.RulesFault {
+			t.Fatalf("the incidents are %v", incidents)
+		}
+		c.commit(&wire.Command{Kind: &wire.Command_Closure{Closure: &wire.Closure{Call: incidents[0].Call, By: "ana", Why: "try again"}}})
+	}
+	closeIncident()
+	mended = true
+	closeIncident()
+	c.want("1", "done")
+	c.wantSent("bank", `{"Account":"a","Cents":1}`)
+}
+
+func TestAPanicInThePlanRefusesTheRequest(t *testing.T) {
+	c := start(t, once.App[[]string]{
+		Plan: func(p *once.Plan, keys []string) { balance.Claim(p, keys[0]) },
+		Run:  func(*once.Task, []string) error { return nil },
+	})
+	if refusal := c.submit("1", nil); refusal != engine.Malformed {
+		t.Errorf("the refusal is %v", refusal)
+	}
+	c.submit("2", []string{"a"})
+	c.want("2", "done")
+}

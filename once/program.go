@@ -1,0 +1,158 @@
+package once
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"unidose/internal/engine"
+)
+
+// This file fits an App to the engine's interfaces. It is also the wall that keeps an
+// application's panics out of the engine: one bad request must not stop five replicas,
+// and then stop them again each time that they replay it.
+
+type rules[R any] struct {
+	*App[R]
+	specs []engine.CallSpec
+	done  string
+}
+
+func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }
+
+func (r *rules[R]) CheckReply(call int, reply []byte) (err error) {
+	defer contain("decoding a reply", &err)
+	_, err = r.App.Calls[call].decode(reply)
+	return err
+}
+
+func (r *rules[R]) Start(request []byte) (_ engine.Program, err error) {
+	defer contain("Check or Plan", &err)
+	p := &program[R]{rules: r, encoded: request}
+	if err := decode(request, &p.request); err != nil {
+		return nil, err
+	}
+	if r.Check != nil {
+		if err := r.Check(p.request); err != nil {
+			return nil, err
+		}
+	}
+	p.task.replies = append(p.task.replySpace[:0], make([]any, len(r.specs))...)
+	if p.task.plan.reset(r.App.Calls); r.App.Plan != nil {
+		r.App.Plan(&p.task.plan, p.request)
+	}
+	return p, nil
+}
+
+type program[R any] struct {
+	rules   *rules[R]
+	encoded []byte
+	request R
+	task    Task
+}
+
+func (p *program[R]) Plan() *engine.Plan { return &p.task.plan.plan }
+
+// Date returns what Start will refuse if the request can't be stamped.
+func (p *program[R]) Date(nowMS int64) []byte {
+	if p.rules.Stamp == nil {
+		return nil
+	}
+	stamped, err := p.stamp(time.UnixMilli(nowMS).UTC())
+	if err != nil {
+		return []byte{}
+	}
+	return stamped
+}
+
+func (p *program[R]) stamp(now time.Time) (stamped []byte, err error) {
+	defer contain("Stamp", &err)
+	if !p.rules.Stamp(&p.request, now) {
+		return nil, nil
+	}
+	return encode(&p.request)
+}
+
+func (p *program[R]) Same(other engine.Program) bool {
+	defer contain("Same", nil)
+	resend := other.(*program[R])
+	if p.rules.Same == nil {
+		return bytes.Equal(p.encoded, resend.encoded)
+	}
+	return p.rules.Same(p.request, resend.request)
+}
+
+func (p *program[R]) Understands(call int, reply []byte) bool {
+	defer contain("decoding a reply", nil)
+	decoded, err := p.rules.App.Calls[call].decode(reply)
+	if err == nil {
+		p.task.replies[call] = decoded
+	}
+	return err == nil
+}
+
+func (p *program[R]) Agree(call int, believed, truth []byte) bool {
+	return p.rules.App.Calls[call].agree(believed, truth)
+}
+
+func (p *program[R]) Amend(call int, believed, truth []byte) []engine.Change {
+	defer contain("Amend", nil)
+	incident := &Incident{Call: p.rules.App.Calls[call], Truth: truth, Believed: believed, plan: &p.task.plan}
+	if p.rules.Amend != nil {
+		p.rules.Amend(incident, p.request)
+	}
+	return incident.changes
+}
+
+func (p *program[R]) Run(task *engine.Task) engine.Outcome {
+	p.task.task = task
+	defer func() {
+		if task.InStep() {
+			return // A panic there is the library's own, and must stop the replica.
+		}
+		// After ErrNotYet, careless rules may trip over the zero value that came with it.
+		if panicked := recover(); panicked != nil && !task.Stopped() {
+			logPanic("Run", panicked)
+			task.Misused("the rules panicked")
+		}
+	}()
+	err := p.rules.Run(&p.task, p.request)
+	if err == nil || task.Stopped() {
+		return engine.Outcome{Result: p.rules.done}
+	}
+	rejected, isRejection := errors.AsType[rejection](err)
+	if !isRejection {
+		slog.Error("the rules returned an error that is not from Reject", "position", task.Position, "type", fmt.Sprintf("%T", err))
+		task.Misused("the rules returned an error that is not from Reject")
+	}
+	return engine.Outcome{Result: engine.Rejected, Reason: rejected.reason}
+}
+
+// contain must be deferred. It turns a panic into zero results, and an error if err is not nil.
+func contain(where string, err *error) {
+	if panicked := recover(); panicked != nil {
+		logPanic(where, panicked)
+		if err != nil {
+			*err = errors.New("the application panicked in " + where)
+		}
+	}
+}
+
+// logPanic leaves out a value of the application's own, which may hold a client's data.
+func logPanic(where string, panicked any) {
+	what := fmt.Sprintf("a value of type %T", panicked)
+	if _, isRuntime := panicked.(runtime.Error); isRuntime || isOurs(panicked) {
+		what = fmt.Sprint(panicked)
+	}
+	slog.Error("the application panicked", "in", where, "with", what, "stack", string(debug.Stack()))
+}
+
+func isOurs(panicked any) bool {
+	text, _ := panicked.(string)
+	return strings.HasPrefix(text, "once: ")
+}

@@ -1,0 +1,79 @@
+package once
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"unidose/internal/engine"
+)
+
+// ErrNotYet is what a step returns when it has to wait. Return it, and the rules will
+// be run again when the step can go on.
+var ErrNotYet = errors.New("once: not yet")
+
+type rejection struct{ reason string }
+
+func (r rejection) Error() string { return "rejected: " + r.reason }
+
+// Reject returns the error with which the rules turn a request down. The task ends as
+// "rejected", with that reason. Its changes to the state are undone, unless it has called
+// [Task.Commit]. Calls that it has made can't be undone.
+func Reject(reason string) error { return rejection{reason} }
+
+// Task is one admitted request. It is valid only until Run returns.
+type Task struct {
+	task *engine.Task
+	plan Plan
+	// replies has each call's decoded reply, once there is one.
+	replies    []any
+	replySpace [4]any
+}
+
+// Tenant returns whom the task belongs to, such as one customer organisation. Tenants
+// share no state, no lanes and no ids.
+func (t *Task) Tenant() string { return t.task.Group }
+
+// ID returns the id that the client gave the request.
+func (t *Task) ID() string { return t.task.Id }
+
+// AdmittedAt returns the cell's time when it admitted the request. It is the only clock
+// that the rules may use.
+func (t *Task) AdmittedAt() time.Time { return time.UnixMilli(t.task.AdmittedMs).UTC() }
+
+// Commit says that the task has made its last use of its state. Its changes are then
+// stored, and the tasks behind it go on, without waiting for its remaining calls. That
+// happens as soon as the task can no longer fail, which is once a call that is not
+// [ReadOnly] has been answered. Without Commit, it happens when the task ends.
+func (t *Task) Commit() { t.task.Commit() }
+
+// recordFields are the library's own in a record.
+var recordFields = []string{"cell", "position", "moves", "admitted_at", "placed_by", "state", "reason", "fault", "replies", "resolutions"}
+
+// Note puts a named value into the task's record, for the client to see. It replaces an
+// earlier note of that name.
+func (t *Task) Note(name string, value any) {
+	if !isName(name) || slices.Contains(recordFields, name) {
+		t.task.Misused("a note can't be named " + strconv.Quote(name))
+		return
+	}
+	member := append(append(append(make([]byte, 0, 64), '"'), name...), '"', ':')
+	if number, isNumber := value.(int64); isNumber {
+		member = strconv.AppendInt(member, number, 10)
+	} else if encoded, err := json.Marshal(value); err == nil {
+		member = append(member, encoded...)
+	} else {
+		t.task.Misused("the note " + name + " can't be written as JSON")
+	}
+	t.task.Note(member)
+}
+
+// claimed returns the index of a claim in the plan. To use any other state is a fault.
+func (t *Task) claimed(claim engine.Claim, anyTag bool) (index int, ok bool) {
+	if index = t.plan.find(claim, anyTag); index < 0 {
+		t.task.Misused("the rules used a key or tag of " + claim.State + " that Plan did not claim")
+	}
+	return index, !t.task.Stopped()
+}
