@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [incidents](incidents.md) | Proof that a resolution was wrong, logs that are not whole, and who may report a call |
 | [connectors](connectors.md) | HTTP and MLLP that never resend |
 | [keys](keys.md) | Revoking keys, how long they last, and replacing the authority |
+| [floods](floods.md) | Strangers at the ports, and scans off the loop |
 | [access](access.md), [console](console.md) | Checking a token, and watching a cell |
 | [tokens](tokens.md), [trail](trail.md) | Tokens in the log, client certificates, and who did what |
 

@@ -372,3 +372,13 @@ a majority that is over an hour away halts the cell. The tests are `TwoClocksEig
 
 Found by the simulator, before it was released. The step made the waiting orders late but woke none of them, and the next tick failed one
 while it was still looking at its lane. Confirming a time now wakes every task. The test is `SettingARunningCellBackFailsItsWaitingOrdersAtOnce`.
+## Strangers, or one token, could stop orders
+
+The design and the figures are in [floods](floods.md). Each is a case of `TestNoFloodKeepsAnHonestClientOut`.
+
+| what happened | the cause | the fix |
+| --- | --- | --- |
+| 1,280 silent connections on each of three peer ports kept a restarted shim out. 1,024 blocked MLLP, and 64 a shim's `/readyz`. | A full port made newcomers wait for those who had filled it. | A full port closes its oldest stranger. |
+| Four HTTP/2 connections with stalled streams held 32,000 goroutines, with or without a token. | Streams were limited for each connection, and connections for each port, but not their product. | A stranger gets 8 streams, and a token has a budget of memory. |
+| 5,000 exports at a time caused elections, and other tokens got 503. | Each export read 256 records on the loop. | Scans take turns, and read a frozen view elsewhere. |
+| A flood of reads got orders and other tokens' reads refused (`TestAFloodOfReadsGetsNeitherAnOrderNorAnotherReaderRefused`). | Reads took the share of the hospital that they read, and all reads of the cell itself took one share. | Reads have a queue of their own, shared by token. |
