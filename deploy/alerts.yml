@@ -164,6 +164,14 @@ groups:
           summary: "The certificate authority expires within 180 days"
           runbook: replacing-the-authority
 
+      - alert: UnidosePortFlooded
+        expr: increase(unidose_evicted_connections_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A port of {{ $labels.node }} is full, and keeps closing the connections of a {{ $labels.of }}"
+          runbook: a-flood
+
       - alert: UnidoseLeaderFlapping
         expr: max by (cell) (changes(unidose_replica_term[15m])) > 6
         labels: {severity: ticket}

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -181,14 +182,21 @@ func (l *Listener) heaviestHolder() (heaviest *holder) {
 	return heaviest
 }
 
+var evictedStrangers, evictedMembers atomic.Uint64
+
+// Evictions counts the connections that all of this process's ports have closed to keep a budget.
+func Evictions() (strangers, members uint64) { return evictedStrangers.Load(), evictedMembers.Load() }
+
 // hangUp is called without the lock, since closing a socket waits for its readers.
 func (l *Listener) hangUp(evicted []*Conn) {
 	for _, conn := range evicted {
 		if conn.Conn.Close(); conn.holder == nil {
+			evictedStrangers.Add(1)
 			l.strangerWarnings.Do(func() {
 				slog.Warn("a port is full of strangers, so some are being cut off", "port", l.Addr(), "such_as", conn.RemoteAddr())
 			})
 		} else {
+			evictedMembers.Add(1)
 			l.memberWarnings.Do(func() {
 				slog.Warn("a token holds too much of a port, so it is losing connections", "port", l.Addr(), "token", conn.holder.name)
 			})

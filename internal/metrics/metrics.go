@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"unidose/internal/gate"
 	"unidose/internal/vitals"
 	"unidose/internal/wire"
 )
@@ -71,6 +72,10 @@ func (m monitor[T]) Collect(out chan<- prometheus.Metric) {
 	reading, err := m.watch.Read()
 	s := scrape(out)
 	s.flag("unidose_responsive", "Whether the node's core answered this scrape.", err == nil, "format", strconv.Itoa(wire.Version))
+	const evictionsHelp = "Connections that were closed because a port was full, by whether they had shown a token."
+	strangers, members := gate.Evictions()
+	s.counter("unidose_evicted_connections_total", evictionsHelp, strangers, "of", "stranger")
+	s.counter("unidose_evicted_connections_total", evictionsHelp, members, "of", "token")
 	if err == nil {
 		m.collect(s, reading)
 	}
