@@ -51,7 +51,7 @@ does the list of reads that wait. The queue in front of the loop is shared in th
 
 ## Bounding memory was not enough
 
-With only the budgets above, the floods did no harm on 32 cores, but on three they still caused an election in every run. Go has no
+With only the budgets above, the floods did no harm on 32 cores, but on three they still caused an election. Go has no
 priorities: the loop waited behind hundreds of handlers, and single turns took up to 750 ms. These steps followed, each measured
 with one or two runs.
 
