@@ -66,6 +66,7 @@ func TestWrongClocksExpireNothingAndAMajorityOfThemHaltsTheCell(t *testing.T) {
 	c.install(binary)
 	c.restart(replicas...)
 	c.awaitServing()
+	traffic := c.play()
 
 	first, probes := newOrder("first", "ann", "d0003", 16), 0
 	c.caller.place("a1", first)
@@ -124,5 +125,6 @@ func TestWrongClocksExpireNothingAndAMajorityOfThemHaltsTheCell(t *testing.T) {
 	if output, _ := c.outputOf("acts"); !strings.Contains(output, "the time server is broken") {
 		t.Errorf("the act is not recorded: %s", output)
 	}
+	traffic.finish()
 	c.auditAllAcknowledged()
 }
