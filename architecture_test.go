@@ -16,19 +16,20 @@ import (
 	"golang.org/x/tools/go/packages"
 )
 
-const internal = "unidose/internal/"
+const module = "larchfield.example/unidose/"
 
 // pure has each package that must be deterministic, with what it may import
 // beyond pureLibraries.
-var pure = map[string][]string{
-	"fair":      {},
-	"pace":      {},
-	"placement": {"wire"},
-	"prefetch":  {"reflect", "unsafe"},
-	"engine":    {"fair", "placement", "prefetch", "wire"},
-	"pharmacy":  {"engine", "unidose/once", "unidose/once/strictjson", "wire"},
-	"replica":   {"engine", "fair", "pace", "placement", "wire"},
-	"shim":      {"pace", "wire"},
+var pure = map[string]string{
+	"internal/core/fair":      "",
+	"internal/core/pace":      "",
+	"internal/core/placement": "wire",
+	"internal/core/prefetch":  "reflect unsafe",
+	"internal/core/engine":    "fair placement prefetch wire",
+	"internal/core/replica":   "engine fair pace placement wire",
+	"internal/core/shim":      "pace wire",
+	"once/strictjson":         "",
+	"pharmacy":                "engine once strictjson wire",
 }
 
 // pureLibraries are what any of them may import.
@@ -47,10 +48,10 @@ var pureFunctions = map[string][]string{
 
 var loadAll = sync.OnceValues(func() ([]*packages.Package, error) {
 	// `go test` caches a pass until a file that the test looked at changes.
-	if err := filepath.WalkDir("internal", func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+	if err := filepath.WalkDir(".", func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 		return nil, err
 	}
-	return packages.Load(&packages.Config{Mode: packages.LoadSyntax}, "./internal/...", "./testdata/impure")
+	return packages.Load(&packages.Config{Mode: packages.LoadSyntax}, "./internal/...", "./once/...", "./pharmacy/...", "./testdata/impure")
 })
 
 func load(t *testing.T, path string) *packages.Package {
@@ -65,66 +66,52 @@ func load(t *testing.T, path string) *packages.Package {
 
 // reaches reports whether one package is built on another, however indirectly.
 func reaches(t *testing.T, from, to string) bool {
-	for path := range load(t, internal+from).Imports {
-		if name, ours := strings.CutPrefix(path, internal); ours && (name == to || reaches(t, name, to)) {
+	for path := range load(t, module+from).Imports {
+		if name, ours := strings.CutPrefix(path, module); ours && !strings.HasPrefix(name, "client") && (name == to || reaches(t, name, to)) {
 			return true
 		}
 	}
 	return false
 }
 
-func TestImportsPointDown(t *testing.T) {
-	const (
-		provingGround = " proving/audit proving/bench proving/chaos proving/cluster proving/demo proving/direct proving/load proving/sim proving/standin proving/waits engine/enginetest wire/wiretest"
-		frontDoors    = " api console desk fhir hl7 httpdoor server"
-	)
-	for importers, forbidden := range map[string]string{
-		"server shimd":                   provingGround,
-		"replicad shimd":                 frontDoors,
-		"store transport connector wire": frontDoors + " replicad shimd",
-		// A mistake in the rules must not be repeated in what checks them.
-		"proving/audit proving/standin": "engine pharmacy",
-	} {
-		for from := range strings.FieldsSeq(importers) {
-			for to := range strings.FieldsSeq(forbidden) {
-				if reaches(t, from, to) {
-					t.Errorf("%s is built on %s", from, to)
-				}
+// A mistake in the rules must not be repeated in what checks them.
+func TestTheAuditAndTheStandinsAreNotBuiltOnTheRules(t *testing.T) {
+	for _, from := range []string{"internal/lab/audit", "internal/lab/standin"} {
+		for _, to := range []string{"internal/core/engine", "pharmacy"} {
+			if reaches(t, from, to) {
+				t.Errorf("%s is built on %s", from, to)
 			}
 		}
 	}
 }
 
-// layers reads the table of packages in docs/architecture.md. The top row is 0.
-func layers(t *testing.T) map[string]int {
-	t.Helper()
-	page, err := os.ReadFile("docs/architecture.md")
+// layers are the folders of internal, lowest first.
+var layers = []string{"core", "sys", "setup", "node", "front", "ops", "lab"}
+
+// layerOf returns -1 for a package that is not in internal.
+func layerOf(t *testing.T, path string) int {
+	rest, isInternal := strings.CutPrefix(path, module+"internal/")
+	folder, _, _ := strings.Cut(rest, "/")
+	if isInternal && !slices.Contains(layers, folder) {
+		t.Errorf("%s is in no layer", path)
+	}
+	return slices.Index(layers, folder)
+}
+
+func TestImportsPointDown(t *testing.T) {
+	all, err := loadAll()
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, table, _ := strings.Cut(string(page), "| Layer | Packages |\n")
-	table, _, _ = strings.Cut(table, "\n\n")
-	layers := map[string]int{}
-	for layer, row := range strings.Split(table, "\n")[1:] {
-		for _, name := range regexp.MustCompile("`(.+?)`").FindAllStringSubmatch(row, -1) {
-			layers[load(t, internal+name[1]).PkgPath] = layer
-		}
-	}
-	return layers
-}
-
-func TestEachPackageKeepsToItsLayer(t *testing.T) {
-	layers := layers(t)
-	all, _ := loadAll() // layers has reported any error.
 	for _, p := range all {
-		// A package of test fixtures is in the top layer, so no product code may import it.
-		if _, listed := layers[p.PkgPath]; !listed && strings.HasPrefix(p.PkgPath, internal) && !strings.HasSuffix(p.Name, "test") {
-			t.Errorf("%s is not in docs/architecture.md", p.PkgPath)
-		}
+		own := layerOf(t, p.PkgPath)
 		for path := range p.Imports {
-			readsActionLogs := p.PkgPath == internal+"operator" && path == internal+"proving/history"
-			if strings.HasPrefix(path, internal) && layers[path] < layers[p.PkgPath] && !readsActionLogs {
+			readsActionLogs := p.PkgPath == module+"internal/ops/operator" && path == module+"internal/lab/history"
+			if own >= 0 && layerOf(t, path) > own && !readsActionLogs {
 				t.Errorf("%s imports %s, which is in a layer above it", p.PkgPath, path)
+			}
+			if strings.HasPrefix(path, module) && strings.HasSuffix(path, "test") && !strings.HasSuffix(p.Name, "test") {
+				t.Errorf("%s imports the test fixtures in %s", p.PkgPath, path)
 			}
 		}
 	}
@@ -132,12 +119,12 @@ func TestEachPackageKeepsToItsLayer(t *testing.T) {
 
 func TestTheFilesOnAnOrdersPathExist(t *testing.T) {
 	page, err := os.ReadFile("docs/architecture.md")
-	files := regexp.MustCompile("`(\\w+/\\w+\\.go)`").FindAllSubmatch(page, -1)
+	files := regexp.MustCompile("`([\\w/]+/\\w+\\.go)`").FindAllSubmatch(page, -1)
 	if len(files) == 0 {
 		t.Fatalf("docs/architecture.md names no file (%v)", err)
 	}
 	for _, file := range files {
-		if _, err := os.Stat(filepath.Join("internal", string(file[1]))); err != nil {
+		if _, err := os.Stat(string(file[1])); err != nil {
 			t.Error(err)
 		}
 	}
@@ -145,14 +132,14 @@ func TestTheFilesOnAnOrdersPathExist(t *testing.T) {
 
 func TestTheCoresArePure(t *testing.T) {
 	for name, ours := range pure {
-		for _, impurity := range impurities(load(t, internal+name), ours) {
+		for _, impurity := range impurities(load(t, module+name), strings.Fields(ours)) {
 			t.Error(impurity)
 		}
 	}
 }
 
 func TestEachKindOfImpurityIsCaught(t *testing.T) {
-	found := strings.Join(impurities(load(t, "unidose/testdata/impure"), nil), "\n")
+	found := strings.Join(impurities(load(t, "larchfield.example/unidose/testdata/impure"), nil), "\n")
 	for _, want := range []string{"imports os", "time.Now", "rand.Int", "uses maps.Keys", "starts a goroutine", "ranges over a map"} {
 		if strings.Count(found, want) != 1 {
 			t.Errorf("want %q once in:\n%s", want, found)
@@ -162,7 +149,7 @@ func TestEachKindOfImpurityIsCaught(t *testing.T) {
 
 func impurities(p *packages.Package, ours []string) (found []string) {
 	for path := range p.Imports {
-		if !slices.Contains(pureLibraries, path) && !slices.Contains(ours, strings.TrimPrefix(path, internal)) {
+		if !slices.Contains(pureLibraries, path) && !slices.Contains(ours, filepath.Base(path)) {
 			found = append(found, p.PkgPath+" imports "+path)
 		}
 	}

@@ -1,4 +1,4 @@
-module unidose
+module larchfield.example/unidose
 
 go 1.26.8
 

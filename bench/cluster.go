@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"unidose/internal/config"
-	"unidose/internal/proving/bench"
-	"unidose/internal/proving/cluster"
-	"unidose/internal/proving/usage"
+	"larchfield.example/unidose/internal/lab/bench"
+	"larchfield.example/unidose/internal/lab/cluster"
+	"larchfield.example/unidose/internal/lab/usage"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/segmentio/encoding/json"
 	"golang.org/x/sync/errgroup"
 
-	"unidose/client"
+	"larchfield.example/unidose/client"
 )
 
 const (

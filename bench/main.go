@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"unidose/internal/proving/bench"
+	"larchfield.example/unidose/internal/lab/bench"
 )
 
 func main() {

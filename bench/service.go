@@ -9,9 +9,9 @@ import (
 	restate "github.com/restatedev/sdk-go"
 	"github.com/restatedev/sdk-go/server"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/proving/direct"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/direct"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // serviceCommand, with a deployment's folder and an address, runs the handlers.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
-	"unidose/client/h2"
+	"larchfield.example/unidose/client/h2"
 )
 
 // attemptTimeout is for a replica that answers pings but not the request. A

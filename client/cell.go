@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"unidose/client/h2"
+	"larchfield.example/unidose/client/h2"
 )
 
 // shunFor is how long a replica that refused one request is the last choice for

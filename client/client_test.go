@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client/h2"
+	"larchfield.example/unidose/client/h2"
 )
 
 func TestRequestsFollowTheContract(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"unidose/client/h2"
+	"larchfield.example/unidose/client/h2"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"unidose/internal/placement"
+	"larchfield.example/unidose/internal/core/placement"
 )
 
 const (

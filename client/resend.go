@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"unidose/client/h2"
+	"larchfield.example/unidose/client/h2"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"unidose/internal/keys"
-	"unidose/internal/wire"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // refuses runs a command that must fail, with these words.

@@ -14,7 +14,7 @@ import (
 // buildStricter makes a binary whose daily limits are one lower. As far as any version
 // number can tell, it is the same as the usual one.
 var buildStricter = sync.OnceValues(func() (string, error) {
-	const rules, limit = "../internal/pharmacy/rules.go", "dailyTotal > drug.MaxDaily"
+	const rules, limit = "../pharmacy/rules.go", "dailyTotal > drug.MaxDaily"
 	source, err := os.ReadFile(rules)
 	if err != nil || !strings.Contains(string(source), limit) {
 		return "", errors.Join(err, errors.New("the rules no longer have "+limit))

@@ -9,10 +9,10 @@ import (
 	"net/http"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/access"
-	"unidose/internal/keys"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 const (

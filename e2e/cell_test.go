@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/config"
-	"unidose/internal/layout"
-	"unidose/internal/proving/audit"
-	"unidose/internal/proving/cluster"
-	"unidose/internal/proving/cluster/clustertest"
-	"unidose/internal/proving/history"
-	"unidose/internal/proving/load"
+	"larchfield.example/unidose/internal/lab/audit"
+	"larchfield.example/unidose/internal/lab/cluster"
+	"larchfield.example/unidose/internal/lab/cluster/clustertest"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 var replicas = []string{"a1", "a2", "a3", "a4", "a5"}

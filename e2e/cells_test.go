@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/layout"
-	"unidose/internal/proving/cluster"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/cluster"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // grow adds cell b, and returns its processes.

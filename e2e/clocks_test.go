@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
+	"larchfield.example/unidose/client"
 )
 
 // falseClock is added to package replicad. Each replica's wall clock is off by the
@@ -35,13 +35,13 @@ func clockError() time.Duration {
 // the clock without the C library, so nothing can be preloaded to fake it, and the
 // product has no switch for it.
 func buildWithFalseClock() (string, error) {
-	const file, line = "../internal/replicad/clock.go", "return awake + s.suspended, now"
+	const file, line = "../internal/node/replicad/clock.go", "return awake + s.suspended, now"
 	source, err := os.ReadFile(file)
 	if err != nil || !strings.Contains(string(source), line) {
 		return "", errors.Join(err, errors.New("the replica no longer has "+line))
 	}
 	edited, added, overlay := filepath.Join(binaryDir, "clock.go"), filepath.Join(binaryDir, "false.go"), filepath.Join(binaryDir, "clock.json")
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{file: edited, "../internal/replicad/false.go": added}})
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{file: edited, "../internal/node/replicad/false.go": added}})
 	err = errors.Join(err, os.WriteFile(overlay, replace, 0o600), os.WriteFile(added, []byte(falseClock), 0o600),
 		os.WriteFile(edited, []byte(strings.Replace(string(source), line, line+".Add(clockError())", 1)), 0o600))
 	if err != nil {

@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/config"
-	"unidose/internal/keys"
-	"unidose/internal/proving/history"
-	"unidose/internal/transport"
-	"unidose/internal/wire"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // shortLog makes a replica that is a moment behind need a snapshot.

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 const fhirBase = "/fhir/h900/"

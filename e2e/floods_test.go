@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/keys"
-	"unidose/internal/proving/flood"
+	"larchfield.example/unidose/internal/lab/flood"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // promptly is how long an honest client waits beside a flood. It is below the time after

@@ -13,8 +13,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"unidose/internal/transport"
-	"unidose/internal/wire"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/transport"
 )
 
 // outputOf returns all that a command prints, its complaints too.

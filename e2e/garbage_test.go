@@ -15,11 +15,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"unidose/internal/keys"
-	"unidose/internal/layout"
-	"unidose/internal/transport"
-	"unidose/internal/wire"
-	"unidose/internal/wire/wiretest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/wiretest"
+	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 func noise(random *rand.Rand) []byte {

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"unidose/internal/config"
-	"unidose/internal/durable"
-	"unidose/internal/layout"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/internal/sys/durable"
 )
 
 // onHosts gives each replica and shim a host of its own name. It runs from that host's

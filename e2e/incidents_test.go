@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func cabinetCannotSettle(d *config.Deployment) {

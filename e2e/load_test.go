@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"unidose/internal/proving/load"
+	"larchfield.example/unidose/internal/lab/load"
 )
 
 // rate is what 13 processes under the race detector can take on two cores.

@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 // build makes the binary, with the race detector if this test has it.
 var build = sync.OnceValues(func() (string, error) {
 	// `go test` caches a pass until a file that the test looked at changes.
-	for _, sources := range []string{"../client", "../cmd", "../internal"} {
+	for _, sources := range []string{"../client", "../cmd", "../internal", "../once", "../pharmacy"} {
 		if err := filepath.WalkDir(sources, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 			return "", err
 		}

@@ -15,10 +15,10 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/proving/history"
-	"unidose/internal/replicad"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // A description holds a cell's answers against the /openapi.yaml that it serves.
@@ -87,7 +87,7 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	const (
 		put, get, resolve = "PUT " + orderRoute, "GET " + orderRoute, "POST " + orderRoute + "/resolutions"
 		step, page        = "PUT /v1/moves/{hospital}", "GET /v1/moves/{hospital}/records"
-		move              = `{"group":"h900","version":1,"from":"a","to":"b"}`
+		move              = `{"tenant":"h900","version":1,"from":"a","to":"b"}`
 	)
 	var powerless string
 	c := startCell(t, func(d *config.Deployment) {

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"unidose/client"
-	"unidose/internal/access"
-	"unidose/internal/config"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // probe asks a replica or a shim for a path, with no token.

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // padReplies makes the reply to one order's call 66,000 bytes longer, and still valid.

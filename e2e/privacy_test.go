@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/keys"
-	"unidose/internal/mllp"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/once/mllp"
 )
 
 func TestNoPatientDataReachesLogsMetricsOrTraces(t *testing.T) {

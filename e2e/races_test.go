@@ -7,8 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"unidose/client"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
 )
 
 // race sends the orders all at once, each to the next replica.

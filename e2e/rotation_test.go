@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"unidose/internal/keys"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // unidose runs a command, and returns what it printed.

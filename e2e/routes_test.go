@@ -23,11 +23,11 @@ var notRoutes = []string{"/console", "/console/", "/fhir/", "/healthz", "/metric
 // package of a replica that has to do with serving HTTP.
 func routesInSource(t *testing.T) []string {
 	t.Helper()
-	graph, err := packages.Load(&packages.Config{Mode: packages.NeedName | packages.NeedImports | packages.NeedDeps}, "unidose/internal/server")
+	graph, err := packages.Load(&packages.Config{Mode: packages.NeedName | packages.NeedImports | packages.NeedDeps}, "larchfield.example/unidose/internal/front/server")
 	must(t, err)
 	var serving []string
 	for p := range packages.Postorder(graph) {
-		if strings.HasPrefix(p.PkgPath, "unidose/internal/") && p.Imports["net/http"] != nil {
+		if strings.HasPrefix(p.PkgPath, "larchfield.example/unidose/") && !strings.Contains(p.PkgPath, "/client") && p.Imports["net/http"] != nil {
 			serving = append(serving, p.PkgPath)
 		}
 	}

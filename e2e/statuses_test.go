@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func overBothProtocols(t *testing.T, test func(t *testing.T, protocol string)) {

@@ -16,12 +16,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"unidose/client"
-	"unidose/internal/engine"
-	"unidose/internal/keys"
-	"unidose/internal/proving/history"
-	"unidose/internal/transport"
-	"unidose/internal/wire"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // A thief has a copy of the key that one node holds now.
@@ -173,8 +173,8 @@ func TestARevokedReplicaKeyIsCutOffAndCannotForgeAReply(t *testing.T) {
 
 	overdose := newOrder("overdose", "p1", "d0001", 1000)
 	forged := `{"ref":"forged","listed":true,"max_daily":100000,"interacts":[],"controlled":false,"price_cents":0}`
-	lie := &wire.PeerMessage{Life: 1, Proposals: []*wire.Proposal{
-		{Replica: id, Life: 1, Seq: 1 << 30, Commands: reply(c.holdCall(overdose, "formulary"), forged)},
+	lie := &wire.PeerMessage{Incarnation: 1, Proposals: []*wire.Proposal{
+		{Replica: id, Incarnation: 1, Seq: 1 << 30, Commands: reply(c.holdCall(overdose, "formulary"), forged)},
 	}}
 	for _, name := range honest {
 		if thief.tell(name, lie, &wire.PeerMessage{}) {
@@ -224,7 +224,7 @@ func (th *thief) cannotGetInThroughAWipedReplica(victim string, id uint64) {
 	// The victim's own connection to the thief may take this one's place, so say it often.
 	for range 5 {
 		eventually(th.t, func() error {
-			if !th.tell(victim, &wire.PeerMessage{Life: 1, Raft: [][]byte{heartbeat}}, &wire.PeerMessage{}) {
+			if !th.tell(victim, &wire.PeerMessage{Incarnation: 1, Raft: [][]byte{heartbeat}}, &wire.PeerMessage{}) {
 				return errors.New("the wiped replica should not yet know of the revocation")
 			}
 			return nil

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/config"
-	"unidose/internal/transport"
-	"unidose/internal/wire"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func TestAStolenShimKeyCannotVoidALiveCall(t *testing.T) {

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/keys"
-	"unidose/internal/mllp"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/once/mllp"
 )
 
 // laptop returns a copy of the deployment's folder whose files no replica reads.

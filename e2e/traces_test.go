@@ -16,7 +16,7 @@ import (
 	otlp "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/internal/lab/history"
 )
 
 // traceA1 restarts a1 with a collector of its own. The function that it returns

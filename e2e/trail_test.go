@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/trail"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func (c *cell) trail(flags ...string) (entries []trail.Entry) {

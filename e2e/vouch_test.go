@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/durable"
+	"larchfield.example/unidose/internal/sys/durable"
 )
 
 // cutPower kills every replica, and takes the markers as a reboot would.

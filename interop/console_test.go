@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/operator"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {

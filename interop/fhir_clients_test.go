@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/config"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 type object = map[string]any

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/config"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func TestHAPIAcceptsEveryKindOfFHIRResourceThatWeEmit(t *testing.T) {

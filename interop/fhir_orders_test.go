@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/config"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // slackTiming lets a test hold a stand-in still, or start many programs on a small

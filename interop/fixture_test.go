@@ -12,15 +12,15 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/keys"
-	"unidose/internal/proving/audit"
-	"unidose/internal/proving/cluster"
-	"unidose/internal/proving/cluster/clustertest"
-	"unidose/internal/proving/history"
-	"unidose/internal/proving/load"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/audit"
+	"larchfield.example/unidose/internal/lab/cluster"
+	"larchfield.example/unidose/internal/lab/cluster/clustertest"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // patience bounds every wait.
@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	binary = filepath.Join(dir, "unidose")
-	if output, err := exec.Command("go", "build", "-o", binary, "unidose/cmd/unidose").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", binary, "larchfield.example/unidose/cmd/unidose").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("building unidose: %v\n%s", err, output))
 	}
 	m.Run()

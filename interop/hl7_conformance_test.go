@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/config"
-	"unidose/internal/keys"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 func hl7Time(at time.Time) string { return at.Format("20060102150405.000-0700") }

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/keys"
-	"unidose/internal/mllp"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/once/mllp"
 )
 
 // An hl7Sender keeps a connection, as an interface engine does and mllp_send

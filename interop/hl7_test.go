@@ -18,11 +18,11 @@ import (
 	"testing"
 	"time"
 
-	"unidose/client"
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/keys"
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // An hl7Message is one RDE, and every sending of it.

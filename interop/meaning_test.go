@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/proving/history"
+	"larchfield.example/unidose/internal/lab/history"
 )
 
 func (s *cell) wantACK(t *testing.T, what, message, code, mention string) {

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"unidose/client"
-	"unidose/internal/keys"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 func TestPromtoolAcceptsTheMetrics(t *testing.T) {

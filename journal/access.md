@@ -11,5 +11,5 @@ A replica may check 30,000 tokens a second, and must notice a revocation without
   high: see [tokens](tokens.md). A vouching is still recorded only in the replica's own output.
 - **Certificates** are read again at a handshake, at most once a second. Open connections stay, so rotating closes no epoch.
 
-`go test ./internal/access -bench Check` gives the numbers. `e2e/access_test.go` sends every kind of token to every route, and
+`go test ./internal/setup/access -bench Check` gives the numbers. `e2e/access_test.go` sends every kind of token to every route, and
 finds the routes in the source, so that a new one fails the test until it has a rule.

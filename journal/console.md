@@ -8,7 +8,7 @@ last position, waits come from the last 200 records, and traces are made from th
 Gauges are read when somebody asks, at most four times a second however many do. The cores count nothing.
 
 The one cost to each order is counting its answer and its wait, outside the core: 220 ns and no allocation
-(`go test ./internal/metrics -bench Count`), or 0.7% of one core at 30,000 orders a second.
+(`go test ./internal/node/metrics -bench Count`), or 0.7% of one core at 30,000 orders a second.
 
 **The price.** At the peak, 200 records are 70 ms of traffic, so the console's 99th percentile is jumpy. Alerts use the
 histogram of all answers. Times in a timeline are the leader's, so they include agreeing on the reply, and are off by

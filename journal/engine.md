@@ -28,4 +28,4 @@ restored replica and a live one. The count is of calls declared *needed*, which 
 - **A proposal takes effect once**, by a sequence number for each replica. A late copy could otherwise admit an order
   just after its client was told 422 for being too far ahead.
 - **One `retention`** covers records and doses. A chart is pruned when its records expire, with no second index.
-- **Fair shares are one rule**: a hospital may hold no more than is still free (`internal/fair`).
+- **Fair shares are one rule**: a hospital may hold no more than is still free (`internal/core/fair`).

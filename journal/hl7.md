@@ -2,7 +2,7 @@
 
 **No library.** The design says that we write no HL7 parser, and we missed that. kardianos/hl7 could not be had as a
 module where this was built, nor could senojj/hl7, Bugs5382/go-hl7 or fknsrs.biz/p/hl7, and we copy no code.
-`internal/er7` is the least that will do: delimiters, escapes and paths, with no grammar. The tables of fields
+`once/er7` is the least that will do: delimiters, escapes and paths, with no grammar. The tables of fields
 are the door's own, and [intake](intake.md) explains them. It is fuzzed, and python-hl7 reads what it writes. A library can take
 its place behind `Parse` and `At`.
 

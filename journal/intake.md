@@ -6,7 +6,7 @@ door refused a list of dangerous elements, and `dosageInstruction` was not on it
 wrong guess was that a field which we do not read can do no harm.
 
 **The decision.** Each door has a table of every field, and refuses whatever the table lacks. The documents are generated from
-those tables. What HL7 and FHIR have in common is judged once, in `internal/intake`.
+those tables. What HL7 and FHIR have in common is judged once, in `pharmacy/intake`.
 
 | question | chosen | passed over, and why |
 | --- | --- | --- |

@@ -1,13 +1,13 @@
 # The simulator
 
 Faults on real processes come a few to a second and never replay. The cores have no I/O, clock or goroutine, so
-`internal/proving/sim` runs them, with the real Raft and the stand-ins' model, on one event heap and one random source. Only
+`internal/lab/sim` runs them, with the real Raft and the stand-ins' model, on one event heap and one random source. Only
 leaders tick Raft, so its crypto/rand jitter decides nothing. Messages cross as bytes. A seed costs about 0.12 s of
 one core for 8 simulated seconds.
 
     unidose sim --seeds 100000          # prints what the runs reached, and each seed that fails
     unidose sim --seed 4711 --trace
-    go test ./internal/proving/sim -plant       # the planted bugs too; -story traces the scenarios
+    go test ./internal/lab/sim -plant       # the planted bugs too; -story traces the scenarios
 
 **Each seed draws its own setup**: which faults are on, abilities, ordering, standbys, limits, one cell or two.
 Ambushes line faults up at the design's known traps.

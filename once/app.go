@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"unidose/internal/engine"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // App is an application whose requests have the type R. Only Name and Run are required.

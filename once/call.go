@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"unidose/internal/engine"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // Call is one kind of call to an outside system, with a request of type Q and a reply of

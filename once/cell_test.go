@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"unidose/internal/engine"
-	"unidose/internal/wire"
-	"unidose/once"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/once"
 )
 
 // A cell is one engine with an open epoch for each system. It is restored from its own
@@ -68,7 +68,7 @@ func (c *cell[R]) commit(command *wire.Command) engine.Receipt {
 func (c *cell[R]) submit(id string, request R) engine.Refusal {
 	c.t.Helper()
 	encoded, _ := json.Marshal(request)
-	return c.commit(&wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Group: "t", Id: id, Request: encoded}}}).Refusal
+	return c.commit(&wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Tenant: "t", Id: id, Request: encoded}}}).Refusal
 }
 
 func (c *cell[R]) record(id string) *wire.Task {

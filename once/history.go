@@ -3,7 +3,7 @@ package once
 import (
 	"time"
 
-	"unidose/internal/engine"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // History is a table of recent events of type E, by key. It suits a rule such as "no more

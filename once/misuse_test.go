@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"unidose/internal/engine"
-	"unidose/internal/wire"
-	"unidose/once"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/once"
 )
 
 func TestAnOutcomeIsIgnoredWhileACallIsOut(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"unidose/internal/engine"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // Plan is what a task declares when it is admitted, from its request alone. The task

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"unidose/internal/engine"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // This file fits an App to the engine's interfaces. It is also the wall that keeps an

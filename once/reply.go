@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"unidose/once/strictjson"
+	"larchfield.example/unidose/once/strictjson"
 )
 
 // A replyShape is the JSON names of a reply's fields, and which of them may be left out.

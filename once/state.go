@@ -1,6 +1,6 @@
 package once
 
-import "unidose/internal/engine"
+import "larchfield.example/unidose/internal/core/engine"
 
 // State is a table of values of type V, by key. Each tenant has its own, which is kept for
 // good and moves with the tenant. A task may use only the keys that its plan claims, and

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"unidose/internal/engine"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // ErrNotYet is what a step returns when it has to wait. Return it, and the rules will
@@ -34,7 +34,7 @@ type Task struct {
 
 // Tenant returns whom the task belongs to, such as one customer organisation. Tenants
 // share no state, no lanes and no ids.
-func (t *Task) Tenant() string { return t.task.Group }
+func (t *Task) Tenant() string { return t.task.Tenant }
 
 // ID returns the id that the client gave the request.
 func (t *Task) ID() string { return t.task.Id }

@@ -3,7 +3,7 @@ package once_test
 import (
 	"testing"
 
-	"unidose/once"
+	"larchfield.example/unidose/once"
 )
 
 type (

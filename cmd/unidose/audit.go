@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/proving/audit"
-	"unidose/internal/proving/load"
+	"larchfield.example/unidose/internal/lab/audit"
+	"larchfield.example/unidose/internal/lab/load"
 )
 
 func newAuditCommand() *cobra.Command {

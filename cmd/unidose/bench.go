@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/proving/bench"
+	"larchfield.example/unidose/internal/lab/bench"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 type benchFlags struct {

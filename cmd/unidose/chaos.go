@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/proving/chaos"
+	"larchfield.example/unidose/internal/lab/chaos"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 type chaosFlags struct {

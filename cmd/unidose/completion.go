@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/access"
-	"unidose/internal/config"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // offerCompletion teaches the shell each command's arguments, from its line of

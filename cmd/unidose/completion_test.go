@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/layout"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 func TestTheShellIsOfferedNodesSystemsAndCells(t *testing.T) {

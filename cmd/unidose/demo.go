@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/proving/demo"
+	"larchfield.example/unidose/internal/lab/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/client"
-	"unidose/internal/config"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newDoubtsCommand() *cobra.Command {

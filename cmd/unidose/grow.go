@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/layout"
-	"unidose/internal/operator"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 func newGrowCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/layout"
-	"unidose/internal/proving/load"
+	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 func newInitCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/layout"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 func newKeysCommand() *cobra.Command {

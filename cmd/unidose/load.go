@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/proving/load"
-	"unidose/internal/proving/waits"
+	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/lab/waits"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 type loadFlags struct {

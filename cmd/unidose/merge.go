@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/proving/waits"
+	"larchfield.example/unidose/internal/lab/waits"
 )
 
 func newMergeCommand() *cobra.Command {

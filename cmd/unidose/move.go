@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/mover"
-	"unidose/internal/operator"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newMoveCommand() *cobra.Command {

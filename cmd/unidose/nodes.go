@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/keys"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 func newNodesCommand() *cobra.Command {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/client"
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/operator"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // An operation is a command's work on the deployment named by its first argument.

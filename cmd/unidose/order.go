@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/client"
-	"unidose/internal/config"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newOrderCommand() *cobra.Command {

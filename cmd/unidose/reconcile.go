@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/operator"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newReconcileCommand() *cobra.Command {

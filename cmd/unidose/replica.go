@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/replica"
-	"unidose/internal/server"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/front/server"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newReplicaCommand() *cobra.Command {

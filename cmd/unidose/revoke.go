@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/layout"
-	"unidose/internal/operator"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 func newRevokeCommand() *cobra.Command {

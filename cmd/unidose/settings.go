@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/operator"
-	"unidose/internal/replica"
-	"unidose/internal/replicad"
-	"unidose/internal/wire"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newSettingsCommand() *cobra.Command {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/shimd"
+	"larchfield.example/unidose/internal/node/shimd"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newShimCommand() *cobra.Command {

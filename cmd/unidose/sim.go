@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/proving/sim"
+	"larchfield.example/unidose/internal/lab/sim"
 )
 
 func newSimCommand() *cobra.Command {

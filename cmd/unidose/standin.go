@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/keys"
-	"unidose/internal/proving/standin"
+	"larchfield.example/unidose/internal/lab/standin"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 func newStandinCommand() *cobra.Command {

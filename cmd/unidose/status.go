@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/survey"
+	"larchfield.example/unidose/internal/ops/survey"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // unreachable is the role shown for a replica that gave no status.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"unidose/internal/access"
-	"unidose/internal/keys"
-	"unidose/internal/layout"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // A host's bundle is such a folder.

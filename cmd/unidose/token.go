@@ -15,11 +15,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/access"
-	"unidose/internal/config"
-	"unidose/internal/operator"
-	"unidose/internal/pharmacy"
-	"unidose/internal/wire"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // tokenPatience is short because a cell that is missed is told by the next command.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/operator"
-	"unidose/internal/trail"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newTrailCommand() *cobra.Command {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/client"
-	"unidose/internal/config"
-	"unidose/internal/operator"
-	"unidose/internal/wire"
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newUnfenceCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"unidose/internal/config"
-	"unidose/internal/proving/cluster"
+	"larchfield.example/unidose/internal/lab/cluster"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func newUpCommand() *cobra.Command {

@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// An act is a command that a person gives to the cell. It passes through the log
+// like any other, and works while the cell is halted, since it is how a halt is ended.
+
+func actKey(number uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a#"), number)) }
+
+func actIDKey(id uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a="), id)) }
+
+// act carries an act out and records it. One that is declined changes nothing.
+func (e *Engine) act(act *wire.Act) Receipt {
+	if e.table.get(actIDKey(act.Id)) != nil {
+		return Receipt{} // It is a resend.
+	}
+	if err := e.carryOut(act); err != nil {
+		return Receipt{Refusal: Declined, Why: err.Error()}
+	}
+	act.AtMs = e.state.NowMs
+	e.state.Acts++
+	e.table.set(actKey(e.state.Acts), wire.Marshal(act))
+	e.table.set(actIDKey(act.Id), []byte(actKey(e.state.Acts)))
+	return Receipt{}
+}
+
+func (e *Engine) carryOut(act *wire.Act) error {
+	switch kind := act.Kind.(type) {
+	case *wire.Act_MergeTokens:
+		return e.mergeTokens(kind.MergeTokens)
+	case *wire.Act_ChangeSettings:
+		return e.changeSettings(kind.ChangeSettings)
+	case *wire.Act_ConfirmTime:
+		return e.confirmTime(kind.ConfirmTime.GetTimeMs())
+	case *wire.Act_RevokeKeys:
+		return nil // Its record is all the state that it needs. Each replica's shell reads that.
+	case *wire.Act_Unfence:
+		var err error
+		kind.Unfence, err = e.liftFence()
+		return err
+	}
+	return errors.New("this build knows no such act")
+}
+
+// ActCount returns how many acts have taken effect.
+func (e *Engine) ActCount() uint64 { return e.state.Acts }
+
+// Acts returns up to limit of the latest acts, oldest first, each an encoded wire.Act.
+func (e *Engine) Acts(limit uint64) [][]byte { return latestActs(e.table.get, e.state.Acts, limit) }
+
+// Acts is Engine.Acts for a list too long to read on the loop.
+func (v *View) Acts(limit uint64) [][]byte { return latestActs(v.get, v.acts, limit) }
+
+func latestActs(get func(key string) []byte, count, limit uint64) (acts [][]byte) {
+	for number := count - min(limit, count) + 1; number <= count; number++ {
+		acts = append(acts, get(actKey(number)))
+	}
+	return acts
+}

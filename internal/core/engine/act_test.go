@@ -1,0 +1,42 @@
+package engine_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+func changeSettings(c *et.Cell, id uint64, edit func(*wire.Settings)) engine.Receipt {
+	settings := proto.CloneOf(c.Settings())
+	edit(settings)
+	act := &wire.Act{Id: id, By: "ana", Why: "a test", Kind: &wire.Act_ChangeSettings{ChangeSettings: settings}}
+	return c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: act}})
+}
+
+func TestALateResendOfAnActDoesNotUndoTheNextOne(t *testing.T) {
+	c := et.New(t)
+	changeSettings(c, 1, func(s *wire.Settings) { s.MaxInFlight = 10 })
+	changeSettings(c, 2, func(s *wire.Settings) { s.MaxInFlight = 20 })
+	changeSettings(c, 1, func(s *wire.Settings) { s.MaxInFlight = 10 })
+	if limit, acts := c.Settings().MaxInFlight, len(c.Acts(10)); limit != 20 || acts != 2 {
+		t.Errorf("the limit is %d after %d acts", limit, acts)
+	}
+}
+
+func TestSettingsThatCouldHarmAreDeclined(t *testing.T) {
+	c := et.New(t)
+	c.Offer(c.Order("o1", "p1", "d0001"))
+	for name, edit := range map[string]func(*wire.Settings){
+		"no window":                            func(s *wire.Settings) { s.WindowMs = 0 },
+		"records forgotten while they count":   func(s *wire.Settings) { s.RetentionMs = s.WindowMs },
+		"another ordering, with one in flight": func(s *wire.Settings) { s.Total = true },
+	} {
+		if receipt := changeSettings(c, 1, edit); receipt.Refusal != engine.Declined || len(c.Acts(10)) > 0 {
+			t.Errorf("%s: %+v", name, receipt)
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Receipt is the engine's answer to one command.
+type Receipt struct {
+	Refusal Refusal
+	// For an Admit that was not refused: the position of the task if it is in
+	// flight, or else its record, an encoded wire.Task.
+	Position uint64
+	Record   []byte
+	// Created is set for the one Admit that made the task, and not for a resend.
+	Created bool
+	// Owner is the cell to ask, after Elsewhere.
+	Owner string
+	// Why explains Declined to the person who gave the act.
+	Why string
+	// TimelyUS is when the request will stop being TooNew or NotDue.
+	TimelyUS int64
+}
+
+// Refusal says why a command changed nothing.
+type Refusal uint8
+
+const (
+	Accepted Refusal = iota
+	// Malformed: the rules don't understand the request or the reply.
+	Malformed
+	// Taken: the id belongs to a different request.
+	Taken
+	TooOld
+	TooNew
+	// Overloaded: the cell, the tenant's share of it, or one of the lanes is full.
+	Overloaded
+	NotInDoubt
+	// Elsewhere: another cell owns the tenant.
+	Elsewhere
+	// Moving: the tenant is between two cells, for a moment.
+	Moving
+	// OutOfStep: the move is not at the stage for that step.
+	OutOfStep
+	// Barred: the sender's token is revoked or has expired.
+	Barred
+	// Halted: the cell serves nobody for now. Halt says why.
+	Halted
+	// Declined: the act can't be carried out. The receipt says why.
+	Declined
+	// Unentitled: the shim has no right to make that report.
+	Unentitled
+	NoIncident
+	// NotDue and Expired: the cell's time is before, or after, the request's Validity.
+	NotDue
+	Expired
+	// TimeInDoubt: the request is valid by the cell's time and not by the majority's, or
+	// the other way round.
+	TimeInDoubt
+)
+
+const (
+	// maxStateLane is small because leaving that lane wakes all who are in it.
+	maxStateLane = 256
+	// maxSteppedLane is for a lane whose calls go one at a time. The last in it
+	// is still answered well within the deadline.
+	maxSteppedLane   = 64
+	maxPipelinedLane = 2048
+
+	// usualReplyBytes holds all the replies of most tasks.
+	usualReplyBytes = 320
+
+	nsPerMS = int64(time.Millisecond)
+)
+
+func (e *Engine) admit(admit *wire.Admit) Receipt {
+	if refusal := e.Serves(admit.Tenant); refusal != Accepted {
+		return Receipt{Refusal: refusal, Owner: e.Owner(admit.Tenant)}
+	}
+	request := slices.Clone(admit.Request)
+	program, err := e.rules.Start(request)
+	if err != nil {
+		return Receipt{Refusal: Malformed}
+	}
+	key := indexKey(admit.Tenant, admit.Id)
+	if receipt, known := e.resend(key, program); known {
+		return receipt
+	}
+	if e.stage(admit.Tenant) == wire.Move_FROZEN {
+		return Receipt{Refusal: Moving}
+	}
+	if dated := program.Date(e.state.NowMs); dated != nil {
+		request = dated
+		if program, err = e.rules.Start(request); err != nil {
+			return Receipt{Refusal: Malformed}
+		}
+	}
+	plan := program.Plan()
+	if refusal := e.checkDate(admit.Tenant, plan.DatedNS); refusal != Accepted && !plan.Undated {
+		return Receipt{Refusal: refusal, TimelyUS: plan.DatedNS/1000 - e.state.Settings.GetAheadMs()*1000}
+	}
+	if receipt := e.checkValidity(plan.Validity); receipt.Refusal != Accepted {
+		return receipt
+	}
+	if !e.share.Room(admit.Tenant, int(e.state.Settings.GetMaxInFlight())) || e.anyLaneFull(admit.Tenant, plan) {
+		return Receipt{Refusal: Overloaded}
+	}
+
+	e.state.LastPosition++
+	task := e.blankTask()
+	task.Cell, task.Position, task.Moves = e.cell, e.state.LastPosition, e.Moves(admit.Tenant)
+	task.PlacedBy = e.keepName(admit.By)
+	// The key is a copy of both names.
+	task.key, task.Tenant, task.Id = key, key[1:1+len(admit.Tenant)], key[len(key)-len(admit.Id):]
+	task.Request, task.AdmittedMs, task.StampUs, task.HoldsClaims = request, e.state.NowMs, e.stampUS, true
+	for i := range task.calls {
+		task.calls[i].Stage = wire.Call_PLANNED
+	}
+	e.enter(task, program)
+	return Receipt{Position: task.Position, Created: true}
+}
+
+// resend answers a request whose id is already in use.
+func (e *Engine) resend(key string, program Program) (receipt Receipt, known bool) {
+	var first Program
+	if task := e.byName[key]; task != nil {
+		first, receipt.Position = task.program, task.Position
+	} else if receipt.Record = e.storedRecord(key); receipt.Record != nil {
+		_, first = e.decodeRecord(receipt.Record)
+	} else {
+		return Receipt{}, false
+	}
+	if first == nil || !first.Same(program) {
+		return Receipt{Refusal: Taken}, true
+	}
+	return receipt, true
+}
+
+// checkDate is what makes it safe to forget a record: by then a resend is too old. The
+// second bound holds even if the window has since been widened, or the time set back.
+// A refusal is final, so the date must be wrong by the majority's time too.
+func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
+	settings := e.state.Settings
+	earliestMS, latestMS := e.timeRange()
+	switch {
+	case datedNS < (earliestMS-settings.GetWindowMs())*nsPerMS,
+		datedNS <= e.forgottenMS(tenant)*nsPerMS:
+		return TooOld
+	case datedNS > (latestMS+settings.GetAheadMs())*nsPerMS:
+		return TooNew
+	}
+	return Accepted
+}
+
+func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
+	for _, claim := range plan.Claims {
+		if set := e.lanes[string(e.stateKey(tenant, claim))]; set != nil && set.claims >= maxStateLane {
+			return true
+		}
+	}
+	var set *laneSet
+	var looked string
+	for i, spec := range e.calls {
+		name, inLane := e.laneOf(plan, i)
+		if !inLane {
+			continue
+		}
+		if name != looked {
+			set, looked = e.lanes[string(e.callLanesKey(tenant, name))], name
+		}
+		if set == nil {
+			continue
+		}
+		length, stepped := set.lanes[spec.system.index].claims, spec.system.Number > 0 && !spec.system.Ordered
+		if stepped && length >= maxSteppedLane || !e.state.Settings.Total && length >= maxPipelinedLane {
+			return true
+		}
+	}
+	return false
+}
+
+// blankTask returns a task with one of each call, and nothing else.
+func (e *Engine) blankTask() *Task {
+	task := e.spareTasks.take()
+	if task == nil {
+		task = &Task{Task: wire.Task{Calls: make([]*wire.Call, len(e.calls))}, calls: make([]call, len(e.calls))}
+	}
+	if cap(task.replies) != usualReplyBytes {
+		task.replies = make([]byte, 0, usualReplyBytes)
+	}
+	*task = Task{
+		Task:   wire.Task{Calls: task.Calls, Reads: task.Reads[:0], Notes: task.Notes[:0]},
+		engine: e, claims: task.claims[:0], calls: task.calls, replies: task.replies[:0],
+	}
+	for i := range e.calls {
+		task.calls[i] = call{task: task, spec: &e.calls[i], system: e.calls[i].system}
+		task.Calls[i] = &task.calls[i].Call
+	}
+	return task
+}
+
+// enter puts a new or restored task in flight. Tasks enter in position order,
+// which is therefore the order of every lane.
+func (e *Engine) enter(task *Task, program Program) {
+	plan := program.Plan()
+	task.program, task.plan, task.mark = program, plan, markOf(task.Tenant, plan.Subject)
+	e.tasks.add(task)
+	e.byName[task.key] = task
+	e.share.Take(task.Tenant)
+
+	task.claims = append(task.claims, make([]claim, len(plan.Claims))...)
+	for i := 0; task.HoldsClaims && i < len(plan.Claims); i++ {
+		e.openLanes(e.stateKey(task.Tenant, plan.Claims[i])).lanes[0].join(&task.claims[i], task, nil)
+		task.claims[i].tag = plan.Claims[i].Tag
+	}
+	var set *laneSet
+	var opened string
+	for i := range task.calls {
+		call := &task.calls[i]
+		if name, inLane := e.laneOf(plan, i); inLane && call.unfinished() && !call.LeftLane {
+			if name != opened { // A task's calls mostly share one set.
+				set, opened = e.openLanes(e.callLanesKey(task.Tenant, name)), name
+			}
+			set.lanes[call.system.index].join(&call.claim, task, call)
+		}
+		call.count(+1)
+	}
+	e.wake(task)
+}

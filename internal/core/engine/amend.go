@@ -1,0 +1,47 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// Amendments returns the entries that an incident proves its task's histories to lack.
+// No entry is ever taken away: to count something that did not happen is the safer mistake.
+func Amendments(rules Rules, incident *wire.Incident) (Program, []Change) {
+	program, err := rules.Start(incident.Request)
+	call, known := FindCall(rules, CallName(incident.Call))
+	if err != nil || !known {
+		return nil, nil
+	}
+	switch {
+	case incident.Taken || len(incident.Truth) == 0:
+		return program, nil
+	case incident.Kind == PerformedTwice:
+		return program, program.Amend(call, nil, incident.Truth)
+	}
+	return program, program.Amend(call, incident.Believed, incident.Truth)
+}
+
+// amend makes the histories hold, once, what the incident proves. Tasks that have
+// already read them, but can still stop, then read them again.
+func (e *Engine) amend(incident *wire.Incident) {
+	program, changes := Amendments(e.rules, incident)
+	if program == nil {
+		return
+	}
+	tenant, id, _ := ParseCall(incident.Call)
+	claims := program.Plan().Claims
+	for _, claim := range claims {
+		if history := e.stored(tenant, claim); claim.History && history != nil {
+			e.setStored(tenant, claim, e.appendWanted(nil, history, func(entry Entry) bool { return entry.incident != incident.Id }))
+		}
+	}
+	for _, change := range changes {
+		claim := claims[change.Claim]
+		entry := Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, incident: incident.Id}
+		e.setStored(tenant, claim, e.withEntry(e.stored(tenant, claim), entry))
+		if set := e.lanes[string(e.stateKey(tenant, claim))]; set != nil {
+			for reader := range set.lanes[0].all() {
+				reader.task.StaleReads = true
+				e.wake(reader.task)
+			}
+		}
+	}
+}

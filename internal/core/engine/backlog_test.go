@@ -1,0 +1,89 @@
+package engine_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// A backlog is a cell of 24 orders, so a window of 6 calls, whose billing system
+// is open and has not answered yet.
+type backlog struct {
+	*engine.Engine
+	t      *testing.T
+	orders int
+}
+
+func (*backlog) Get(string) ([]byte, error) { return nil, nil }
+
+func (b *backlog) apply(command *wire.Command) {
+	b.Begin(&wire.Entry{})
+	if receipt := b.Apply(command); receipt.Refusal != engine.Accepted {
+		b.t.Fatalf("%v was refused: %v", command, receipt.Refusal)
+	}
+	b.End()
+}
+
+func (b *backlog) answer(system, reply string) {
+	epoch := b.Epoch(system)
+	for _, vote := range epoch.Stream {
+		b.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: system, Owner: 1, Through: epoch.Forwarded + 1}}})
+		b.apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(reply)}}})
+	}
+}
+
+// order takes one more order as far as billing lets it go.
+func (b *backlog) order() *pharmacy.Record {
+	b.orders++
+	hospital := "h" + strconv.Itoa(b.orders)
+	admit, _ := pharmacy.Order{Hospital: hospital, OrderID: "o", Patient: "p", Cabinet: "c", Drug: "d", Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"}.Admit()
+	b.apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+	b.answer("formulary", `{"listed":true,"max_daily":4,"interacts":[],"controlled":false,"price_cents":1}`)
+	b.answer("cabinet", `{"released":true,"remaining":1}`)
+	record, err := pharmacy.DecodeRecord(b.Record(hospital, "o"))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return record
+}
+
+func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
+	b := &backlog{t: t}
+	b.Engine, _ = engine.Restore("a", pharmacy.Rules, b, nil)
+	const hourMS = 3_600_000
+	b.Begin(&wire.Entry{
+		TickMs:   time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli(),
+		Settings: &wire.Settings{MaxInFlight: 24, WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, CallTicks: 9},
+	})
+	b.End()
+	for _, system := range []string{"formulary", "cabinet", "billing"} {
+		b.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1}}})
+	}
+
+	b.tick(100)
+	for range 18 {
+		if record := b.order(); record.State != pharmacy.Pending {
+			t.Fatalf("with billing merely busy, order %d is %s: %s", b.orders, record.State, record.Reason)
+		}
+	}
+	b.apply(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "billing", Number: 1, Owner: 1}}})
+	b.tick(29)
+	if record := b.order(); record.State != pharmacy.Pending {
+		t.Errorf("with billing closed for under three seconds, the next order is %s: %s", record.State, record.Reason)
+	}
+	b.tick(1)
+	if record := b.order(); record.Reason != "billing_unavailable" {
+		t.Errorf("with billing closed for three seconds, the next order is %s: %s", record.State, record.Reason)
+	}
+}
+
+func (b *backlog) tick(times int) {
+	for range times {
+		b.Begin(&wire.Entry{TickMs: 1})
+		b.End()
+	}
+}

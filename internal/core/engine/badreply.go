@@ -1,0 +1,88 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// A bad reply is one that is too long or malformed. Nothing is guessed from it: its
+// call is in doubt until a good reply comes or a person resolves it.
+
+const (
+	// maxBadInARow calls with bad replies, and no good one between them, mean that
+	// the system is broken. From then on its bad replies count as silence.
+	maxBadInARow = 16
+	// maxDoublings caps the wait between two requests to settle a call with bad
+	// replies. By default it ends at a little over three minutes.
+	maxDoublings = 6
+)
+
+// unreadable stands in an incident for a reply that was too bad to pass on.
+const unreadable = `"unreadable"`
+
+func (e *Engine) badReply(bad *wire.BadReply) Refusal {
+	switch call := e.boundCall(bad.Call); {
+	case call == nil && bad.Performed:
+		return e.lateReply(&wire.Reply{Call: bad.Call, Body: []byte(unreadable), Shim: bad.Shim})
+	case call == nil:
+	case !entitled(bad.Shim, false, call.Binding):
+		return Unentitled
+	default:
+		call.takeBadReply(bad)
+	}
+	return Accepted
+}
+
+func (c *call) takeBadReply(bad *wire.BadReply) {
+	e, b := c.task.engine, c.Binding
+	if h := c.system.Health; b.BadReplies == 0 && h.BadInARow < maxBadInARow {
+		h.BadInARow++
+		e.hear(c)
+	}
+	c.change(func() {
+		if !b.InDoubt {
+			b.InDoubt, b.DoubtTick = true, e.state.Ticks
+		}
+		b.BadReplies++
+		b.Performed, b.Endless = b.Performed || bad.Performed, b.Endless || bad.Endless
+		c.LeftLane = c.LeftLane || c.mayLeaveLane()
+	})
+	if b.Performed {
+		c.overtake()
+	}
+	if c.LeftLane {
+		e.leave(&c.claim)
+	}
+}
+
+// mayLeaveLane reports whether later calls may go on without this one's reply.
+//
+// A call in doubt holds its lane because it might still be performed, after a later
+// one. That can't happen to a call that is known to be done. But if its task has a
+// call still to make in another lane, as a controlled dose has at the register, the
+// later tasks would only be stuck there, and past their point of no return. And in
+// total ordering none of them could end.
+func (c *call) mayLeaveLane() bool {
+	e := c.task.engine
+	if !c.Binding.Performed || c.claim.lane == nil || e.state.Settings.GetTotal() {
+		return false
+	}
+	for i := range c.task.calls {
+		if other := &c.task.calls[i]; other != c && other.unfinished() && c.task.plan.Lanes[i] != "" {
+			return false
+		}
+	}
+	return true
+}
+
+// mayAskAgain reports whether it is time to ask for a reply that was bad. It will
+// most likely be as bad again, so each wait is twice the last, whatever the epoch. An
+// endless reply is never asked for, because no other can pass it on its connection.
+func (c *call) mayAskAgain() bool {
+	b, state := c.Binding, c.task.engine.state
+	wait := uint64(state.Settings.CallTicks) << min(b.BadReplies-1, maxDoublings)
+	return !b.Endless && (b.SettleEpoch == 0 || state.Ticks >= b.SettleTick+wait)
+}
+
+// beyondHope reports whether the call's reply was bad, and no better one is expected.
+func (c *call) beyondHope() bool {
+	b := c.Binding
+	return b.BadReplies > 1 || b.BadReplies == 1 && (b.Endless || !c.system.Settle)
+}

@@ -1,0 +1,259 @@
+package engine
+
+import (
+	"strconv"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A call is one task's part in one of the calls that the rules declare.
+type call struct {
+	wire.Call
+	task   *Task
+	spec   *declaredCall
+	system *system
+	claim  claim
+	// binding is the memory for Binding.
+	binding wire.Binding
+	// boundAt is its place among the bound calls.
+	boundAt int
+	// counted is what count last added to the system's and the lane's totals.
+	counted struct{ needed, awaited, probing, inDoubt, unsure bool }
+}
+
+type declaredCall struct {
+	CallSpec
+	index  int
+	system *system
+}
+
+// attemptID comes from the log alone, never from a replica, term or connection,
+// so that every replica, under every leader, means the same call by it.
+func (c *call) attemptID() string { return string(c.scratchID()) }
+
+func (c *call) scratchID() []byte {
+	e := c.task.engine
+	e.scratch = appendAttemptID(e.scratch[:0], &c.task.Task, c.spec.Name, c.Voids+1)
+	return e.scratch
+}
+
+// AttemptID returns the id of an attempt, counted from 1, at a task's call.
+func AttemptID(task *wire.Task, callName string, attempt uint32) string {
+	return string(appendAttemptID(nil, task, callName, attempt))
+}
+
+func appendAttemptID(id []byte, task *wire.Task, callName string, attempt uint32) []byte {
+	id = strconv.AppendUint(append(append(id, task.Cell...), ':'), task.Position, 10)
+	for _, name := range [...]string{task.Tenant, task.Id, callName} {
+		id = append(append(id, ':'), name...)
+	}
+	return strconv.AppendUint(append(id, ':'), uint64(attempt), 10)
+}
+
+// taskOfCall returns the only task in flight that can have made the call, or nil.
+func (e *Engine) taskOfCall(id string) *Task {
+	_, position := ParseOrigin(id)
+	return e.tasks.get(position)
+}
+
+// boundCall returns nil unless the id is that of an attempt which is out.
+func (e *Engine) boundCall(id string) *call {
+	task := e.taskOfCall(id)
+	if task == nil {
+		return nil
+	}
+	for i := range task.calls {
+		if call := &task.calls[i]; call.Stage == wire.Call_BOUND && string(call.scratchID()) == id {
+			return call
+		}
+	}
+	return nil
+}
+
+// ParseCall returns the task and the system that a call's id names.
+func ParseCall(call string) (tenant, id, system string) {
+	parts := splitCall(call)
+	return parts[2], parts[3], SystemOf(parts[4])
+}
+
+// CallName returns the name of the CallSpec in a call's id.
+func CallName(call string) string { return splitCall(call)[4] }
+
+func splitCall(call string) (parts [5]string) {
+	for i := range parts {
+		parts[i], call, _ = strings.Cut(call, ":")
+	}
+	return parts
+}
+
+// ParseOrigin returns the cell that made a call, and the task's position there.
+func ParseOrigin(call string) (cell string, position uint64) {
+	cell, rest, _ := strings.Cut(call, ":")
+	digits, _, _ := strings.Cut(rest, ":")
+	position, _ = strconv.ParseUint(digits, 10, 64)
+	return cell, position
+}
+
+func (c *call) unfinished() bool {
+	return c.Stage != wire.Call_DROPPED && c.Stage != wire.Call_ANSWERED
+}
+
+// changesOutside reports whether the call has changed something outside, or still may.
+func (c *call) changesOutside() bool {
+	return !c.spec.Harmless && (c.Stage == wire.Call_BOUND || c.Stage == wire.Call_ANSWERED)
+}
+
+func (c *call) inDoubt() bool { return c.Binding.GetInDoubt() }
+
+func (c *call) bind(request []byte) {
+	e := c.task.engine
+	c.change(func() {
+		c.Stage, c.Epoch = wire.Call_BOUND, c.system.Number
+		c.BoundAfterUs = e.stampUS - c.task.StampUs
+		c.binding = wire.Binding{
+			Owner: c.system.Owner, Shim: c.system.Shim, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation,
+		}
+		c.Binding = &c.binding
+	})
+	e.expectReply(c.system)
+	e.vote(c, request)
+	if behind := c.claim.behind; behind != nil {
+		e.wake(behind.task)
+	}
+}
+
+// vote asks the system's shim to make the call or, with no request, to settle it.
+func (e *Engine) vote(c *call, request []byte) {
+	vote := &wire.Vote{Call: c.attemptID(), Request: request}
+	c.system.Stream = append(c.system.Stream, vote)
+	e.table.digest.add(vote.Call, request)
+}
+
+// overtake tells the calls ahead in the lane that this one was performed.
+func (c *call) overtake() {
+	for ahead := c.claim.ahead; ahead != nil && !ahead.call.Overtaken; ahead = ahead.ahead {
+		ahead.call.Overtaken = true
+		if ahead.call.Stage != wire.Call_BOUND {
+			c.task.engine.wake(ahead.task)
+		}
+	}
+}
+
+// answer records the reply.
+func (c *call) answer(reply []byte) {
+	e := c.task.engine
+	c.overtake()
+	kept := append(c.task.replies, reply...)
+	c.task.replies = kept
+	c.Reply, c.AnsweredAfterUs = kept[len(kept)-len(reply):], e.stampUS-c.task.StampUs
+	c.finish(wire.Call_ANSWERED)
+	e.wake(c.task)
+}
+
+// void takes back an attempt that is proven never to happen, which is the only
+// way that a call is ever made again. It keeps its place in its lane, if it has one.
+func (c *call) void() {
+	if c.Stranded {
+		return
+	}
+	c.change(func() {
+		c.Stage, c.Binding = wire.Call_NEEDED, nil
+		c.Voids++
+		c.Overtaken = c.Overtaken || c.LeftLane
+	})
+	if c.task.Stranded {
+		c.skipAttempts()
+	}
+	c.task.engine.wake(c.task)
+	c.takeProof()
+}
+
+// drop gives up a call that is not needed, or a harmless one that is still out.
+func (c *call) drop() { c.finish(wire.Call_DROPPED) }
+
+func (c *call) finish(stage wire.Call_Stage) {
+	c.task.engine.table.digest.addNumber(c.task.Position<<8 | uint64(stage))
+	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane, c.Stranded = stage, nil, false, false, false })
+	c.task.engine.leave(&c.claim)
+}
+
+// change keeps the totals true across an edit to the call or to its epoch.
+func (c *call) change(edit func()) {
+	wasUnsure := c.counted.unsure
+	c.count(-1)
+	edit()
+	c.count(+1)
+	if lane := c.claim.lane; wasUnsure && lane.unsure == 0 {
+		for claim := range lane.all() {
+			c.task.engine.wake(claim.task)
+		}
+	}
+}
+
+// count adds the call to the totals and the index of bound calls (+1), or takes
+// back what was last added (-1).
+func (c *call) count(sign int) {
+	e, bound := c.task.engine, c.Stage == wire.Call_BOUND
+	if sign > 0 {
+		c.counted.needed = c.Stage == wire.Call_NEEDED
+		c.counted.inDoubt = c.inDoubt()
+		c.counted.awaited = bound && !c.inDoubt() && c.system.Open && c.Binding.Owner == c.system.Owner
+		c.counted.probing = c.counted.awaited && c.Binding.OnProbation
+		c.counted.unsure = bound && !c.counted.awaited && c.claim.lane != nil && !c.LeftLane
+	}
+	if c.counted.needed {
+		c.system.needed += sign
+	}
+	if c.counted.awaited {
+		c.system.awaited += sign
+	}
+	if c.counted.probing {
+		c.system.probing += sign
+	}
+	if c.counted.inDoubt {
+		c.system.inDoubt += sign
+	}
+	if c.counted.unsure {
+		c.claim.lane.unsure += sign
+	}
+	if bound && sign > 0 {
+		e.bound.add(c)
+	} else if bound {
+		e.bound.remove(c)
+	}
+}
+
+// boundCalls has every call that is out, in no order that may matter.
+type boundCalls []boundCall
+
+// A boundCall repeats what a tick looks at, which saves it a visit to each call.
+type boundCall struct {
+	call    *call
+	tick    uint64
+	inDoubt bool
+}
+
+func (b *boundCalls) add(c *call) {
+	c.boundAt = len(*b)
+	*b = append(*b, boundCall{c, c.Binding.Tick, c.inDoubt()})
+}
+
+func (b *boundCalls) remove(c *call) {
+	calls, last := *b, len(*b)-1
+	calls[c.boundAt], calls[last].call.boundAt = calls[last], c.boundAt
+	calls[last], *b = boundCall{}, calls[:last]
+}
+
+// conclude ends an attempt with a reply that its task understands, or with no body as void.
+func (e *Engine) conclude(call *call, body []byte) {
+	ahead, wasInDoubt := call.claim.ahead, call.inDoubt()
+	if len(body) == 0 {
+		call.void()
+	} else {
+		call.answer(body)
+	}
+	for ; wasInDoubt && ahead != nil; ahead = ahead.ahead {
+		e.trySettle(ahead.call)
+	}
+}

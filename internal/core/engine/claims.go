@@ -1,0 +1,151 @@
+package engine
+
+import "slices"
+
+// A task claims, at admission, every stored value that it may read or change, and joins
+// that value's lane. It sees the value only once the tasks ahead of it have let go, and
+// its own changes are stored only when it lets go itself. So each task finds the state
+// as the tasks before it, and only those, have left it.
+
+// Get returns the value of a claim, which is empty if there is none. It must not be changed.
+func (t *Task) Get(claim int) (value []byte, ready bool) {
+	if !t.beginClaimStep() {
+		return nil, false
+	}
+	value, ready = t.readOnce(claim, nil)
+	for _, change := range t.engine.pass.changes {
+		if change.Claim == claim {
+			value = change.Value
+		}
+	}
+	t.endStep()
+	return value, ready
+}
+
+// Recent returns the entries of a claimed history that have one of the tags, or with
+// nil tags all of them. CutEntry takes them apart.
+func (t *Task) Recent(claim int, tags []string) (history []byte, ready bool) {
+	if !t.beginClaimStep() {
+		return nil, false
+	}
+	history, ready = t.readOnce(claim, tags)
+	for _, change := range t.engine.pass.changes {
+		own, read := t.plan.Claims[change.Claim], t.plan.Claims[claim]
+		if own.State == read.State && own.Key == read.Key && hasTag(tags, own.Tag) {
+			history = appendEntry(slices.Clip(history), t.entryOf(change))
+		}
+	}
+	t.endStep()
+	return history, ready
+}
+
+// Change replaces a claim's value, or adds an entry to its history.
+func (t *Task) Change(change Change) {
+	if !t.beginClaimStep() {
+		return
+	}
+	// Entries are put in position order, so they need not be added in it.
+	if t.plan.Claims[change.Claim].History || !t.behind(change.Claim, nil) {
+		t.engine.pass.changes = append(t.engine.pass.changes, change)
+	}
+	t.endStep()
+}
+
+// Commit says that the task has made its last use of its claims. Its changes are stored,
+// and later tasks go on, as soon as it can no longer fail.
+func (t *Task) Commit() {
+	if !t.beginClaimStep() {
+		return
+	}
+	p := &t.engine.pass
+	p.commitAsked, p.committed = true, len(p.changes)
+	if t.hasActed() {
+		t.store(p.changes)
+		t.leaveClaims()
+	}
+	t.endStep()
+}
+
+func (t *Task) beginClaimStep() bool {
+	if t.engine.pass.commitAsked {
+		t.Misused("the rules used their state after Commit")
+	}
+	return t.beginStep()
+}
+
+// readOnce gives every pass what the first one read, since the task may have let go of
+// the value by now, or have outlasted a history's window.
+func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
+	e, claim := t.engine, t.plan.Claims[index]
+	if e.pass.reads == len(t.Reads) {
+		if !t.HoldsClaims {
+			t.Misused("the rules read more when they were run again than they had before Commit")
+		}
+		if t.Stopped() || t.behind(index, tags) {
+			return nil, false
+		}
+		value, err := e.reading(t.Tenant, claim, t.Position, t.AdmittedMs).with(tags)
+		if err != nil {
+			e.table.fail(err)
+		}
+		t.Reads = append(t.Reads, value)
+	}
+	e.pass.reads++
+	return t.Reads[e.pass.reads-1], true
+}
+
+// behind stops the pass if an earlier task may still change what this one would see.
+func (t *Task) behind(index int, tags []string) bool {
+	for c := t.claims[index].ahead; c != nil; c = c.ahead {
+		if c.task != t && hasTag(tags, c.tag) {
+			t.waitsInLane, c.awaited, t.engine.pass.waiting = c, true, true
+			return true
+		}
+	}
+	return false
+}
+
+func hasTag(tags []string, tag string) bool { return tags == nil || slices.Contains(tags, tag) }
+
+// store does nothing if an earlier pass has stored the same changes.
+func (t *Task) store(changes []Change) {
+	e := t.engine
+	for i := 0; t.HoldsClaims && i < len(changes); i++ {
+		claim := t.plan.Claims[changes[i].Claim]
+		value := changes[i].Value
+		if claim.History {
+			value = e.withEntry(e.stored(t.Tenant, claim), t.entryOf(changes[i]))
+		}
+		e.setStored(t.Tenant, claim, value)
+	}
+}
+
+func (t *Task) leaveClaims() {
+	t.HoldsClaims = false
+	for i := range t.claims {
+		t.engine.leave(&t.claims[i])
+	}
+}
+
+// stateKey is both the key on the disk and the name of the lane. It is valid until the
+// next use of the engine's scratch.
+func (e *Engine) stateKey(tenant string, claim Claim) []byte {
+	e.scratch = appendStateKey(e.scratch[:0], tenant, claim)
+	return e.scratch
+}
+
+func appendStateKey(key []byte, tenant string, claim Claim) []byte {
+	key = append(append(append(key, 's'), tenant...), '/')
+	return append(append(append(key, claim.State...), '/'), claim.Key...)
+}
+
+func (e *Engine) stored(tenant string, claim Claim) []byte {
+	return e.table.getRecent(e.stateKey(tenant, claim))
+}
+
+func (e *Engine) setStored(tenant string, claim Claim, value []byte) {
+	if len(value) == 0 {
+		value = nil
+	}
+	e.table.set(string(e.stateKey(tenant, claim)), value)
+}

@@ -1,0 +1,151 @@
+package engine
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// The cell's time decides how long a dose counts, a task waits and a record is kept.
+// If it followed the wall clocks, one jump of theirs would expire all three, for good.
+// So it moves with a monotonic clock, which the replicas hand on from leader to leader.
+// The wall clocks can do only these things:
+//
+//   - Give a new cell its first time, and measure an outage that no replica lived
+//     through. That is in gap.go.
+//   - Slew it, by a thousandth of the time that passes, which makes up for drift.
+//   - Halt the cell, while three of them are over an hour away from it.
+//   - Widen the range of dates that a request may have.
+
+// HaltClock is the reason why a cell is halted while it can't tell the time.
+const HaltClock = "clock"
+
+const (
+	// majority is how many of a cell's five clocks it takes to be believed.
+	majority = 3
+	// maxOffsetMS is how far the clocks may move the cell's time, or be from it, without
+	// an operator's word.
+	maxOffsetMS = 3_600_000
+	// toleranceMS is how far apart two clocks may be and still agree. It allows for a
+	// reading that was delayed on its way to the leader.
+	toleranceMS = 10_000
+	// maxClockMS, in the year 2109, keeps a time within an int64 of nanoseconds.
+	maxClockMS = 1 << 42
+)
+
+// keepTime applies a tick.
+func (e *Engine) keepTime(entry *wire.Entry) {
+	k := e.state.Timekeeping
+	for len(k.Clocks) < len(entry.ClocksMs) {
+		k.Clocks = append(k.Clocks, &wire.WallClock{})
+	}
+	elapsedMS, maxSlewMS := e.measure(entry)
+	nowMS := e.state.NowMs + elapsedMS
+	readClocks(k, entry.ClocksMs, nowMS)
+	if k.Gap != wire.Timekeeping_NONE {
+		nowMS += e.closeGap(nowMS)
+	} else {
+		slewMS := min(max(majorityOffsetMS(k), -maxSlewMS), maxSlewMS)
+		nowMS += slewMS
+		moveAgainstClocks(k, slewMS)
+	}
+	k.MajorityOffsetMs = majorityOffsetMS(k)
+
+	// A halt begins before the tick and ends after it. Either way no task runs until
+	// the new time has shown whether it is past its deadline.
+	halted := k.Gap != wire.Timekeeping_NONE || outvoted(k)
+	if halted {
+		e.setHalt(HaltClock, true)
+	}
+	e.tick(nowMS)
+	e.setHalt(HaltClock, halted)
+	e.dropOldCorrections()
+}
+
+// measure returns how much time has passed since the last tick by the monotonic clock,
+// and a millisecond for each second of it. If that clock can't say, it opens a gap.
+func (e *Engine) measure(entry *wire.Entry) (elapsedMS, thousandthMS int64) {
+	k := e.state.Timekeeping
+	lastMS, readingMS := k.MonotonicMs, min(entry.TickMs, maxClockMS)
+	if entry.Timebase != k.Timebase || e.jumped(readingMS-lastMS, entry.ClocksMs) {
+		e.openGap()
+		k.Timebase, k.MonotonicMs = entry.Timebase, readingMS
+		return 0, 0
+	}
+	// A new leader's reading may be a little behind the last one's.
+	k.MonotonicMs = max(lastMS, readingMS)
+	return k.MonotonicMs - lastMS, k.MonotonicMs/1000 - lastMS/1000
+}
+
+// jumped reports whether the monotonic clock claims a long while, and three wall clocks
+// deny it. The monotonic clock is one machine's, and a virtual machine's can jump.
+func (e *Engine) jumped(elapsedMS int64, clocksMS []int64) bool {
+	denials := 0
+	for i, clockMS := range clocksMS {
+		lastMS := e.state.NowMs + min(0, e.state.Timekeeping.Clocks[i].OffsetMs)
+		if clockMS > 0 && clockMS-lastMS < elapsedMS-toleranceMS {
+			denials++
+		}
+	}
+	return elapsedMS > toleranceMS && denials >= majority
+}
+
+func readClocks(k *wire.Timekeeping, clocksMS []int64, nowMS int64) {
+	for i, clock := range k.Clocks {
+		if clock.Heard = i < len(clocksMS) && clocksMS[i] > 0; clock.Heard {
+			clock.OffsetMs = min(clocksMS[i], maxClockMS) - nowMS
+			clock.Overruled = clock.Overruled && far(clock.OffsetMs)
+		}
+	}
+}
+
+// moveAgainstClocks notes that the cell's time has moved and the clocks have not.
+func moveAgainstClocks(k *wire.Timekeeping, byMS int64) {
+	for _, clock := range k.Clocks {
+		clock.OffsetMs -= byMS
+	}
+}
+
+// majorityOffsetMS counts a silent replica's clock as it was last heard. Otherwise two
+// wrong clocks would be the majority whenever two other replicas are down.
+func majorityOffsetMS(k *wire.Timekeeping) int64 {
+	var offsets []int64
+	for _, clock := range k.Clocks {
+		offsets = append(offsets, clock.OffsetMs)
+	}
+	slices.Sort(offsets)
+	if len(offsets) == 0 || far(offsets[len(offsets)/2]) {
+		return 0
+	}
+	return offsets[len(offsets)/2]
+}
+
+// outvoted reports whether three clocks are far from the cell's time.
+func outvoted(k *wire.Timekeeping) bool {
+	against := 0
+	for _, clock := range k.Clocks {
+		if clock.Heard && !clock.Overruled && far(clock.OffsetMs) {
+			against++
+		}
+	}
+	return against >= majority
+}
+
+func far(offsetMS int64) bool { return abs(offsetMS) > maxOffsetMS }
+
+func abs(n int64) int64 { return max(n, -n) }
+
+// timeRange holds both the cell's time and the majority's. Either may be the true one.
+func (e *Engine) timeRange() (earliestMS, latestMS int64) {
+	offsetMS := e.state.Timekeeping.MajorityOffsetMs
+	return e.state.NowMs + min(0, offsetMS), e.state.NowMs + max(0, offsetMS)
+}
+
+// ClockOffset returns how far the wall clock of the replica with that id was ahead of
+// the cell's time when it was last heard, and whether that is too far to agree with it.
+func (e *Engine) ClockOffset(id uint64) (offsetMS int64, wrong bool) {
+	if clocks := e.state.Timekeeping.Clocks; id <= uint64(len(clocks)) {
+		offsetMS = clocks[id-1].OffsetMs
+	}
+	return offsetMS, abs(offsetMS) > toleranceMS
+}

@@ -1,0 +1,97 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// typingMS is how far the time that an operator states may be from the clocks that it
+// confirms.
+const typingMS = 5 * 60_000
+
+// confirmTime sets the cell's time on an operator's word, and ends a halt for the clock.
+// A step of over an hour also needs three clocks, so that neither a mistyped year nor a
+// bad time server can make one alone.
+func (e *Engine) confirmTime(statedMS int64) error {
+	k, nowMS := e.state.Timekeeping, e.state.NowMs
+	stepMS := min(max(statedMS, 0), maxClockMS) - nowMS
+	offsetMS, agreed := agreedOffsetMS(k)
+	if agreed && abs(stepMS-offsetMS) <= min(typingMS, abs(stepMS)) {
+		stepMS = offsetMS
+	} else if far(stepMS) {
+		return fmt.Errorf("that is over an hour from the cell's time, %s, and no three of its clocks are within five minutes of it", formatMS(nowMS))
+	}
+	if -toleranceMS <= stepMS && stepMS < 0 {
+		stepMS = 0 // The statement took a moment to get here.
+	}
+	if stepMS < 0 && e.state.ForgottenMs > nowMS+stepMS-e.state.Settings.GetWindowMs() {
+		return errors.New("the cell has already forgotten requests that would still count at that time; it can be set back once the true time is past " +
+			formatMS(e.state.ForgottenMs+e.state.Settings.GetWindowMs()))
+	}
+
+	var passedMS int64
+	switch k.Gap {
+	case wire.Timekeeping_FOUNDING:
+		passedMS = stepMS
+	case wire.Timekeeping_OUTAGE:
+		lengthMS, _, _ := outageMS(k)
+		passedMS = min(lengthMS, max(0, stepMS))
+	}
+	if k.Gap != wire.Timekeeping_NONE {
+		endGap(k, passedMS)
+	}
+	e.state.NowMs += passedMS
+	e.correct(stepMS - passedMS)
+	for _, clock := range k.Clocks {
+		clock.Overruled = far(clock.OffsetMs)
+	}
+	k.MajorityOffsetMs = majorityOffsetMS(k)
+	e.setHalt(HaltClock, false)
+	e.wakeAll() // Some may now be late, even if the cell was not halted.
+	return nil
+}
+
+// correct moves the cell's time because it was wrong, and not because time has passed.
+//
+// Forward, that must let nothing expire. Say a cell has run ten hours behind since it was
+// founded. A dose from 15 hours ago would look 25 hours old once that is put right. Deadlines
+// do pass, since a task that fails early harms nobody.
+//
+// Backward, it brings back nothing that has expired. What is left lasts longer, except for
+// the tasks in flight: their deadlines can no longer be told, so they count as past.
+func (e *Engine) correct(byMS int64) {
+	k, toMS := e.state.Timekeeping, e.state.NowMs+byMS
+	if byMS > 0 {
+		k.Corrections = append(k.Corrections, &wire.Correction{FromMs: e.state.NowMs, ToMs: toMS})
+	} else if byMS < 0 {
+		k.SetBackPosition = e.state.LastPosition
+		k.Corrections = slices.DeleteFunc(k.Corrections, func(c *wire.Correction) bool {
+			c.ToMs = min(c.ToMs, toMS)
+			return c.ToMs <= c.FromMs
+		})
+	}
+	e.state.NowMs = toMS
+	moveAgainstClocks(k, byMS)
+}
+
+// before returns what the cell's time was, a span of real time before it was atMS.
+func (e *Engine) before(atMS, spanMS int64) int64 {
+	thenMS := atMS - spanMS
+	for _, c := range slices.Backward(e.state.Timekeeping.Corrections) {
+		if thenMS < c.ToMs && c.ToMs <= atMS {
+			thenMS -= c.ToMs - c.FromMs
+		}
+	}
+	return thenMS
+}
+
+func (e *Engine) dropOldCorrections() {
+	k, oldestMS := e.state.Timekeeping, e.expiredMS()
+	k.Corrections = slices.DeleteFunc(k.Corrections, func(c *wire.Correction) bool { return c.ToMs <= oldestMS })
+}
+
+func formatMS(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -1,0 +1,229 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// These keep a scan's turn short, and also the entry that copies what it found.
+const (
+	maxScanSlots   = 256
+	maxPageRecords = 128
+	maxPageBytes   = 256 << 10
+)
+
+// scan calls visit with the records in the slots after that one, until visit
+// returns false or the scan has run its length. It returns the last slot visited.
+func (v *View) scan(after uint64, visit func(slot uint64, record *wire.Task, encoded []byte) bool) (through uint64) {
+	through = max(after, v.expiredSlot)
+	for more, slots := true, 0; more && slots < maxScanSlots && through < v.lastSlot; slots++ {
+		through++
+		record, encoded := &wire.Task{}, v.get(slotKey(through))
+		if err := record.UnmarshalVTUnsafe(encoded); err != nil || encoded == nil {
+			v.table.fail(fmt.Errorf("the record in slot %d is missing or damaged: %v", through, err))
+			break
+		}
+		more = visit(through, record, encoded)
+	}
+	return through
+}
+
+// BlankPage begins the next page of a tenant's records for its destination, which a
+// view of this same moment must Fill. It returns nil unless this cell is the source of
+// a move of that tenant.
+func (e *Engine) BlankPage(name string, after uint64) *wire.Page {
+	tenant := e.outgoing(e.tenant(name).GetMove())
+	if tenant == nil || after > e.state.LastSlot {
+		return nil
+	}
+	page := &wire.Page{
+		Move: proto.CloneOf(tenant.Move), After: after, Last: e.drained(name), AsOf: e.state.Lineage.Index,
+		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.WindowStartMS(e.state.NowMs),
+	}
+	if page.Last {
+		page.Incidents = e.copyIncidents(func(incident *wire.Incident) bool { return tenantOf(incident) == name })
+	}
+	return page
+}
+
+// Fill adds the records to a BlankPage and returns it. A nil page stays nil.
+func (v *View) Fill(page *wire.Page) *wire.Page {
+	if page == nil {
+		return nil
+	}
+	bytes := 0
+	page.Through = v.scan(page.After, func(_ uint64, record *wire.Task, encoded []byte) bool {
+		if record.Tenant == page.Move.Tenant && !record.Superseded {
+			page.Records, bytes = append(page.Records, encoded), bytes+len(encoded)+v.addValues(page, record)
+		}
+		return len(page.Records) < maxPageRecords && bytes < maxPageBytes
+	})
+	if page.Last = page.Last && page.Through == v.lastSlot; !page.Last {
+		page.Incidents = nil
+	}
+	return page
+}
+
+// addValues adds the stored values that a record claims, and returns their size. A value
+// that a task in flight changes later is sent again with that task's record.
+func (v *View) addValues(page *wire.Page, record *wire.Task) (bytes int) {
+	program, err := v.rules.Start(record.Request)
+	if err != nil {
+		v.table.fail(fmt.Errorf("decoding a record: %w", err))
+		return 0
+	}
+	for _, claim := range program.Plan().Claims {
+		if !slices.ContainsFunc(page.Values, func(sent *wire.StoredValue) bool { return sent.State == claim.State && sent.Key == claim.Key }) {
+			value := v.get(string(appendStateKey(nil, record.Tenant, claim)))
+			page.Values = append(page.Values, &wire.StoredValue{State: claim.State, Key: claim.Key, History: claim.History, Value: value})
+			bytes += len(claim.Key) + len(value)
+		}
+	}
+	return bytes
+}
+
+// Export is the records of the tasks that ended in this cell, from a run of slots.
+type Export struct {
+	// Slots[i] holds Records[i], an encoded wire.Task.
+	Slots   []uint64
+	Records [][]byte
+	// Through is the last slot looked at, Last the cell's newest, and Expired the
+	// newest that is gone.
+	Through, Last, Expired uint64
+}
+
+// Export leaves out what was copied here, so that each task is exported by one cell.
+func (v *View) Export(after uint64) Export {
+	export := Export{Last: v.lastSlot, Expired: v.expiredSlot}
+	export.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
+		if !record.Copied {
+			export.Slots, export.Records = append(export.Slots, slot), append(export.Records, encoded)
+		}
+		return true
+	})
+	return export
+}
+
+// TooFarAhead reports whether a tenant must not move, given where the window begins in
+// each cell. A record keeps the time that its own cell gave it, so a destination that
+// is ahead ages every record by its lead. One that is behind only keeps them for longer.
+func TooFarAhead(destinationMS, sourceMS int64) bool {
+	const maxLeadMS = 60_000 // This includes the time that a page takes to get there.
+	return destinationMS-maxLeadMS > sourceMS
+}
+
+// copyPage takes a page that leaves no gap after those before it. A final record
+// is true wherever it is kept, so nothing is taken back if the move is undone, and
+// the next attempt goes on from there.
+func (e *Engine) copyPage(page *wire.Page) Refusal {
+	move := page.GetMove()
+	tenant := e.tenantOrFounding(move.GetTenant())
+	copied, asOf := tenant.CopiedThrough, tenant.CopiedAsOf
+	if tenant.CopiedFrom != move.GetFrom() {
+		copied, asOf = 0, 0
+	}
+	if move.GetTo() != e.cell || move.From == e.cell || tenant.Home.Cell == e.cell ||
+		move.Version <= tenant.Home.Version || move.Version < tenant.Move.GetVersion() || page.After > copied ||
+		TooFarAhead(e.WindowStartMS(e.state.NowMs), page.WindowStartMs) {
+		return OutOfStep
+	}
+	if page.AsOf < asOf {
+		// It was delayed, and its values may be older than those that this cell has.
+		if page.Through > copied || page.Last && tenant.Move.GetStage() != wire.Move_COPIED {
+			return OutOfStep
+		}
+		return Accepted
+	}
+	records, programs, ok := e.decodePage(page)
+	values, sound := adoptedValues(page)
+	if !ok || !sound || !soundIncidents(page) {
+		return Malformed
+	}
+	for i, value := range page.Values {
+		e.setStored(move.Tenant, Claim{State: value.State, Key: value.Key}, values[i])
+	}
+	for i, record := range records {
+		e.adopt(tenant, record, programs[i])
+	}
+	e.expire(len(records))
+	e.adoptIncidents(page.Incidents)
+
+	tenant.CopiedFrom, tenant.CopiedThrough, tenant.CopiedAsOf = move.From, max(copied, page.Through), page.AsOf
+	tenant.ForgottenMs = max(tenant.ForgottenMs, page.ForgottenMs)
+	if page.Last {
+		tenant.Move = atStage(move, wire.Move_COPIED)
+	} else if !sameMove(tenant.Move, move) {
+		tenant.Move = atStage(move, wire.Move_COPYING)
+	}
+	e.keep(tenant)
+	return Accepted
+}
+
+func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []Program, ok bool) {
+	for _, encoded := range page.Records {
+		record := &wire.Task{}
+		if record.UnmarshalVT(encoded) != nil || record.Tenant != page.Move.Tenant ||
+			record.EndedMs == 0 || record.Superseded || len(record.Calls) != len(e.calls) {
+			return nil, nil, false
+		}
+		program, err := e.rules.Start(record.Request)
+		if err != nil {
+			return nil, nil, false
+		}
+		records, programs = append(records, record), append(programs, program)
+	}
+	return records, programs, true
+}
+
+// adoptedValues returns a page's values as this cell will store them. Another cell's
+// positions mean nothing here, and all its entries come before any of this cell's tasks.
+func adoptedValues(page *wire.Page) (values [][]byte, sound bool) {
+	for _, stored := range page.Values {
+		value := stored.Value
+		if stored.History {
+			value = nil
+			for history := stored.Value; len(history) > 0; {
+				entry, rest, err := CutEntry(history)
+				if err != nil {
+					return nil, false
+				}
+				entry.position = 0
+				value, history = appendEntry(value, entry), rest
+			}
+		}
+		values = append(values, value)
+	}
+	return values, true
+}
+
+// adopt stores another cell's record, unless this cell has it already.
+func (e *Engine) adopt(tenant *wire.Tenant, record *wire.Task, program Program) {
+	if record.EndedMs <= e.expiredMS() {
+		// Or a tenant that kept moving would keep its records for ever.
+		tenant.ForgottenMs = max(tenant.ForgottenMs, dateMS(program))
+		e.pruneHistories(record.Tenant, program.Plan())
+		return
+	}
+	if slot := e.table.get(indexKey(record.Tenant, record.Id)); slot != nil {
+		held, _ := e.decodeRecord(e.table.get(string(slot)))
+		if held.EndedMs >= record.EndedMs {
+			return
+		}
+		// The id expired in the other cell and was used again. When the old record
+		// expires here too, it must leave the index alone.
+		held.Superseded = true
+		e.table.set(string(slot), wire.Marshal(held))
+		e.oldest.program = nil
+	}
+	record.Copied = true
+	e.file(indexKey(record.Tenant, record.Id), markOf(record.Tenant, program.Plan().Subject), record)
+}
+
+// forgottenMS is the latest date of any request of the tenant whose record may be gone.
+func (e *Engine) forgottenMS(tenant string) int64 {
+	return max(e.state.ForgottenMs, e.tenant(tenant).GetForgottenMs())
+}

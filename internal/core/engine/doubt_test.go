@@ -1,0 +1,141 @@
+package engine_test
+
+import (
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// twoOut returns a cell with two calls for one bin out at the cabinet.
+func twoOut(t *testing.T, abilities et.Abilities) *et.Cell {
+	c := et.New(t)
+	c.Open("cabinet", abilities)
+	c.Place(c.Order("first", "ann", "aspirin"), et.Free)
+	c.Place(c.Order("second", "bob", "aspirin"), et.Free)
+	c.WantSent("cabinet", "first", "second")
+	return c
+}
+
+func TestACallInDoubtIsNeverSentAgainAndNeverFails(t *testing.T) {
+	c := twoOut(t, et.Ordered)
+	c.Open("cabinet", et.Ordered)
+	c.Tick(10 * et.Deadline)
+	c.TimeOut()
+	c.WantSent("cabinet")
+	c.Want("first", "in_doubt")
+	if doubts := c.Doubts(); len(doubts) != 2 || doubts[0].Call != c.Call("cabinet", "first", 1) || c.InDoubt() != 2 {
+		t.Fatalf("the doubts are %+v", doubts)
+	}
+	c.Reply("cabinet", "first", et.Released) // A late reply clears it.
+	c.Want("first", "dispensed")
+}
+
+func TestADoubtBlocksItsBinAndItsPatientsDrugAndNothingElse(t *testing.T) {
+	c := twoOut(t, et.Ordered)
+	c.TimeOut()
+	elsewhere := c.Order("same-patient", "ann", "aspirin")
+	elsewhere.Cabinet = "c2"
+	c.Place(c.Order("same-bin", "cat", "aspirin"), et.Free)
+	c.Place(elsewhere, et.Free)
+	c.Dispense(c.Order("unrelated", "ann", "saline"))
+	c.Tick(et.Deadline)
+	c.Want("same-bin", "failed blocked")
+	c.Want("same-patient", "failed blocked")
+	c.WantSent("cabinet")
+}
+
+func TestALaneIsSettledFromItsNewestCallBackAndThenSentAgainInOrder(t *testing.T) {
+	c := twoOut(t, et.Ordered|et.Settle)
+	c.Open("cabinet", et.Ordered|et.Settle)
+	c.WantSent("cabinet", "settle second")
+	c.Reply("cabinet", "second", et.Void)
+	c.WantSent("cabinet", "settle first")
+	c.Reply("cabinet", "first", et.Void)
+	c.WantSent("cabinet", "first", "second")
+
+	c.Reply("cabinet", "first", et.Void) // A copy, for an attempt that is over.
+	c.WantSent("cabinet")
+	c.ReplyTo(c.Call("cabinet", "first", 2), et.Released)
+	c.Want("first", "dispensed")
+}
+
+func TestAVoidCallThatALaterOneHasPassedFailsItsOrder(t *testing.T) {
+	c := twoOut(t, et.Ordered|et.Settle)
+	c.Open("cabinet", et.Ordered|et.Settle)
+	c.WantSent("cabinet", "settle second")
+	c.Reply("cabinet", "second", et.Released)
+	c.WantSent("cabinet", "settle first")
+	c.Reply("cabinet", "first", et.Void)
+	c.Want("first", "failed cabinet_unavailable")
+	c.WantSent("cabinet")
+}
+
+func TestOnlyTheOwnerCanSayWhatItNeverForwarded(t *testing.T) {
+	c := twoOut(t, et.Ordered)
+	epoch := c.Epoch("cabinet")
+	closeAs := func(owner uint64) {
+		c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
+			System: "cabinet", Number: epoch.Number, Owner: owner, Forwarded: new(uint64(1)),
+		}}})
+	}
+	c.Close("cabinet")
+	closeAs(epoch.Owner + 1)
+	c.Want("second", "in_doubt")
+	closeAs(epoch.Owner)
+	c.Want("first", "in_doubt")
+	c.Want("second", "pending")
+
+	c.Open("cabinet", et.Ordered)
+	c.WantSent("cabinet") // The first may still arrive, and must not be passed.
+	c.Reply("cabinet", "first", et.Released)
+	c.WantSent("cabinet", "second")
+}
+
+func TestAnEpochOpensOnlyOnTopOfTheLastOneAndOnlyWithAnOwner(t *testing.T) {
+	c := et.New(t)
+	for _, open := range []*wire.OpenEpoch{{Number: 1, Owner: 7}, {Number: 3, Owner: 7}, {Number: 2, Owner: 0}} {
+		open.System = "cabinet"
+		c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
+		if epoch := c.Epoch("cabinet"); epoch.Number != 1 || epoch.Owner != 1 {
+			t.Fatalf("%v opened %v", open, epoch)
+		}
+	}
+}
+
+func TestAPersonMayResolveOnlyACallInDoubtAndIsRecorded(t *testing.T) {
+	c := twoOut(t, et.Ordered)
+	resolve := func(body string, want engine.Refusal) {
+		t.Helper()
+		reply := &wire.Reply{Call: c.Call("cabinet", "first", 1), Body: []byte(body)}
+		got := c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: reply, By: "pat", Why: "counted the drawer"}}})
+		if got.Refusal != want {
+			t.Fatalf("resolving with %s gave refusal %d, want %d", body, got.Refusal, want)
+		}
+	}
+	resolve(et.Released, engine.NotInDoubt)
+	c.TimeOut()
+	resolve(`{}`, engine.Malformed)
+	resolve(et.Released, engine.Accepted)
+	c.Want("first", "dispensed")
+	if got := c.Lookup("first").Resolutions; len(got) != 1 || got[0].By != "pat" || !got[0].Performed {
+		t.Errorf("the resolutions are %+v", got)
+	}
+}
+
+func TestAFormularyCallThatStaysInDoubtFailsItsOrder(t *testing.T) {
+	c := et.New(t)
+	c.Open("formulary", et.Neither)
+	c.Offer(c.Order("o1", "ann", "aspirin"))
+	c.WantSent("formulary", "o1")
+	c.TimeOut()
+	c.Want("o1", "in_doubt")
+	c.TimeOut() // A late reply gets as long again, and the next tick gives up.
+	c.Want("o1", "in_doubt")
+	c.Tick(0)
+	c.Want("o1", "failed formulary_unavailable")
+	c.WantSent("formulary")
+	c.Reply("formulary", "o1", et.Free)
+	c.WantSent("cabinet")
+}

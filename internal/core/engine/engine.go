@@ -1,0 +1,195 @@
+// Package engine runs tasks side by side so that their results, and the calls
+// they make to outside systems, are those of running them one at a time in
+// position order.
+//
+// It is a deterministic state machine. Every replica feeds it the same
+// committed entries and so reaches the same state and casts the same votes. It
+// has no I/O, clock or goroutine, and knows nothing of what a task means: that
+// is in its Rules.
+package engine
+
+import (
+	"github.com/tidwall/btree"
+
+	"larchfield.example/unidose/internal/core/fair"
+	"larchfield.example/unidose/internal/core/placement"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Engine is one cell's replicated state. It is not safe for concurrent use.
+type Engine struct {
+	cell  string
+	rules Rules
+	table *table
+
+	// state holds the scalars. Its epochs and tasks are kept elsewhere.
+	state   *wire.EngineState
+	systems []*system
+	calls   []declaredCall
+	stampUS int64
+	// founding and tokens are kept in the table.
+	founding *placement.Founding
+	tokens   tokens
+
+	// Everything below follows from the saved state, and Restore rebuilds it.
+	tasks byPosition
+	// byName is keyed as the index of records is.
+	byName map[string]*Task
+	bound  boundCalls
+	lanes  map[string]*laneSet
+	share  fair.Share
+	woken  btree.Map[uint64, *Task]
+	// oldest and oldestEvent are the next record and event to expire, once they have been read.
+	oldest struct {
+		record  *wire.Task
+		program Program
+	}
+	oldestEvent *wire.Event
+	ended       []Ended
+
+	// pass is that of the task that is running.
+	pass pass
+	// endedTasks become spare after a Run, when nothing points to them.
+	endedTasks []*Task
+	spareTasks spares[Task]
+	spareLanes spares[laneSet]
+	// scratch is for a key or an id that is only looked at.
+	scratch []byte
+	// fetching is memory for Expect.
+	fetching []*Task
+	// savedBytes is the size of the last Save.
+	savedBytes int
+}
+
+// Ended is a task's final record.
+type Ended struct {
+	Position uint64
+	// Record is an encoded wire.Task.
+	Record []byte
+}
+
+// Begin starts an entry: it applies all that comes before the entry's commands.
+func (e *Engine) Begin(entry *wire.Entry) {
+	e.stampUS = entry.StampUs
+	e.extendLineage(entry.Stretch)
+	e.callRoll(entry.Stretch, entry.RollCall)
+	if e.state.Settings == nil {
+		e.state.Settings = entry.Settings
+	}
+	e.found(entry.Placement)
+	if entry.TickMs != 0 {
+		e.keepTime(entry)
+	}
+}
+
+// Apply applies one command. Whatever it holds, it leaves the engine sound. It
+// keeps no part of an Admit or a Reply, which may point into a large entry.
+func (e *Engine) Apply(command *wire.Command) Receipt {
+	receipt := e.apply(command)
+	e.table.digest.addNumber(receipt.Position<<8 | uint64(receipt.Refusal))
+	return receipt
+}
+
+func (e *Engine) apply(command *wire.Command) Receipt {
+	if e.Bars(senderOf(command)) {
+		return Receipt{Refusal: Barred}
+	}
+	switch kind := command.Kind.(type) {
+	case *wire.Command_Admit:
+		return e.admit(kind.Admit)
+	case *wire.Command_Reply:
+		return Receipt{Refusal: e.reply(kind.Reply)}
+	case *wire.Command_BadReply:
+		return Receipt{Refusal: e.badReply(kind.BadReply)}
+	case *wire.Command_OpenEpoch:
+		e.openEpoch(kind.OpenEpoch)
+	case *wire.Command_CloseEpoch:
+		e.closeEpoch(kind.CloseEpoch)
+	case *wire.Command_Forwarded:
+		e.forwarded(kind.Forwarded)
+	case *wire.Command_Resolve:
+		return e.resolve(kind.Resolve)
+	case *wire.Command_Evidence:
+		return e.takeEvidence(kind.Evidence)
+	case *wire.Command_Closure:
+		return e.closeIncidents(kind.Closure)
+	case *wire.Command_Events:
+		e.takeEvents(kind.Events)
+	case *wire.Command_Act:
+		return e.act(kind.Act)
+	case *wire.Command_Testimony:
+		e.takeTestimony(kind.Testimony)
+	case *wire.Command_Move:
+		return Receipt{Refusal: e.moveStep(kind.Move)}
+	}
+	return Receipt{}
+}
+
+// Run takes every task as far as it can go. Calls are numbered as it goes, so all
+// replicas must call it after the same commands.
+func (e *Engine) Run() {
+	e.runWoken()
+	for _, task := range e.endedTasks {
+		e.spareTasks.keep(task)
+	}
+	clear(e.endedTasks)
+	e.endedTasks = e.endedTasks[:0]
+}
+
+// End finishes an entry with a Run, and returns the tasks that ended in it. The slice
+// is valid until the next Begin.
+func (e *Engine) End() []Ended {
+	e.Run()
+	e.expire(len(e.ended))
+	ended := e.ended
+	e.ended = e.ended[:0]
+	return ended
+}
+
+// Err returns the first failure to read the disk. After one, nothing that the
+// engine says may be used.
+func (e *Engine) Err() error { return e.table.err }
+
+func (e *Engine) wake(task *Task) {
+	if !task.woken {
+		task.woken = true
+		e.woken.Set(task.Position, task)
+	}
+}
+
+func (e *Engine) wakeAll() {
+	for task := range e.tasks.all() {
+		e.wake(task)
+	}
+}
+
+// runWoken keeps running the task with the lowest position among those that can
+// go on. Running one that can't changes nothing, so what happens depends on the
+// saved state alone and not on who was woken why. That is what lets a restored
+// replica number its calls exactly as its peers do.
+func (e *Engine) runWoken() {
+	for e.Halt() == "" {
+		_, next, _ := e.woken.Min()
+		var from *btree.Map[uint64, *Task]
+		for _, system := range e.systems {
+			_, waiter, ok := system.waiters.Min()
+			if ok && (next == nil || waiter.Position < next.Position) && e.hasRoom(system) {
+				next, from = waiter, &system.waiters
+			}
+			_, waiter, ok = system.heldBack.Min()
+			if ok && (next == nil || waiter.Position < next.Position) && e.mayStake(system) {
+				next, from = waiter, &system.heldBack
+			}
+		}
+		switch {
+		case next == nil:
+			return
+		case from != nil:
+			from.Delete(next.Position)
+		default:
+			e.woken.Delete(next.Position)
+			next.woken = false
+		}
+		next.resume()
+	}
+}

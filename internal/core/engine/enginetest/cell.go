@@ -1,0 +1,177 @@
+// Package enginetest drives an engine with the pharmacy's rules, one entry at a
+// time, so that a test can read like the scenario it checks.
+package enginetest
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// The settings of a Cell, unless a test edits them.
+const (
+	Deadline  = 30 * time.Second
+	Retention = 7 * 24 * time.Hour
+	CallTicks = 3
+)
+
+// Disk is an engine.Disk in memory.
+type Disk map[string][]byte
+
+// Get implements engine.Disk.
+func (d Disk) Get(key string) ([]byte, error) { return d[key], nil }
+
+// Write puts a checkpoint's writes on the disk.
+func (d Disk) Write(writes []engine.Write) {
+	for _, write := range writes {
+		if d[write.Key] = write.Value; write.Value == nil {
+			delete(d, write.Key)
+		}
+	}
+}
+
+// Cell is an engine and its log. Every entry also goes to a second engine, just
+// restored from the first one's last Save, and the two must then save the same
+// bytes. So each scenario also checks a restart at each of its steps.
+type Cell struct {
+	*engine.Engine
+	Disk Disk
+	// Now is the true time, and MonotonicError how far the leader's monotonic clock is ahead of it.
+	Now            time.Time
+	MonotonicError time.Duration
+
+	t        testing.TB
+	name     string
+	saved    []byte
+	timebase uint64
+}
+
+// New returns a cell in which each system has an open epoch, with both abilities.
+func New(t testing.TB, edits ...func(*wire.Settings)) *Cell {
+	t.Helper()
+	return NewIn(t, "a", nil, edits...)
+}
+
+// NewIn is New for the named cell of a deployment with that placement.
+func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*wire.Settings)) *Cell {
+	t.Helper()
+	settings := &wire.Settings{
+		WindowMs: (24 * time.Hour).Milliseconds(), AheadMs: (5 * time.Minute).Milliseconds(),
+		DeadlineMs: Deadline.Milliseconds(), RetentionMs: Retention.Milliseconds(), MaxInFlight: 1000, CallTicks: CallTicks,
+	}
+	for _, edit := range edits {
+		edit(settings)
+	}
+	c := &Cell{t: t, name: name, Disk: Disk{}, Now: time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)}
+	c.Engine = c.restore()
+	c.commit(&wire.Entry{Settings: settings, Placement: founding, TickMs: c.Now.UnixMilli()})
+	for _, system := range engine.Systems(pharmacy.Rules) {
+		c.Open(system, Ordered|Settle)
+	}
+	return c
+}
+
+func (c *Cell) restore() *engine.Engine {
+	restored, err := engine.Restore(c.name, pharmacy.Rules, c.Disk, c.saved)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return restored
+}
+
+// Commit applies an entry with one command.
+func (c *Cell) Commit(command *wire.Command) engine.Receipt {
+	c.t.Helper()
+	return c.commit(&wire.Entry{Proposals: []*wire.Proposal{{Commands: []*wire.Command{command}}}})
+}
+
+// Found applies an entry that brings a placement.
+func (c *Cell) Found(founding *wire.Placement) {
+	c.t.Helper()
+	c.commit(&wire.Entry{Placement: founding})
+}
+
+// Tick applies an entry that moves the time on.
+func (c *Cell) Tick(by time.Duration) {
+	c.t.Helper()
+	c.TickWith(by, nil)
+}
+
+// Clocks says how far each replica's wall clock is ahead of Now. Those that it leaves
+// out are not heard.
+type Clocks []time.Duration
+
+// TickWith is Tick from a leader that also gives the wall clocks.
+func (c *Cell) TickWith(by time.Duration, clocks Clocks) {
+	c.t.Helper()
+	c.Now = c.Now.Add(by)
+	entry := &wire.Entry{Timebase: c.timebase, TickMs: c.Now.Add(c.MonotonicError).UnixMilli()}
+	for _, lead := range clocks {
+		entry.ClocksMs = append(entry.ClocksMs, c.Now.Add(lead).UnixMilli())
+	}
+	c.commit(entry)
+}
+
+// Outage lets time pass that no monotonic clock measures, and then ticks.
+func (c *Cell) Outage(length time.Duration, clocks Clocks) {
+	c.t.Helper()
+	c.timebase++
+	c.TickWith(length, clocks)
+}
+
+// TimeOut ticks for as long as a call may go unanswered.
+func (c *Cell) TimeOut() {
+	c.t.Helper()
+	for range CallTicks {
+		c.Tick(100 * time.Millisecond)
+	}
+}
+
+func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
+	c.t.Helper()
+	restarted := c.restore()
+	receipt, otherReceipt := c.apply(c.Engine, entry), c.apply(restarted, entry)
+	saved, writes := c.Save()
+	otherSaved, otherWrites := restarted.Save()
+	if !bytes.Equal(saved, otherSaved) || !reflect.DeepEqual(writes, otherWrites) || !reflect.DeepEqual(receipt, otherReceipt) {
+		c.t.Fatalf("a restored engine went another way on the entry %v", entry)
+	}
+	c.saved = saved
+	c.Disk.Write(writes)
+	c.Saved()
+	return receipt
+}
+
+// apply gives the engine a copy of the entry, as a log would.
+func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Receipt) {
+	data := wire.Marshal(original)
+	entry, err := new(wire.EntryDecoder).Decode(data)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	defer clear(data) // The engine must not point into it.
+	e.Begin(entry)
+	for _, proposal := range entry.Proposals {
+		for _, command := range proposal.Commands {
+			receipt = e.Apply(command)
+		}
+	}
+	e.End()
+	if err := e.Err(); err != nil {
+		c.t.Fatal(err)
+	}
+	return receipt
+}
+
+// Page returns the next page of a move, as of now.
+func (c *Cell) Page(tenant string, after uint64) *wire.Page {
+	return c.View(c.Disk).Fill(c.BlankPage(tenant, after))
+}
+
+// Export returns the records after that slot, as of now.
+func (c *Cell) Export(after uint64) engine.Export { return c.View(c.Disk).Export(after) }

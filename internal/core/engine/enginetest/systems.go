@@ -1,0 +1,90 @@
+package enginetest
+
+import (
+	"fmt"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Replies of the formulary, each with a daily limit of 4, and of the other systems.
+const (
+	Free       = `{"listed":true,"max_daily":4,"interacts":[],"controlled":false,"price_cents":0}`
+	Priced     = `{"listed":true,"max_daily":4,"interacts":[],"controlled":false,"price_cents":150}`
+	Controlled = `{"listed":true,"max_daily":4,"interacts":[],"controlled":true,"price_cents":150}`
+	// Clashing interacts with the drug named "aspirin".
+	Clashing = `{"listed":true,"max_daily":4,"interacts":["aspirin"],"controlled":false,"price_cents":0}`
+	Unlisted = `{"listed":false}`
+	Released = `{"released":true,"remaining":96}`
+	Empty    = `{"released":false,"remaining":0}`
+	Done     = `{"ref":"r"}`
+	// Void is the answer to settle for a call that never happened.
+	Void = ""
+)
+
+// Abilities are what an outside system can do.
+type Abilities int
+
+// The abilities, which can be combined with |.
+const (
+	Neither Abilities = 0
+	Ordered Abilities = 1
+	Settle  Abilities = 2
+)
+
+// Open opens the system's next epoch, whose owner is its number.
+func (c *Cell) Open(system string, abilities Abilities) {
+	c.t.Helper()
+	number := c.Epoch(system).Number + 1
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
+		System: system, Number: number, Owner: number, Ordered: abilities&Ordered != 0, Settle: abilities&Settle != 0,
+	}}})
+}
+
+// Close closes the system's epoch as a leader does, knowing nothing of its calls.
+func (c *Cell) Close(system string) {
+	c.t.Helper()
+	epoch := c.Epoch(system)
+	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: system, Number: epoch.Number, Owner: epoch.Owner}}})
+}
+
+// WantSent checks the votes for a system since the last check, and returns their
+// requests. Each is named by its order's id, or "settle" and the id.
+func (c *Cell) WantSent(system string, want ...string) (requests []string) {
+	c.t.Helper()
+	epoch := c.Epoch(system)
+	var got []string
+	for _, vote := range epoch.Stream {
+		_, id, _ := engine.ParseCall(vote.Call)
+		if len(vote.Request) == 0 {
+			id = "settle " + id
+		}
+		got, requests = append(got, id), append(requests, string(vote.Request))
+	}
+	if !slices.Equal(got, want) {
+		c.t.Fatalf("%s was sent %q, want %q", system, got, want)
+	}
+	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
+		System: system, Owner: epoch.Owner, Through: epoch.Forwarded + uint64(len(got)),
+	}}})
+	return requests
+}
+
+// Call returns the id of an attempt, counted from 1, at an order's call.
+func (c *Cell) Call(system, id string, attempt int) string {
+	c.t.Helper()
+	return fmt.Sprintf("%s:%d:%s:%s:%s:%d", c.name, c.Lookup(id).Position, Hospital, id, system, attempt)
+}
+
+// Reply answers the first attempt at an order's call.
+func (c *Cell) Reply(system, id, body string) {
+	c.t.Helper()
+	c.ReplyTo(c.Call(system, id, 1), body)
+}
+
+// ReplyTo answers a call.
+func (c *Cell) ReplyTo(call, body string) {
+	c.t.Helper()
+	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body)}}})
+}

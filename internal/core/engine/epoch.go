@@ -1,0 +1,128 @@
+package engine
+
+import (
+	"iter"
+
+	"github.com/tidwall/btree"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A system is an outside system with its latest epoch.
+type system struct {
+	Name string
+	*wire.Epoch
+	index int
+	// waiters are the tasks that wait for it to have room, and heldBack those that
+	// wait for its word before they pass their point of no return.
+	waiters, heldBack btree.Map[uint64, *Task]
+	// Calls not yet bound, out in the open epoch, and in doubt.
+	needed, awaited, inDoubt int
+	// probing counts the awaited calls that were made on probation.
+	probing int
+}
+
+func (s *system) nextNumber() uint64 { return s.Forwarded + uint64(len(s.Stream)) + 1 }
+
+func (s *system) unavailable() Outcome { return Outcome{Failed, s.Name + "_unavailable"} }
+
+// window bounds both an epoch's unanswered calls and its stream of votes.
+func (e *Engine) window() int { return max(1, int(e.state.Settings.GetMaxInFlight())/4) }
+
+func (e *Engine) hasRoom(s *system) bool {
+	return s.takesCalls() && s.awaited < e.window() && len(s.Stream) < e.window()
+}
+
+func (e *Engine) system(name string) *system {
+	for _, system := range e.systems {
+		if system.Name == name {
+			return system
+		}
+	}
+	return nil
+}
+
+// callsTo goes through the calls of every task in flight, in position order.
+func (e *Engine) callsTo(system *system) iter.Seq[*call] {
+	return func(yield func(*call) bool) {
+		for task := range e.tasks.all() {
+			for i := range task.calls {
+				if call := &task.calls[i]; call.system == system && !yield(call) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (e *Engine) openEpoch(open *wire.OpenEpoch) {
+	system := e.system(open.System)
+	// Zero is what a shim with no epoch says that it holds, so nobody would find
+	// such an owner silent.
+	if system == nil || open.Number != system.Number+1 || open.Owner == 0 {
+		return
+	}
+	e.shut(system, true)
+	system.Epoch = &wire.Epoch{
+		Number: open.Number, Owner: open.Owner, Shim: open.Shim, Open: true,
+		Ordered: open.Ordered, Settle: open.Settle, Health: system.Health,
+	}
+	for call := range e.callsTo(system) {
+		e.trySettle(call)
+		if call.unfinished() {
+			e.wake(call.task) // The system may have become ordered.
+		}
+	}
+}
+
+func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
+	system := e.system(close.System)
+	if system == nil {
+		return
+	}
+	switch {
+	case close.Number == system.Number+1:
+		// It has overtaken its own OpenEpoch, which must now fail.
+		e.shut(system, true)
+		system.Number, system.Owner = close.Number, close.Owner
+	case close.Owner == system.Owner:
+		e.shut(system, !close.Draining)
+		if !close.Draining {
+			e.putOnProbation(system)
+		}
+	}
+	if close.Forwarded == nil {
+		return
+	}
+	for call := range e.callsTo(system) {
+		if b := call.Binding; b != nil && b.Owner == close.Owner && b.Number > *close.Forwarded {
+			call.void()
+		}
+	}
+}
+
+// shut closes the system's epoch. That proves nothing about its calls: a shim
+// that hasn't heard may go on forwarding them.
+func (e *Engine) shut(system *system, doubt bool) {
+	if !system.Open {
+		return
+	}
+	e.noteLoss(system)
+	system.Open, system.Stream = false, nil
+	for call := range e.callsTo(system) {
+		if call.counted.awaited {
+			call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })
+		}
+	}
+}
+
+func (e *Engine) forwarded(forwarded *wire.Forwarded) {
+	system := e.system(forwarded.System)
+	if system == nil || !system.Open || system.Owner != forwarded.Owner {
+		return
+	}
+	if forwarded.Through > system.Forwarded && forwarded.Through < system.nextNumber() {
+		system.Stream = system.Stream[forwarded.Through-system.Forwarded:]
+		system.Forwarded = forwarded.Through
+	}
+}

@@ -1,0 +1,43 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// A fault is a mistake in the rules: they panicked, or misused a step. It harms only
+// the task that met it. That task fails if it still can. If it has already changed
+// something outside, it can neither fail nor go on, so it is set aside as an incident. A
+// person closes that once the rules are mended, and the task then runs again.
+
+// ReasonFault is the reason of a task that failed for a fault.
+const ReasonFault = "fault"
+
+func (t *Task) takeFault(why string) {
+	e := t.engine
+	t.Fault = why
+	e.table.digest.add(why, nil)
+	if t.canFail() {
+		t.decide(Outcome{Failed, ReasonFault})
+		return
+	}
+	first := 0
+	for !t.calls[first].Stranded && !t.calls[first].changesOutside() {
+		first++
+	}
+	id := t.calls[first].attemptID()
+	if i, again := e.findIncident(id + "/" + RulesFault); again {
+		earlier := e.state.Incidents[i]
+		earlier.Closed, earlier.Fault = nil, why
+		e.incidentsChanged(t.Tenant)
+		return
+	}
+	e.raise(&wire.Incident{
+		Id: id + "/" + RulesFault, Kind: RulesFault, Call: id, Request: t.Request, AdmittedMs: t.AdmittedMs, Fault: why,
+	})
+}
+
+// retryAfterFault follows the closing of an incident.
+func (e *Engine) retryAfterFault(incident *wire.Incident) {
+	if task := e.taskOfCall(incident.Call); task != nil && incident.Kind == RulesFault {
+		task.Fault = ""
+		e.wake(task)
+	}
+}

@@ -1,0 +1,108 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cell that has forgotten committed entries would take a resent order for a new one,
+// and dispense it again. If a witness shows that, the cell is fenced: it halts until a
+// person lifts the fence.
+//
+// A witness testifies through the log. It can only have heard of entries that were
+// committed before its testimony, so a cell that has lost nothing has applied them all
+// by then. No lagging replica or slow network can therefore fence a cell by mistake.
+
+// Fenced is the reason of the halt.
+const Fenced = "fenced"
+
+// The lost history went on for a little longer than its witnesses saw, so the numbers
+// that it may have used are skipped with room to spare.
+const (
+	skippedPositions = 1_000_000
+	skippedEpochs    = 100
+)
+
+// writtenOffKey holds the furthest index of a lost stretch that a person has accepted the loss of.
+func writtenOffKey(nonce uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte("l-"), nonce))
+}
+
+func (e *Engine) takeTestimony(testimony *wire.Testimony) {
+	point := testimony.GetPoint()
+	if point.GetCell() != e.cell {
+		return
+	}
+	switch {
+	case e.has(point.Stretch, point.Index):
+	case point.Index <= e.getIndex(writtenOffKey(point.Stretch)):
+		// A shim that was away when the fence was lifted may know of later epochs.
+		if system := e.system(testimony.System); system != nil && testimony.Epoch > system.Number {
+			e.skipEpochs(system, testimony.Epoch)
+		}
+	default:
+		e.raiseFence(testimony)
+	}
+	e.markPresent(testimony)
+}
+
+func (e *Engine) raiseFence(testimony *wire.Testimony) {
+	fence := &wire.Fence{Position: e.state.LastPosition}
+	if earlier := e.state.Fence; earlier != nil {
+		fence.Position, fence.Testimonies = earlier.Position, slices.Clone(earlier.Testimonies)
+	}
+	switch i := slices.IndexFunc(fence.Testimonies, func(t *wire.Testimony) bool { return t.Witness == testimony.Witness }); {
+	case i < 0:
+		fence.Testimonies = append(fence.Testimonies, testimony)
+	case fence.Testimonies[i].Point.EqualVT(testimony.Point):
+		return
+	default:
+		fence.Testimonies[i] = testimony
+	}
+	e.state.Fence = fence
+	e.setHalt(Fenced, true)
+	for _, system := range e.systems {
+		e.shut(system, true) // That withdraws the votes in its stream.
+	}
+}
+
+// Fence returns nil unless the cell is fenced. New evidence replaces the value and
+// never changes it, so it may be kept.
+func (e *Engine) Fence() *wire.Fence { return e.state.Fence }
+
+// liftFence accepts the loss of what the witnesses saw, and returns their evidence.
+func (e *Engine) liftFence() (*wire.Fence, error) {
+	fence := e.state.Fence
+	switch {
+	case fence == nil:
+		return nil, errors.New("the cell is not fenced")
+	case e.InRollCall():
+		return nil, errors.New("the cell is still hearing its witnesses; try again in a few seconds")
+	}
+	seen := map[string]uint64{}
+	for _, testimony := range fence.Testimonies {
+		point := testimony.Point
+		key := writtenOffKey(point.Stretch)
+		e.setIndex(key, max(e.getIndex(key), point.Index))
+		e.state.LastPosition = max(e.state.LastPosition, point.Position)
+		seen[testimony.System] = max(seen[testimony.System], testimony.Epoch)
+	}
+	e.state.LastPosition += skippedPositions
+	for _, system := range e.systems {
+		e.skipEpochs(system, seen[system.Name])
+	}
+	for task := range e.tasks.all() {
+		task.strand()
+	}
+	e.state.Fence = nil
+	e.setHalt(Fenced, false)
+	return fence, nil
+}
+
+func (e *Engine) skipEpochs(system *system, seen uint64) {
+	e.shut(system, true)
+	system.Number = max(system.Number, seen) + skippedEpochs
+}

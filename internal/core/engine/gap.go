@@ -1,0 +1,119 @@
+package engine
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A gap is time that no monotonic clock measured, because no replica that the leader
+// hears was running both before and after it. This is the only case in which the wall
+// clocks make the cell's time step.
+//
+// The step comes before anything more is admitted, and there is no second one. Say the
+// cell made up only part of a gap, served, and made up the rest later. The doses that it
+// had admitted in between would then age by time that passed before they were given.
+
+func (e *Engine) openGap() {
+	k := e.state.Timekeeping
+	if k.Gap != wire.Timekeeping_NONE {
+		return
+	}
+	if k.Gap = wire.Timekeeping_OUTAGE; e.state.Ticks == 0 {
+		k.Gap = wire.Timekeeping_FOUNDING
+	}
+	for _, clock := range k.Clocks {
+		clock.OffsetBeforeGapMs = clock.OffsetMs
+	}
+}
+
+// closeGap returns the step that makes up for the gap, from nowMS. If the clocks can't be
+// believed on that, it leaves the gap open and returns zero.
+func (e *Engine) closeGap(nowMS int64) (stepMS int64) {
+	k := e.state.Timekeeping
+	if k.Gap == wire.Timekeeping_FOUNDING {
+		stepMS, agreed := agreedOffsetMS(k)
+		if agreed {
+			endGap(k, stepMS)
+		}
+		return stepMS
+	}
+	stepMS, provenMS, known := outageMS(k)
+	// If it is not known, three clocks are behind the cell. If they are near it, it goes on.
+	if far(stepMS) || !known && outvoted(k) {
+		return 0
+	}
+	endGap(k, stepMS)
+	if provenMS < stepMS {
+		// Fewer than three clocks say that this much passed. That is enough to date new
+		// tasks by and to give up on old ones, but not to let anything expire.
+		k.Corrections = append(k.Corrections, &wire.Correction{FromMs: nowMS + provenMS, ToMs: nowMS + stepMS})
+	}
+	return stepMS
+}
+
+func endGap(k *wire.Timekeeping, stepMS int64) {
+	k.Gap = wire.Timekeeping_NONE
+	for _, clock := range k.Clocks {
+		if clock.OffsetMs -= stepMS; !clock.Heard {
+			clock.OffsetMs = clock.OffsetBeforeGapMs // It ran on through the gap, like the rest.
+		}
+	}
+}
+
+// outageMS returns how long the gap lasted, and how much of that three clocks bear out.
+// While at most two clocks are wrong, neither is ever too long.
+//
+// Of any three clocks one is right, so the third longest of their answers is safe. But it
+// is useless if only three are heard and a wrong one says that time went backwards. Such
+// a clock has shown itself to be one of the two, so the rest are asked without it.
+func outageMS(k *wire.Timekeeping) (lengthMS, provenMS int64, known bool) {
+	var lengths []int64
+	backwards := 0
+	for _, clock := range k.Clocks {
+		switch length := outageByClockMS(clock); {
+		case !clock.Heard:
+		case length < -toleranceMS:
+			backwards++
+		default:
+			lengths = append(lengths, max(0, length))
+		}
+	}
+	slices.Sort(lengths)
+	switch {
+	case backwards >= majority || backwards+len(lengths) < majority:
+		return 0, 0, false
+	case len(lengths) < majority:
+		return lengths[0], 0, true
+	}
+	provenMS = lengths[len(lengths)-majority]
+	return provenMS, provenMS, true
+}
+
+// outageByClockMS leaves out the lead that a clock had before the gap, unless the clock
+// has since been set back. The cell was running when that lead arose, so it is no outage.
+func outageByClockMS(clock *wire.WallClock) int64 {
+	if gainedMS := clock.OffsetMs - clock.OffsetBeforeGapMs; gainedMS >= -toleranceMS {
+		return min(gainedMS, clock.OffsetMs)
+	}
+	return clock.OffsetMs
+}
+
+// agreedOffsetMS returns the middle one of the three clocks that are closest together,
+// if those agree.
+func agreedOffsetMS(k *wire.Timekeeping) (offsetMS int64, agreed bool) {
+	var offsets []int64
+	for _, clock := range k.Clocks {
+		if clock.Heard {
+			offsets = append(offsets, clock.OffsetMs)
+		}
+	}
+	slices.Sort(offsets)
+	closestMS := int64(toleranceMS)
+	for i := 0; i+majority <= len(offsets); i++ {
+		if spreadMS := offsets[i+majority-1] - offsets[i]; spreadMS <= closestMS {
+			offsetMS, agreed, closestMS = offsets[i+majority/2], true, spreadMS
+		}
+	}
+	return offsetMS, agreed
+}

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// An incident is proof that an outside system did something other than what a task's
+// record says, or will say. The record never changes. The incident is kept beside it
+// until a person closes it, and the histories are amended to allow for it.
+
+// The kinds of incident.
+const (
+	// VoidedButPerformed: a person or the system said that the attempt never happened.
+	VoidedButPerformed = "voided_but_performed"
+	// PerformedButVoid: a person said that the attempt was performed.
+	PerformedButVoid = "performed_but_void"
+	// DifferentReply: the attempt was performed, but not with the reply that was believed.
+	DifferentReply = "different_reply"
+	// PerformedTwice: the action log has the attempt more than once.
+	PerformedTwice = "performed_twice"
+	// RepeatedVoids: shims have called too many attempts at one call void.
+	RepeatedVoids = "repeated_voids"
+	// RulesFault: the rules went wrong after the attempt was made. See fault.go.
+	RulesFault = "rules_fault"
+)
+
+const (
+	// maxOpenIncidents halts the cell, which is what bounds them: no proof is dropped, but
+	// no more calls are made that could need any. It also bounds the closed ones that are kept.
+	maxOpenIncidents = 2048
+	haltIncidents    = "incidents"
+	// incidentSweepTicks is how often old incidents are looked for.
+	incidentSweepTicks = 64
+)
+
+func tenantOf(incident *wire.Incident) string {
+	tenant, _, _ := ParseCall(incident.Call)
+	return tenant
+}
+
+func (e *Engine) findIncident(id string) (int, bool) {
+	return slices.BinarySearchFunc(e.state.Incidents, id, func(incident *wire.Incident, id string) int {
+		return strings.Compare(incident.Id, id)
+	})
+}
+
+// incidentsUnder returns those whose ids begin with the prefix.
+func (e *Engine) incidentsUnder(prefix string) []*wire.Incident {
+	first, _ := e.findIncident(prefix)
+	end := first
+	for end < len(e.state.Incidents) && strings.HasPrefix(e.state.Incidents[end].Id, prefix) {
+		end++
+	}
+	return e.state.Incidents[first:end]
+}
+
+// raise does nothing if the same proof has come before.
+func (e *Engine) raise(incident *wire.Incident) {
+	if _, known := e.findIncident(incident.Id); known {
+		return
+	}
+	tenant := tenantOf(incident)
+	incident.AtMs, incident.Stray = e.state.NowMs, e.Owner(tenant) != e.cell
+	e.table.digest.add(incident.Id, incident.Truth)
+	e.insertIncident(incident)
+	e.incidentsChanged(tenant)
+}
+
+func (e *Engine) insertIncident(incident *wire.Incident) {
+	i, _ := e.findIncident(incident.Id)
+	e.state.Incidents = slices.Insert(e.state.Incidents, i, incident)
+	e.amend(incident)
+}
+
+func (e *Engine) incidentsChanged(tenant string) {
+	if e.stage(tenant) == wire.Move_FROZEN {
+		// The destination may already have the last page, which lacks this change.
+		endMove(e.tenant(tenant), e.cell)
+	}
+	e.setHalt(haltIncidents, e.OpenIncidents() >= maxOpenIncidents)
+}
+
+func (e *Engine) closeIncidents(closure *wire.Closure) Receipt {
+	receipt := Receipt{Refusal: NoIncident}
+	for _, incident := range e.incidentsUnder(closure.Call + "/") {
+		if !e.answersFor(incident) {
+			continue
+		}
+		receipt = Receipt{}
+		if incident.Closed == nil {
+			incident.Closed = &wire.Signature{By: closure.By, Why: closure.Why, AtMs: e.state.NowMs}
+			tenant, id, _ := ParseCall(incident.Call)
+			e.fileChange("incident", closure.By, tenant, id, incident.Request)
+			e.incidentsChanged(tenant)
+			e.retryAfterFault(incident)
+		}
+	}
+	return receipt
+}
+
+// answersFor is false for a copy that a move has left in a cell which does not own the tenant.
+func (e *Engine) answersFor(incident *wire.Incident) bool {
+	return incident.Stray || e.Owner(tenantOf(incident)) == e.cell
+}
+
+func (e *Engine) isOpen(incident *wire.Incident) bool {
+	return incident.Closed == nil && e.answersFor(incident)
+}
+
+// OpenIncidents counts those that wait for a person.
+func (e *Engine) OpenIncidents() (open int) {
+	for _, incident := range e.state.Incidents {
+		if e.isOpen(incident) {
+			open++
+		}
+	}
+	return open
+}
+
+// expireIncidents keeps an open incident for good. It keeps any other for as long as
+// its proof could raise it again, which is while the task is known, and room allows.
+func (e *Engine) expireIncidents() {
+	if e.state.Ticks%incidentSweepTicks != 0 || len(e.state.Incidents) == 0 {
+		return
+	}
+	open := e.OpenIncidents()
+	e.setHalt(haltIncidents, open >= maxOpenIncidents) // A move may have changed the count.
+	spare := slices.DeleteFunc(slices.Clone(e.state.Incidents), func(incident *wire.Incident) bool {
+		return e.isOpen(incident) || e.stage(tenantOf(incident)) == wire.Move_COPIED
+	})
+	slices.SortStableFunc(spare, func(a, b *wire.Incident) int { return cmp.Compare(a.AtMs, b.AtMs) })
+	for n, incident := range spare {
+		if len(spare)-n > maxOpenIncidents || e.outlasted(incident) {
+			i, _ := e.findIncident(incident.Id)
+			e.state.Incidents = slices.Delete(e.state.Incidents, i, i+1)
+		}
+	}
+}
+
+func (e *Engine) outlasted(incident *wire.Incident) bool {
+	if max(incident.AtMs, incident.Closed.GetAtMs()) > e.expiredMS() {
+		return false
+	}
+	_, known := e.findAttempt(incident.Call)
+	return !known
+}
+
+// Incidents returns copies of those that this cell answers for, open or closed.
+func (e *Engine) Incidents() []*wire.Incident { return e.copyIncidents(e.answersFor) }
+
+func (e *Engine) copyIncidents(wanted func(*wire.Incident) bool) (copies []*wire.Incident) {
+	for _, incident := range e.state.Incidents {
+		if wanted(incident) {
+			copies = append(copies, proto.CloneOf(incident))
+		}
+	}
+	return copies
+}

@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A tenant's incidents move with it, in the last page of its records. Proof that comes
+// after that still comes to the cell that made the call. It is kept there as a stray,
+// and the shim that brought it is asked to take it on to the tenant's new cell.
+
+func soundIncidents(page *wire.Page) bool {
+	return !slices.ContainsFunc(page.Incidents, func(incident *wire.Incident) bool {
+		return tenantOf(incident) != page.Move.Tenant || !strings.HasPrefix(incident.Id, incident.Call+"/")
+	})
+}
+
+// adoptIncidents takes the owner's word over any copy that this cell has from before.
+func (e *Engine) adoptIncidents(incidents []*wire.Incident) {
+	for _, incident := range incidents {
+		incident.Stray = false
+		if i, known := e.findIncident(incident.Id); known {
+			e.state.Incidents[i] = incident
+		} else {
+			e.insertIncident(incident)
+		}
+	}
+}
+
+// handOverIncidents notes that the destination has them all, strays too.
+func (e *Engine) handOverIncidents(tenant string) {
+	for _, incident := range e.state.Incidents {
+		incident.Stray = incident.Stray && tenantOf(incident) != tenant
+	}
+}
+
+// Relays returns the strays that the shim brought, each with the cell to take it to.
+// One is returned while it is open, and while it can count against a new task.
+func (e *Engine) Relays(shim string) (relays []*wire.Relay) {
+	for _, incident := range e.state.Incidents {
+		matters := incident.Closed == nil || incident.AtMs > e.WindowStartMS(e.state.NowMs)
+		if !incident.Stray || incident.Shim != shim || !matters {
+			continue
+		}
+		if owner := e.Owner(tenantOf(incident)); owner != e.cell {
+			relays = append(relays, &wire.Relay{Cell: owner, Reply: &wire.Reply{Call: incident.Call, Body: incident.Truth}})
+		}
+	}
+	return relays
+}

@@ -1,0 +1,120 @@
+package engine
+
+import "iter"
+
+// A lane is a first-in, first-out queue of claims, in position order. A task
+// only ever waits for claims ahead of its own, so nothing can deadlock.
+type lane struct {
+	set         *laneSet
+	first, last *claim
+	claims      int
+	// unsure counts the calls that are in doubt or belong to a closed epoch.
+	// Nothing can be known to arrive after those, so they hold the whole lane.
+	unsure int
+}
+
+// A laneSet is the lanes of one name: those of calls, one for each system, or that of
+// a stored value, which is the first. It exists while any of them has a claim.
+type laneSet struct {
+	key    string
+	claims int
+	lanes  []lane
+}
+
+// A claim is a task's place in a lane. Its lane is nil once it has left.
+type claim struct {
+	lane          *lane
+	ahead, behind *claim
+	task          *Task
+	// call is nil in a stored value's lane, where tag is that of the plan's Claim.
+	call *call
+	tag  string
+	// awaited says that a task in a stored value's lane has had to wait for this one.
+	awaited bool
+}
+
+// laneOf names the lane of one of a task's calls. Total ordering is nothing more than
+// one lane for every system.
+func (e *Engine) laneOf(plan *Plan, call int) (name string, inLane bool) {
+	if e.state.Settings.GetTotal() {
+		return "total", true
+	}
+	return plan.Lanes[call], plan.Lanes[call] != ""
+}
+
+// callLanesKey is valid until the next use of the engine's scratch.
+func (e *Engine) callLanesKey(tenant, name string) []byte {
+	if e.state.Settings.GetTotal() {
+		return nil
+	}
+	e.scratch = append(append(append(append(e.scratch[:0], 'c'), tenant...), '/'), name...)
+	return e.scratch
+}
+
+// openLanes returns a set that the caller must join.
+func (e *Engine) openLanes(key []byte) *laneSet {
+	if set := e.lanes[string(key)]; set != nil {
+		return set
+	}
+	set := e.spareLanes.take()
+	if set == nil {
+		set = &laneSet{lanes: make([]lane, max(1, len(e.systems)))}
+		for i := range set.lanes {
+			set.lanes[i].set = set
+		}
+	}
+	set.key = string(key)
+	e.lanes[set.key] = set
+	return set
+}
+
+func (l *lane) all() iter.Seq[*claim] {
+	return func(yield func(*claim) bool) {
+		for c := l.first; c != nil && yield(c); c = c.behind {
+		}
+	}
+}
+
+func (l *lane) join(c *claim, task *Task, call *call) {
+	*c = claim{lane: l, ahead: l.last, task: task, call: call}
+	if l.last == nil {
+		l.first = c
+	} else {
+		l.last.behind = c
+	}
+	l.last = c
+	l.claims++
+	l.set.claims++
+}
+
+// leave takes the claim out of its lane, and wakes whoever may have waited for it.
+func (e *Engine) leave(c *claim) {
+	l := c.lane
+	if l == nil {
+		return
+	}
+	// A call waits only for the one just ahead, but a task in a stored value's lane
+	// may wait for any.
+	if c.call != nil && c.behind != nil {
+		e.wake(c.behind.task)
+	}
+	for next := c.behind; c.awaited && next != nil; next = next.behind {
+		e.wake(next.task)
+	}
+	if c.ahead == nil {
+		l.first = c.behind
+	} else {
+		c.ahead.behind = c.behind
+	}
+	if c.behind == nil {
+		l.last = c.ahead
+	} else {
+		c.behind.ahead = c.ahead
+	}
+	*c = claim{}
+	l.claims--
+	if l.set.claims--; l.set.claims == 0 {
+		delete(e.lanes, l.set.key)
+		e.spareLanes.keep(l.set)
+	}
+}

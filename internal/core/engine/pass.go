@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// The rules are a plain function, and a half-run function can't be saved. So a task
+// keeps only its replies and what it has read, and the rules are run again from the top
+// whenever something that they waited for has happened. Each such run is a pass.
+//
+// A step that must wait stops the pass. From then on no step has any effect, and what
+// the rules return is ignored. So rules that overlook a "not yet" can neither send a call
+// made from a missing reply, nor end a task whose call is still out.
+
+// A pass is what the engine notes during one run of the rules.
+type pass struct {
+	// waiting says that a step could not be finished, and fault that one was misused.
+	waiting bool
+	fault   string
+	// inStep is true while the engine's own code runs, so that a panic there is not
+	// taken for a fault in the rules.
+	inStep bool
+	// made has a bit for each call that the rules have made.
+	made  uint64
+	reads int
+	// changes are not stored until they are committed. The first so many came before
+	// the rules asked for that.
+	changes     []Change
+	commitAsked bool
+	committed   int
+	// notes has each member followed by a comma.
+	notes       []byte
+	noteLengths []int
+}
+
+// beginStep reports whether the pass is still going. If so, endStep must follow.
+func (t *Task) beginStep() bool {
+	p := &t.engine.pass
+	p.inStep = !t.Stopped()
+	return p.inStep
+}
+
+func (t *Task) endStep() { t.engine.pass.inStep = false }
+
+// Stopped reports whether this pass can get no further.
+func (t *Task) Stopped() bool { return t.engine.pass.waiting || t.engine.pass.fault != "" }
+
+// InStep reports whether the engine's own code was running when a panic began.
+func (t *Task) InStep() bool { return t.engine.pass.inStep }
+
+// Misused stops the pass because the rules have gone wrong, unless it has stopped already.
+// The reason becomes part of the record, so it must be the same on every replica.
+func (t *Task) Misused(why string) {
+	if !t.Stopped() {
+		t.engine.pass.fault = why
+	}
+}
+
+// Note puts a member, such as `"total":4`, in the JSON object that the record shows. It
+// replaces an earlier one of the same name, which must have no colon in it.
+func (t *Task) Note(member []byte) {
+	if t.Stopped() {
+		return
+	}
+	p, name := &t.engine.pass, member[:bytes.IndexByte(member, ':')+1]
+	for i, start := 0, 0; i < len(p.noteLengths); i++ {
+		end := start + p.noteLengths[i]
+		if bytes.HasPrefix(p.notes[start:], name) {
+			p.notes, p.noteLengths = slices.Delete(p.notes, start, end), slices.Delete(p.noteLengths, i, i+1)
+			break
+		}
+		start = end
+	}
+	p.notes, p.noteLengths = append(append(p.notes, member...), ','), append(p.noteLengths, len(member)+1)
+}
+
+// resume runs a task that was woken, unless it is too late.
+//
+// A tick fails every late task that can fail. This one could not then: its cell was
+// halted, or its call was out and has since been proven void. Another attempt might
+// act a day after its admission, on what the task read back then.
+func (t *Task) resume() {
+	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() && t.Result == "" {
+		t.decide(Outcome{Failed, "deadline"})
+		return
+	}
+	t.run()
+}
+
+func (t *Task) run() {
+	e := t.engine
+	switch {
+	case t.Result != "" || t.Fault != "":
+		return
+	case t.Stranded && t.canFail():
+		t.decide(strandedFailure)
+		return
+	case t.StaleReads && t.canFail():
+		t.Reads, t.StaleReads = t.Reads[:0], false
+	}
+	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
+	p := &e.pass
+	*p = pass{changes: p.changes[:0], notes: p.notes[:0], noteLengths: p.noteLengths[:0]}
+	outcome := t.program.Run(t)
+	t.awaitCalls()
+	if notes := bytes.TrimSuffix(p.notes, []byte(",")); !bytes.Equal(t.Notes, notes) {
+		t.Notes = append(t.Notes[:0], notes...)
+		e.table.digest.add("", t.Notes) // A client can see them before the task ends.
+	}
+
+	switch {
+	case p.fault != "":
+		t.takeFault(p.fault)
+	case !p.waiting:
+		if outcome.Result == Rejected {
+			p.changes = p.changes[:p.committed]
+		}
+		t.store(p.changes)
+		t.decide(outcome)
+	case t.hopeless != nil && t.canFail():
+		t.decide(t.hopeless.unavailable())
+	}
+}
+
+// awaitCalls keeps the task from ending before every call that it has made is answered.
+func (t *Task) awaitCalls() {
+	for i := 0; i < len(t.calls) && !t.Stopped(); i++ {
+		switch call := &t.calls[i]; {
+		case t.hasMade(i):
+			t.engine.pass.waiting = call.Stage != wire.Call_ANSWERED
+		case call.changesOutside():
+			t.Misused("the rules made the call " + call.spec.Name + ", and left it out when they were run again")
+		}
+	}
+}
+
+func (t *Task) hasMade(call int) bool { return t.engine.pass.made&(1<<call) != 0 }

@@ -1,0 +1,128 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// A system that hangs still accepts connections and calls, so only its silence gives
+// it away. Until it does, tasks that need it go on making calls that can't be taken
+// back: doses leave the cabinet with no entry in the register.
+//
+// So a system that is found to be away is put on probation. It then gets one call at
+// a time, and only one task, the probe, may pass its point of no return. A fresh reply
+// ends the probation. All of this is replicated state, so it does not matter which
+// shim holds the epoch, or what a shim forgets when it restarts.
+
+const (
+	// minQuietTicks is more than one because the first tick may come at once.
+	minQuietTicks = 2
+	// maxStaked bounds the tasks that pass their point of no return between two of a
+	// system's replies. It is what a cell admits in 25 ms at 20,000 tasks a second, so
+	// a healthy one meets it only with a backlog, and only until the next reply.
+	maxStaked = 512
+	// awayTicks is long enough for a shim to open a new epoch once its cell is back.
+	awayTicks = 30
+)
+
+// watch looks, at each tick, for the signs that a system is away.
+func (e *Engine) watch(s *system) {
+	h := s.Health
+	if h.Unheard == 0 {
+		h.Staked = 0 // It owes no reply, so none may be waited for.
+	}
+	// One call may take CallTicks. Ten in a row that each take a tenth of that, with
+	// no reply to any other call meanwhile, are as sure a sign.
+	quiet := e.state.Ticks - h.UnheardTick
+	silent := quiet >= minQuietTicks && h.Unheard*quiet >= uint64(e.state.Settings.GetCallTicks())
+	closed := s.Number > 0 && !s.Open && e.state.Ticks >= h.LostTick+minQuietTicks
+	if silent || closed {
+		e.putOnProbation(s)
+	}
+}
+
+func (e *Engine) putOnProbation(s *system) {
+	e.noteLoss(s)
+	s.Health.Probation = true
+}
+
+// noteLoss comes just before a system is closed or put on probation.
+func (e *Engine) noteLoss(s *system) {
+	if s.Open && !s.Health.Probation {
+		s.Health.LostTick = e.state.Ticks
+	}
+}
+
+// expectReply notes that a call is being sent.
+func (e *Engine) expectReply(s *system) {
+	if s.Health.Unheard++; s.Health.Unheard == 1 {
+		s.Health.UnheardTick = e.state.Ticks
+	}
+}
+
+// hear takes a reply to the call as a sign that its system is at work.
+//
+// A reply from before the probation may turn up during it, from the journal of a shim
+// that has restarted or from one that was paused. So it counts only if it came through
+// the open epoch, or if its call was made on probation.
+func (e *Engine) hear(call *call) {
+	s, b := call.system, call.Binding
+	fresh := b.OnProbation || s.Open && (b.Owner == s.Owner || b.SettleEpoch == s.Number)
+	if h := s.Health; fresh || !h.Probation {
+		h.Probation, h.Probe, h.Unheard, h.Staked = false, 0, 0, 0
+	}
+}
+
+func (s *system) takesCalls() bool { return s.Open && !(s.Health.Probation && s.probing > 0) }
+
+// probeIsOut reports whether a task has passed its point of no return on probation,
+// and still lacks the system's reply. Its call's going into doubt changes nothing.
+func (e *Engine) probeIsOut(s *system) bool {
+	if s.Health.Probe == 0 {
+		return false
+	}
+	probe := e.tasks.get(s.Health.Probe)
+	if probe == nil || probe.canFail() {
+		return false
+	}
+	for i := range probe.calls {
+		if call := &probe.calls[i]; call.system == s && call.unfinished() {
+			return true
+		}
+	}
+	return false
+}
+
+// mayStake reports whether one more task that needs the system may pass its point of
+// no return.
+func (e *Engine) mayStake(s *system) bool {
+	if s.Health.Probation {
+		return !e.probeIsOut(s)
+	}
+	return s.Health.Staked < maxStaked
+}
+
+// stake notes that the task passes its point of no return by making the call.
+func (t *Task) stake(by *call) {
+	for i := range t.calls {
+		call := &t.calls[i]
+		if call != by && call.Stage != wire.Call_NEEDED {
+			continue
+		}
+		h := call.system.Health
+		h.Staked++
+		// A cabinet that can't settle is the exception. While it is away it releases
+		// nothing, and a new call is the only way to learn that it is back, so to wait
+		// for a probe that it has lost would stop every hospital until a person came.
+		if h.Probation && (call != by || call.system.Settle) {
+			h.Probe = t.Position
+		}
+	}
+}
+
+// outOfReach is false on probation while nothing has been asked of the system: it may
+// well be back.
+func (e *Engine) outOfReach(s *system) bool { return !s.takesCalls() || e.probeIsOut(s) }
+
+// away reports whether the system has been out of reach for a while. A moment of it
+// may be only the cell's own outage, which closes every epoch.
+func (e *Engine) away(s *system) bool {
+	return e.outOfReach(s) && e.state.Ticks >= s.Health.LostTick+awayTicks
+}

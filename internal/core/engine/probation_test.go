@@ -1,0 +1,135 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// controlled places an order that needs the register, for a patient and a bin of its own.
+func controlled(c *et.Cell, ids ...string) {
+	for _, id := range ids {
+		c.Place(c.Order(id, id, id), et.Controlled)
+	}
+}
+
+// registerHung returns a cell whose register left the call of "lost" unanswered, and
+// is on a new connection. The dose of "probe" is out, and two more orders wait.
+func registerHung(t *testing.T, abilities et.Abilities) *et.Cell {
+	c := et.New(t)
+	c.Open("register", abilities)
+	release := func(id string) {
+		c.WantSent("cabinet", id)
+		c.Reply("cabinet", id, et.Released)
+		c.Reply("billing", id, et.Done)
+	}
+	controlled(c, "lost")
+	release("lost")
+	c.TimeOut()
+	c.Open("register", abilities)
+	controlled(c, "probe", "second", "third")
+	release("probe")
+	return c
+}
+
+func TestOneDoseProbesAHungSystemThroughDoubtsAndNewEpochs(t *testing.T) {
+	c := registerHung(t, et.Ordered)
+	for range 3 {
+		c.TimeOut()
+		c.Open("register", et.Ordered)
+		c.WantSent("cabinet")
+	}
+	c.Want("probe", "in_doubt")
+	c.Dispense(c.Order("needs-no-register", "ann", "saline"))
+
+	c.Reply("register", "probe", et.Done)
+	c.WantSent("cabinet", "second", "third")
+}
+
+func TestAReplyFromBeforeTheProbationDoesNotEndIt(t *testing.T) {
+	c := registerHung(t, et.Ordered)
+	c.Reply("register", "lost", et.Done) // It was in the journal of a shim.
+	c.Want("lost", "dispensed")
+	c.WantSent("cabinet")
+}
+
+func TestASystemThatVoidsTheProbeMustStillAnswerIt(t *testing.T) {
+	c := registerHung(t, et.Ordered|et.Settle)
+	c.TimeOut()
+	c.Reply("register", "probe", et.Void)
+	c.WantSent("cabinet")
+	c.ReplyTo(c.Call("register", "probe", 2), et.Done)
+	c.WantSent("cabinet", "second", "third")
+}
+
+func TestAPersonWhoResolvesTheProbeLetsOneMoreDoseOut(t *testing.T) {
+	c := registerHung(t, et.Ordered)
+	c.TimeOut()
+	resolveAs(t, c, c.Call("register", "probe", 1), et.Done)
+	c.WantSent("cabinet", "second")
+	c.Reply("cabinet", "second", et.Empty) // It released nothing, so it probes nothing.
+	c.WantSent("cabinet", "third")
+}
+
+func TestABacklogIsNotReleasedToASystemThatHasOnlyReconnected(t *testing.T) {
+	c := et.New(t)
+	c.Close("billing")
+	controlled(c, "probe", "second", "third")
+	c.Open("billing", et.Ordered)
+	c.WantSent("cabinet", "probe")
+}
+
+func TestACabinetThatCannotSettleIsProbedAgainOnceItsProbeIsInDoubt(t *testing.T) {
+	c := et.New(t)
+	c.Close("cabinet")
+	c.Open("cabinet", et.Neither)
+	controlled(c, "probe", "second", "third")
+	c.WantSent("cabinet", "probe")
+	c.TimeOut()
+	c.WantSent("cabinet", "second")
+}
+
+func TestManyUnansweredCallsShowSoonerThanOneThatASystemIsAway(t *testing.T) {
+	for calls, ticks := range map[int]int{1: 30, 3: 10, 15: 2, 40: 2} {
+		c := et.New(t, func(s *wire.Settings) { s.CallTicks = 30 })
+		for i := range calls {
+			c.Offer(c.Order(fmt.Sprint("o", i), fmt.Sprint("p", i), "aspirin"))
+		}
+		for tick := 1; tick <= ticks; tick++ {
+			if c.Tick(100 * time.Millisecond); c.Epoch("formulary").Health.Probation != (tick == ticks) {
+				t.Fatalf("%d calls should take %d ticks, and this is tick %d", calls, ticks, tick)
+			}
+		}
+	}
+}
+
+func TestABacklogGoesOutOnlyAsFastAsItsSystemsAnswer(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.MaxInFlight = 8000 })
+	var listings []*wire.Command
+	for i := range 600 {
+		id := fmt.Sprint("o", i)
+		admit, _ := c.Order(id, id, id).Admit()
+		call := fmt.Sprintf("a:%d:%s:%s:formulary:1", i+1, et.Hospital, id)
+		c.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+		listings = append(listings, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(et.Priced)}}})
+	}
+	apply := func(wantReleased int, commands ...*wire.Command) {
+		t.Helper()
+		for _, command := range commands {
+			c.Apply(command)
+		}
+		if c.End(); len(c.Epoch("cabinet").Stream) != wantReleased {
+			t.Fatalf("%d doses are released, not %d", len(c.Epoch("cabinet").Stream), wantReleased)
+		}
+	}
+	reply := func(system, body string) *wire.Command {
+		return &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: c.Call(system, "o0", 1), Body: []byte(body)}}}
+	}
+	apply(0)
+	apply(512, listings...)
+	apply(512, reply("cabinet", et.Released))
+	apply(600, reply("billing", et.Done))
+}

@@ -1,0 +1,215 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A person who resolves a call can be wrong, and so can a system that calls one void.
+// The truth may then turn up later: in a reply that was stuck in a connection or in a
+// shim's journal, or in the system's action log. This file holds it against what the
+// cell believed. Where they differ, there has been an incident.
+
+// An attempt is one that a task made, whether or not the task has ended.
+type attempt struct {
+	id      string
+	number  uint32
+	task    *wire.Task
+	program Program
+	spec    *declaredCall
+}
+
+// A witness brings proof. It is either a shim or a person.
+type witness struct{ shim, person string }
+
+// attemptNumber returns 0 for an id that has none.
+func attemptNumber(id string) uint32 {
+	number, _ := strconv.ParseUint(id[strings.LastIndexByte(id, ':')+1:], 10, 32)
+	return uint32(number)
+}
+
+// findAttempt also finds the attempts that a tenant made in another cell.
+func (e *Engine) findAttempt(id string) (found attempt, made bool) {
+	tenant, name, _ := ParseCall(id)
+	index, known := FindCall(e.rules, CallName(id))
+	if attemptNumber(id) == 0 || !known {
+		return attempt{}, false
+	}
+	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
+	if task := e.byName[indexKey(tenant, name)]; task != nil {
+		a.task, a.program = &task.Task, task.program
+	} else if record := e.storedRecord(indexKey(tenant, name)); record != nil {
+		a.task, a.program = e.decodeRecord(record)
+	}
+	if a.program == nil || AttemptID(a.task, a.spec.Name, a.number) != id {
+		return attempt{}, false
+	}
+	call := a.call()
+	return a, a.number <= call.Voids || a.number == call.Voids+1 && LatestIsMade(call)
+}
+
+// LatestIsMade reports whether the call has had an attempt after those that were voided.
+func LatestIsMade(call *wire.Call) bool {
+	return call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED && call.Taken == 0
+}
+
+func (a attempt) call() *wire.Call { return a.task.Calls[a.spec.index] }
+
+// settled returns nil unless the attempt ended on somebody's word.
+func (a attempt) settled() *wire.Settled {
+	for _, settled := range a.task.GetSettled() {
+		if settled.Call == a.id {
+			return settled
+		}
+	}
+	return nil
+}
+
+// believed returns the reply that the cell holds for the attempt, which is empty if
+// that is void. It holds none while the attempt is out.
+func (a attempt) believed() (reply []byte, held bool) {
+	if settled := a.settled(); settled != nil {
+		return settled.Reply, true
+	}
+	if a.number <= a.call().Voids {
+		return nil, true
+	}
+	return a.call().Reply, a.call().Stage == wire.Call_ANSWERED
+}
+
+// contradiction returns the kind of incident that the truth proves, or "".
+func (a attempt) contradiction(truth []byte) string {
+	believed, held := a.believed()
+	switch {
+	case !held, len(believed) == 0 && len(truth) == 0:
+	case len(believed) > 0 && len(truth) > 0:
+		if !a.program.Agree(a.spec.index, believed, truth) {
+			return DifferentReply
+		}
+	case a.spec.Harmless: // Whether such a call was performed matters to nobody.
+	case len(truth) == 0:
+		return PerformedButVoid
+	default:
+		return VoidedButPerformed
+	}
+	return ""
+}
+
+func (a attempt) incident(kind string, truth []byte, from witness) *wire.Incident {
+	believed, _ := a.believed()
+	incident := &wire.Incident{
+		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
+		Believed: bytes.Clone(believed), Truth: bytes.Clone(truth), Shim: strings.Clone(from.shim), Reporter: from.person,
+		Taken: kind == VoidedButPerformed && a.call().Taken == a.number,
+	}
+	if string(truth) == unreadable {
+		incident.Id += "/unreadable" // The same proof may yet come in a form that can be read.
+	}
+	for _, r := range a.task.Resolutions {
+		if r.Reply.GetCall() == a.id {
+			incident.Resolved = &wire.Signature{By: r.By, Why: r.Why, AtMs: r.AtMs}
+		}
+	}
+	return incident
+}
+
+// weigh raises an incident if the truth contradicts what was believed of the attempt.
+func (e *Engine) weigh(a attempt, truth []byte, from witness) {
+	kind := a.contradiction(truth)
+	if kind == "" {
+		return
+	}
+	e.raise(a.incident(kind, truth, from))
+	if task := e.byName[indexKey(a.task.Tenant, a.task.Id)]; task != nil {
+		task.calls[a.spec.index].takeProof()
+	}
+}
+
+// takeProof keeps a call from being made again once an earlier attempt is known to
+// have been performed. That attempt's reply becomes the call's.
+//
+// Say attempt 1 was wrongly voided. If its reply comes before attempt 2 is bound, there
+// is no attempt 2. If it comes while attempt 2 is out, that can't be recalled, but should
+// it turn out void there is no attempt 3.
+func (c *call) takeProof() {
+	e, task := c.task.engine, c.task
+	if c.Stage != wire.Call_NEEDED || len(e.state.Incidents) == 0 {
+		return
+	}
+	id := c.attemptID()
+	performed := false
+	for _, incident := range e.incidentsUnder(id[:strings.LastIndexByte(id, ':')+1]) {
+		if incident.Kind != VoidedButPerformed {
+			continue
+		}
+		if performed = true; task.program.Understands(c.spec.index, incident.Truth) {
+			incident.Taken, c.Taken = true, attemptNumber(incident.Call)
+			e.amend(incident) // The task's own record will show it now.
+			c.answer(incident.Truth)
+			return
+		}
+	}
+	if performed {
+		// There is no reply to go by, so a person must say how the call ended.
+		c.doubtUnsent()
+		c.Binding.Stopped = true
+	}
+}
+
+// takeEvidence weighs what a person found in an action log.
+func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
+	tenant, _, _ := ParseCall(evidence.Call)
+	if refusal := e.Serves(tenant); refusal != Accepted {
+		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
+	}
+	if e.OpenIncidents() >= maxOpenIncidents/2 {
+		// The log will keep, and the rest of the room is for replies, which will not.
+		return Receipt{Refusal: Declined, Why: "too many incidents are open: close some, and then bring this evidence again"}
+	}
+	a, made := e.findAttempt(evidence.Call)
+	incidents := len(e.state.Incidents)
+	switch {
+	case len(evidence.Replies) == 0 && !evidence.Void, len(evidence.Replies) > MaxEvidenceReplies,
+		slices.ContainsFunc(evidence.Replies, func(reply []byte) bool { return len(reply) == 0 }):
+		return Receipt{Refusal: Malformed}
+	case !made:
+	case len(evidence.Replies) == 0:
+		e.weigh(a, nil, witness{person: evidence.By})
+	default:
+		e.weighPerformances(a, evidence)
+	}
+	if len(e.state.Incidents) > incidents {
+		e.fileChange("evidence", evidence.By, a.task.Tenant, a.task.Id, a.task.Request)
+	}
+	return Receipt{}
+}
+
+// MaxEvidenceReplies bounds the performances of one attempt that are told apart.
+const MaxEvidenceReplies = 16
+
+// weighPerformances holds one performance against what was believed: the one that the
+// cell has the reply of, or else the first. Any other is a repeat.
+func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
+	from := witness{person: evidence.By}
+	believed, _ := a.believed()
+	own := max(0, slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) }))
+	e.weigh(a, evidence.Replies[own], from)
+	if a.spec.Harmless {
+		return
+	}
+	if evidence.Void {
+		// Even if the cell never heard the void, and so has the right reply, the system broke its word.
+		broken := a.incident(VoidedButPerformed, evidence.Replies[own], from)
+		broken.Believed, broken.Taken = nil, true
+		e.raise(broken)
+	}
+	for i, reply := range slices.Delete(slices.Clone(evidence.Replies), own, own+1) {
+		repeat := a.incident(PerformedTwice, reply, from)
+		repeat.Id += "/" + strconv.Itoa(i+1)
+		e.raise(repeat)
+	}
+}

@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"iter"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Nothing in this file changes the engine, so a replica may ask on its own.
+
+// Cell returns the cell's name.
+func (e *Engine) Cell() string { return e.cell }
+
+// Settings returns nil until an entry has brought some.
+func (e *Engine) Settings() *wire.Settings { return e.state.Settings }
+
+// NowMS is the cell's time, in Unix milliseconds.
+func (e *Engine) NowMS() int64 { return e.state.NowMs }
+
+// Ticks counts the ticks so far.
+func (e *Engine) Ticks() uint64 { return e.state.Ticks }
+
+// LastPosition is the position of the newest task.
+func (e *Engine) LastPosition() uint64 { return e.state.LastPosition }
+
+// Systems names the outside systems.
+func (e *Engine) Systems() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, system := range e.systems {
+			if !yield(system.Name) {
+				return
+			}
+		}
+	}
+}
+
+// Epoch returns the system's latest epoch, or nil for an unknown system.
+func (e *Engine) Epoch(system string) *wire.Epoch {
+	if s := e.system(system); s != nil {
+		return s.Epoch
+	}
+	return nil
+}
+
+// StampUS is the leader's clock at the latest entry.
+func (e *Engine) StampUS() int64 { return e.stampUS }
+
+// Tasks returns those in flight, each an encoded wire.Task.
+func (e *Engine) Tasks() (tasks [][]byte) {
+	for task := range e.tasks.all() {
+		tasks = append(tasks, wire.Marshal(&task.Task))
+	}
+	return tasks
+}
+
+// InFlight counts the tasks that have not ended.
+func (e *Engine) InFlight() int { return e.tasks.count }
+
+// Record returns the task as an encoded wire.Task, ended or not, or nil.
+func (e *Engine) Record(tenant, id string) []byte {
+	if record := e.RunningRecord(tenant, id); record != nil {
+		return record
+	}
+	return e.storedRecord(indexKey(tenant, id))
+}
+
+// RunningRecord is Record for a task that has not ended. It never reads the disk.
+func (e *Engine) RunningRecord(tenant, id string) []byte {
+	if task := e.byName[indexKey(tenant, id)]; task != nil {
+		return wire.Marshal(&task.Task)
+	}
+	return nil
+}
+
+// FullFor reports whether the task is new, and its tenant has no share left.
+func (e *Engine) FullFor(tenant, id string) bool {
+	if e.state.Settings == nil || e.share.Room(tenant, int(e.state.Settings.MaxInFlight)) {
+		return false
+	}
+	return e.Serves(tenant) == Accepted && e.byName[indexKey(tenant, id)] == nil && e.storedRecord(indexKey(tenant, id)) == nil
+}
+
+// Doubt is a call in doubt.
+type Doubt struct {
+	Call, System string
+	// Record is its task, an encoded wire.Task.
+	Record []byte
+	// Behind has the ids of its tenant's tasks that wait behind it in its lane. In
+	// total ordering other tenants' wait there too, and are none of its business.
+	Behind []string
+	// Stranded says that a forgotten history may have made the call, under this id or a later attempt's.
+	Stranded bool
+}
+
+// maxBehind keeps a long lane from making the list of doubts quadratic.
+const maxBehind = 20
+
+// Doubts lists the calls in doubt, in position order.
+func (e *Engine) Doubts() []Doubt {
+	var doubts []Doubt
+	for _, task := range e.tasksInDoubt() {
+		for i := range task.calls {
+			call := &task.calls[i]
+			if !call.inDoubt() {
+				continue
+			}
+			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Record: wire.Marshal(&task.Task), Stranded: call.Stranded}
+			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
+				if c.task.Tenant == task.Tenant {
+					doubt.Behind = append(doubt.Behind, c.task.Id)
+				}
+			}
+			doubts = append(doubts, doubt)
+		}
+	}
+	return doubts
+}
+
+// InDoubt counts the tasks that have a call in doubt.
+func (e *Engine) InDoubt() int { return len(e.tasksInDoubt()) }
+
+func (e *Engine) tasksInDoubt() (tasks []*Task) {
+	calls := 0
+	for _, system := range e.systems {
+		calls += system.inDoubt
+	}
+	for task := range e.tasks.all() {
+		if len(tasks) == calls {
+			break
+		}
+		if task.inDoubt() {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}

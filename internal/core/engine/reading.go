@@ -1,0 +1,39 @@
+package engine
+
+// A Reading is a stored value as one reader should see it. It shares nothing that the
+// engine will change, so a long history can be decoded without holding up any task.
+type Reading struct {
+	stored  []byte
+	history bool
+	// A history's entries count if a task up to position added them, and was admitted
+	// after sinceMS. They count from that admission and not from the date in the request,
+	// which is only the sender's word and may be a whole window before the task ran.
+	position uint64
+	sinceMS  int64
+}
+
+func (e *Engine) reading(tenant string, claim Claim, position uint64, atMS int64) Reading {
+	return Reading{e.stored(tenant, claim), claim.History, position, e.WindowStartMS(atMS)}
+}
+
+// Value returns the value, or the recent entries of a history. It is empty if there is none.
+func (r Reading) Value() ([]byte, error) { return r.with(nil) }
+
+func (r Reading) with(tags []string) ([]byte, error) {
+	if !r.history {
+		return r.stored, nil
+	}
+	return appendWanted(nil, r.stored, func(entry Entry) bool {
+		return entry.position <= r.position && entry.AdmittedMS > r.sinceMS && hasTag(tags, entry.Tag)
+	})
+}
+
+// Read is a client's read. It is not ready while a task up to the position may still
+// change the value. To answer without that task would break real time: a later one may
+// already have been acknowledged on the strength of it.
+func (e *Engine) Read(tenant string, claim Claim, position uint64) (reading Reading, ready bool) {
+	if set := e.lanes[string(e.stateKey(tenant, claim))]; set != nil && set.lanes[0].first.task.Position <= position {
+		return Reading{}, false
+	}
+	return e.reading(tenant, claim, position, e.state.NowMs), true
+}

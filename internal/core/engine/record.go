@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// expiriesPerTick is for a quiet cell. A busy one also expires a record for each
+// that it adds, which spreads the work evenly.
+const expiriesPerTick = 64
+
+// RecordPrefix begins the Disk's key of every record, and no other.
+const RecordPrefix = 'r'
+
+// Records are stored by slot, and found through a small index by name. That way
+// the bulk of the data is written in key order, which costs the disk least.
+func slotKey(slot uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{RecordPrefix}, slot))
+}
+
+func indexKey(tenant, id string) string { return "i" + tenant + "/" + id }
+
+// end turns a decided task into a record.
+func (e *Engine) end(task *Task) {
+	task.EndedMs = e.state.NowMs
+	record := e.file(task.key, task.mark, &task.Task)
+	e.tasks.remove(task)
+	delete(e.byName, task.key)
+	e.share.Release(task.Tenant)
+	e.ended = append(e.ended, Ended{task.Position, record})
+	e.endedTasks = append(e.endedTasks, task)
+}
+
+// file puts a record in the next slot and under its index key, and returns it encoded.
+func (e *Engine) file(key string, mark mark, record *wire.Task) []byte {
+	encoded := wire.Marshal(record)
+	e.state.LastSlot++
+	slot := slotKey(e.state.LastSlot)
+	e.table.set(slot, encoded)
+	e.table.set(key, []byte(slot))
+	e.state.Trail.RecordMarks = recordMarks.add(e.table, e.state.Trail.RecordMarks, e.state.LastSlot, mark)
+	return encoded
+}
+
+func (e *Engine) storedRecord(key string) []byte {
+	slot := e.table.get(key)
+	if slot == nil {
+		return nil
+	}
+	return e.table.get(string(slot))
+}
+
+// decodeRecord returns a nil program, and sets Err, if the record is damaged.
+func (e *Engine) decodeRecord(encoded []byte) (*wire.Task, Program) {
+	record := &wire.Task{}
+	err := record.UnmarshalVT(encoded)
+	var program Program
+	if err == nil {
+		program, err = e.rules.Start(record.Request)
+	}
+	if err != nil {
+		e.table.fail(fmt.Errorf("decoding a record: %w", err))
+		return record, nil
+	}
+	return record, program
+}
+
+// expiredMS is the latest that a record can have ended and be past its retention.
+func (e *Engine) expiredMS() int64 { return e.before(e.state.NowMs, e.state.Settings.GetRetentionMs()) }
+
+// dateMS is the date of a program's request, rounded up.
+func dateMS(program Program) int64 { return (program.Plan().DatedNS + nsPerMS - 1) / nsPerMS }
+
+// expire forgets up to limit records that are past their retention.
+func (e *Engine) expire(limit int) {
+	state := e.state
+	for ; limit > 0 && state.ExpiredSlot < state.LastSlot; limit-- {
+		slot := slotKey(state.ExpiredSlot + 1)
+		if e.oldest.program == nil {
+			if e.oldest.record, e.oldest.program = e.decodeRecord(e.table.get(slot)); e.oldest.program == nil {
+				return
+			}
+		}
+		record := e.oldest.record
+		if record.EndedMs > e.expiredMS() {
+			return
+		}
+		e.pruneHistories(record.Tenant, e.oldest.program.Plan())
+		if !record.Superseded {
+			e.table.set(indexKey(record.Tenant, record.Id), nil)
+		}
+		e.table.set(slot, nil)
+		state.ExpiredSlot++
+		recordMarks.expired(e.table, state.ExpiredSlot)
+		state.ForgottenMs = max(state.ForgottenMs, dateMS(e.oldest.program))
+		e.oldest.program = nil
+	}
+}

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// maxSettledVoids is how many times a shim is believed when it says that settle found
+// one call void. An honest void takes a crash or a broken connection in the moment
+// between the attempt's votes and its arrival, so it is rarely repeated.
+const maxSettledVoids = 4
+
+// reply takes a shim's report of what a system said.
+func (e *Engine) reply(reply *wire.Reply) Refusal {
+	call := e.boundCall(reply.Call)
+	if call == nil {
+		return e.lateReply(reply)
+	}
+	switch void := len(reply.Body) == 0; {
+	case !entitled(reply.Shim, void, call.Binding):
+		return Unentitled
+	case void && call.Stranded:
+		// That is true of this attempt, but a lost history may have made the next.
+	case void && call.Binding.Performed:
+		// The system contradicts itself, and a second attempt could be a second dose.
+		call.takeBadReply(&wire.BadReply{})
+	case void && call.Stranded: // A forgotten history may have gone on to the next attempt.
+	case void:
+		// This ends no probation: a system may settle calls and yet perform none.
+		e.settleAsVoid(call, reply.Shim)
+	case call.task.program.Understands(call.spec.index, reply.Body):
+		call.system.Health.BadInARow = 0
+		e.hear(call)
+		e.conclude(call, reply.Body)
+	default:
+		call.takeBadReply(&wire.BadReply{Performed: true})
+	}
+	return Accepted
+}
+
+// heardBy is an attempt's Binding or, once it is over, its Settled.
+type heardBy interface {
+	GetShim() string
+	GetSettlers() []string
+}
+
+// entitled reports whether a shim can know what it says. The shim that the
+// attempt was bound to can have heard a reply, in any of its incarnations. Only one that was
+// asked to settle the attempt can have heard that it is void.
+func entitled(shim string, void bool, attempt heardBy) bool {
+	return !void && shim == attempt.GetShim() || slices.Contains(attempt.GetSettlers(), shim)
+}
+
+// settleAsVoid believes a shim, but not for ever. Each void leads to another attempt,
+// so a shim that lies could have one call performed again and again. Past the limit
+// the call stays in doubt, until its reply comes or a person resolves it.
+func (e *Engine) settleAsVoid(call *call, shim string) {
+	if call.SettledVoids < maxSettledVoids {
+		call.SettledVoids++
+		e.settle(call, nil)
+		return
+	}
+	call.Binding.Stopped = true
+	if stopped, made := e.findAttempt(call.attemptID()); made {
+		e.raise(stopped.incident(RepeatedVoids, nil, witness{shim: shim}))
+	}
+}
+
+// lateReply takes a reply to an attempt that is over. Nearly all are copies.
+func (e *Engine) lateReply(reply *wire.Reply) Refusal {
+	attempt, made := e.findAttempt(reply.Call)
+	if !made {
+		return Accepted
+	}
+	if settled := attempt.settled(); settled != nil {
+		if !entitled(reply.Shim, len(reply.Body) == 0, settled) {
+			return Unentitled
+		}
+	} else if !e.secondReply(attempt, reply) {
+		return Accepted
+	}
+	e.weigh(attempt, e.readable(attempt, reply.Body), witness{shim: reply.Shim})
+	return Accepted
+}
+
+// readable lets a malformed reply show that the attempt was performed, and nothing more.
+func (e *Engine) readable(a attempt, body []byte) []byte {
+	// The task's own program may keep what it reads.
+	if fresh, err := e.rules.Start(a.task.Request); len(body) > 0 && (err != nil || !fresh.Understands(a.spec.system.index, body)) {
+		return []byte(unreadable)
+	}
+	return body
+}
+
+// secondReply reports whether the shim that answered an attempt now gives other bytes.
+// One of the two may be from a thief who has its key. Only the latest epoch's shim is
+// still known by name.
+func (e *Engine) secondReply(a attempt, reply *wire.Reply) bool {
+	call := a.call()
+	sameShim := a.task.Cell == e.cell && call.Epoch == a.spec.system.Number && reply.Shim == a.spec.system.Shim
+	return sameShim && a.number > call.Voids && len(reply.Body) > 0 && !bytes.Equal(reply.Body, call.Reply)
+}

@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cell that has just started may be on old or blank disks, and can't know it. Until
+// its witnesses have spoken, even a 404 might be wrong, and an order might be failed
+// that was dispensed. So it halts for a roll call.
+
+// CallingRoll is the reason of the halt. It ends by itself.
+const CallingRoll = "roll_call"
+
+// rollCallTicks is how long a silent witness is waited for. Its silence proves nothing,
+// but a cell must be able to start with a shim down. A shim that runs redials five
+// times a second.
+const rollCallTicks = 30
+
+// callRoll begins a roll call if there are witnesses to wait for, and ends one whose time is up.
+func (e *Engine) callRoll(id uint64, witnesses []string) {
+	if len(witnesses) > 0 {
+		e.state.RollCall = &wire.RollCall{Id: id, Absent: witnesses, UntilTick: e.state.Ticks + rollCallTicks}
+	}
+	e.tendRollCall()
+}
+
+// markPresent ignores a testimony that was made before the roll call. Its witness may
+// have seen more since, in the very history that is lost.
+func (e *Engine) markPresent(testimony *wire.Testimony) {
+	if call := e.state.RollCall; call != nil && call.Id == testimony.RollCall {
+		call.Absent = slices.DeleteFunc(call.Absent, func(name string) bool { return name == testimony.Witness })
+		e.tendRollCall()
+	}
+}
+
+func (e *Engine) tendRollCall() {
+	if call := e.state.RollCall; call != nil && (len(call.Absent) == 0 || e.state.Ticks >= call.UntilTick) {
+		e.state.RollCall = nil
+	}
+	e.setHalt(CallingRoll, e.state.RollCall != nil)
+}
+
+// InRollCall reports whether the cell is waiting for any witness.
+func (e *Engine) InRollCall() bool { return e.state.RollCall != nil }
+
+// Summons returns the id of the roll call that waits for the witness, or zero.
+func (e *Engine) Summons(witness string) uint64 {
+	if call := e.state.RollCall; call != nil && slices.Contains(call.Absent, witness) {
+		return call.Id
+	}
+	return 0
+}

@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+)
+
+// Rules say what tasks mean. Like the engine, they must be deterministic. Package once
+// makes them from an application's typed declarations.
+type Rules interface {
+	// Calls lists every call that a task may make. Elsewhere a call is its index here.
+	Calls() []CallSpec
+	// CheckReply says why a reply to the call could not be acted on, in words that may
+	// be logged. It returns nil for a good reply.
+	CheckReply(call int, reply []byte) error
+	// Start decodes a request, which never changes, so the program may point into it.
+	Start(request []byte) (Program, error)
+}
+
+// MaxCalls bounds Rules.Calls.
+const MaxCalls = 64
+
+// CallSpec describes one of the calls that a task may make, at most once each.
+type CallSpec struct {
+	// Name is the outside system's. Where there are several calls to one system, a dot
+	// and the call's purpose follow, as in "ledger.debit".
+	Name string
+	// Harmless means that the call changes nothing that matters, so a task may
+	// still fail after making it.
+	Harmless bool
+}
+
+// SystemOf returns the outside system in a call's name.
+func SystemOf(callName string) string {
+	system, _, _ := strings.Cut(callName, ".")
+	return system
+}
+
+// FindCall returns the index of the named call.
+func FindCall(rules Rules, name string) (index int, known bool) {
+	index = slices.IndexFunc(rules.Calls(), func(spec CallSpec) bool { return spec.Name == name })
+	return index, index >= 0
+}
+
+// Systems names the outside systems that the rules call, each once.
+func Systems(rules Rules) (names []string) {
+	for _, spec := range rules.Calls() {
+		if name := SystemOf(spec.Name); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Program is the rules at work on one request.
+type Program interface {
+	// Date returns the request with the cell's time as its date, or nil if it needs
+	// none. The dated request is the one that is admitted.
+	Date(nowMS int64) (request []byte)
+	Plan() *Plan
+	// Same reports whether another request under the same id is a resend.
+	Same(other Program) bool
+	// Understands reports whether a reply can be acted on. One that can't puts
+	// its call in doubt. The program must not keep the bytes.
+	Understands(call int, reply []byte) bool
+	// Run takes the task from the top as far as it can go: see pass.go. What it
+	// returns counts only if no step has had to wait.
+	Run(task *Task) Outcome
+	// Agree reports whether the true reply bears out the one that was believed.
+	Agree(call int, believed, truth []byte) bool
+	// Amend returns what the task's histories lack, given that the call was performed
+	// with the true reply, and the task went by the believed one. That is empty if the
+	// task never knew of this performance.
+	Amend(call int, believed, truth []byte) []Change
+}
+
+// Plan declares, at admission, all that a task may have to wait for.
+type Plan struct {
+	// DatedNS is when the request says that it was made, unless it is Undated.
+	DatedNS int64
+	Undated bool
+	// Validity is when the request may be admitted.
+	Validity Validity
+	// Subject is whom or what the task is about. The trail is searched by it.
+	Subject string
+	// Claims are the stored values that the task may read or change.
+	Claims []Claim
+	// Lanes has one for each call. Calls to one system with the same lane keep position
+	// order. A call whose lane is "" commutes with all others.
+	Lanes []string
+}
+
+// Claim names one stored value of a tenant.
+type Claim struct {
+	State, Key string
+	// History says that the value is a list of recent entries: see history.go. The task
+	// may then add only entries with that Tag.
+	History bool
+	Tag     string
+}
+
+// Change replaces the value of one of a task's claims, or adds an entry to a history.
+type Change struct {
+	Claim int
+	// Value is empty to delete a value.
+	Value []byte
+}
+
+// Outcome is how a task ends.
+type Outcome struct{ Result, Reason string }
+
+// The results that the engine knows. Any other is a success.
+const (
+	// Failed is the result of a task that the engine gave up on. It never has made,
+	// and never will make, any call but a harmless one.
+	Failed = "failed"
+	// Rejected is the result of a task that the rules turned down. Of its changes to
+	// the stored state, only those that it had committed are kept.
+	Rejected = "rejected"
+)
+
+// pending is the Outcome of a task that has not ended.
+var pending Outcome

@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Restore returns the engine that Save described, over the disk that holds all
+// the writes up to that Save. With nothing saved it returns a new cell's.
+func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
+	e := &Engine{
+		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{Trail: &wire.TrailState{}, Lineage: &wire.Lineage{}},
+		tasks: byPosition{pages: map[uint64]*positionPage{}}, byName: map[string]*Task{}, lanes: map[string]*laneSet{},
+	}
+	e.table.openLayer(0)
+	if err := e.state.UnmarshalVT(saved); err != nil {
+		return nil, fmt.Errorf("decoding the engine: %w", err)
+	}
+	if e.state.Timekeeping == nil {
+		e.state.Timekeeping = &wire.Timekeeping{}
+	}
+	if len(saved) > 0 {
+		if err := errors.Join(e.restoreFounding(), e.restoreTokens()); err != nil {
+			return nil, err
+		}
+	}
+	for i, name := range Systems(rules) {
+		epoch := &wire.Epoch{Health: &wire.Health{}}
+		if i < len(e.state.Epochs) {
+			epoch = e.state.Epochs[i]
+		}
+		e.systems = append(e.systems, &system{Name: name, Epoch: epoch, index: i})
+	}
+	for i, spec := range rules.Calls() {
+		e.calls = append(e.calls, declaredCall{spec, i, e.system(SystemOf(spec.Name))})
+	}
+	for _, task := range e.state.Tasks {
+		if err := e.restoreTask(task); err != nil {
+			return nil, fmt.Errorf("decoding the task at position %d: %w", task.Position, err)
+		}
+	}
+	e.state.Epochs, e.state.Tasks = nil, nil
+	e.table.digest = digest(e.state.Digest)
+	// Each notes what it waits for. None can go on, unless the rules have changed. They
+	// might then, say, reject an order whose dose is already on its way out.
+	e.runWoken()
+	if e.Err() == nil && e.Digest() != e.state.Digest {
+		return nil, fmt.Errorf("%w: it would take a task in flight another way", ErrDecidedDifferently)
+	}
+	return e, e.Err()
+}
+
+func (e *Engine) restoreTask(saved *wire.Task) error {
+	program, err := e.rules.Start(saved.Request)
+	if err != nil {
+		return err
+	}
+	if len(saved.Calls) != len(e.calls) {
+		return fmt.Errorf("%w: it has other calls", ErrDecidedDifferently)
+	}
+	task := e.blankTask()
+	for i, call := range task.Calls {
+		proto.Merge(call, saved.Calls[i])
+	}
+	saved.Calls = nil
+	proto.Merge(&task.Task, saved)
+	task.key = indexKey(task.Tenant, task.Id)
+	e.enter(task, program)
+	return nil
+}
+
+// Save returns, between two entries, all that is in memory and the writes since
+// the last Save. They must reach the disk together. Until Saved says that they
+// have, the engine keeps the writes.
+func (e *Engine) Save() (saved []byte, writes []Write) {
+	state := e.state
+	state.Digest = e.Digest()
+	for _, system := range e.systems {
+		state.Epochs = append(state.Epochs, system.Epoch)
+	}
+	tenants := state.Tenants
+	state.Tenants = nil
+	saved = append(make([]byte, 0, e.savedBytes+e.savedBytes/8), wire.Marshal(state)...)
+	state.Epochs, state.Tenants = nil, tenants
+	// Encoding them as one list would fetch each from memory twice.
+	for tasks := range slices.Chunk(slices.Collect(e.tasks.all()), positionsPerPage) {
+		fetchSaved(tasks)
+		for _, task := range tasks {
+			saved = wire.AppendField(saved, wire.EngineStateTasks, &task.Task)
+		}
+	}
+	saved = append(saved, wire.Marshal(&wire.EngineState{Tenants: tenants})...)
+	e.savedBytes = len(saved)
+
+	writes = e.table.layers[len(e.table.layers)-1].writes
+	e.table.openLayer(len(writes))
+	return saved, writes
+}
+
+// Saved says that the oldest outstanding Save is now on the disk.
+func (e *Engine) Saved() { e.table.layers = slices.Delete(e.table.layers, 0, 1) }

@@ -1,0 +1,26 @@
+package engine
+
+import (
+	"errors"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// maxSettingMS is a hundred years, which keeps every sum of times from overflowing.
+const maxSettingMS = 100 * 366 * 24 * 3_600_000
+
+func (e *Engine) changeSettings(settings *wire.Settings) error {
+	// The command checks more, but nothing that arrives by the API may get past this.
+	if min(settings.WindowMs, settings.DeadlineMs, int64(settings.MaxInFlight), int64(settings.CallTicks)) <= 0 || settings.AheadMs < 0 ||
+		max(settings.WindowMs, settings.DeadlineMs, settings.AheadMs, settings.RetentionMs) > maxSettingMS ||
+		settings.RetentionMs < settings.WindowMs+settings.AheadMs+settings.DeadlineMs {
+		return errors.New("a setting is missing or out of range, or records would not be kept for as long as they count")
+	}
+	if settings.Total != e.state.Settings.GetTotal() && e.tasks.count > 0 {
+		// The ordering decides which lanes a task joins.
+		return errors.New("the ordering can change only while nothing is in flight")
+	}
+	e.state.Settings = settings
+	e.wakeAll() // Limits may have risen.
+	return nil
+}

@@ -1,0 +1,84 @@
+package engine_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// BenchmarkAnOrder is what one order costs the one goroutine that applies entries,
+// at 30,000 orders/s in entries 5 ms apart, with a disk that takes no time. Replies
+// come in no order, as they do from real systems: most of the cost is cache misses.
+func BenchmarkAnOrder(b *testing.B) {
+	const perEntry, entriesPerCheckpoint, quickestCall, slowestCall = 150, 200, 4, 40
+	replies := map[string]string{
+		"formulary": `{"ref":"0123456789abcdef","listed":true,"max_daily":9999,"interacts":[],"controlled":false,"price_cents":105}`,
+		"cabinet":   `{"ref":"0123456789abcdef","released":true,"remaining":99990}`,
+		"billing":   `{"ref":"0123456789abcdef"}`,
+	}
+	now, disk := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), enginetest.Disk{}
+	e, _ := engine.Restore("a", pharmacy.Rules, disk, nil)
+	const dayMS = 86_400_000
+	e.Begin(&wire.Entry{TickMs: now.UnixMilli(), Settings: &wire.Settings{MaxInFlight: 1 << 15, WindowMs: dayMS, DeadlineMs: dayMS, RetentionMs: 7 * dayMS}})
+	for _, system := range []string{"formulary", "cabinet", "billing"} {
+		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1, Ordered: true}}})
+	}
+	tokens := &wire.Tokens{}
+	for n := range 140 {
+		tokens.Tokens = append(tokens.Tokens, &wire.Token{Name: fmt.Sprintf("ehr-h%03d", n), Sha256: []byte{byte(n)}})
+	}
+	e.Apply(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Kind: &wire.Act_MergeTokens{MergeTokens: tokens}}}})
+
+	var due [slowestCall][]*wire.Command
+	var decoder wire.EntryDecoder
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	b.ReportAllocs()
+	for entry := 0; entry*perEntry < b.N; entry++ {
+		b.StopTimer()
+		commands := due[entry%slowestCall]
+		due[entry%slowestCall] = nil
+		for n := entry * perEntry; n < (entry+1)*perEntry; n++ {
+			admit, _ := pharmacy.Order{
+				Hospital: fmt.Sprint("h", n/4%140), OrderID: fmt.Sprint("0123456789-", n), Patient: fmt.Sprint("p", n/4),
+				Cabinet: fmt.Sprint("c", n/4%23), Drug: fmt.Sprint("d", n%397), Quantity: 1, OrderedAt: now.Format(time.RFC3339),
+			}.Admit()
+			admit.By = "ehr-h017"
+			commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+		}
+		encoded := wire.Marshal(&wire.Entry{Proposals: []*wire.Proposal{{Commands: commands}}})
+		b.StartTimer()
+
+		decoded, _ := decoder.Decode(encoded)
+		e.Begin(decoded)
+		e.Expect(decoded.Proposals[0].Commands)
+		for _, command := range decoded.Proposals[0].Commands {
+			e.Apply(command)
+		}
+		e.End()
+		if entry%entriesPerCheckpoint == 0 {
+			e.Save()
+		}
+
+		b.StopTimer()
+		if entry%entriesPerCheckpoint == entriesPerCheckpoint/10 {
+			e.Saved() // No patient comes back, so the disk need not keep anything.
+		}
+		for system, reply := range replies {
+			epoch := e.Epoch(system)
+			for _, vote := range epoch.Stream {
+				at := (entry + quickestCall + rand.IntN(slowestCall-quickestCall)) % slowestCall
+				due[at] = append(due[at], &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(reply)}}})
+			}
+			forwarded := &wire.Forwarded{System: system, Owner: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream))}
+			e.Apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
+		}
+		b.StartTimer()
+	}
+}

@@ -1,0 +1,203 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// Task is a request in flight. Its exported methods are the steps that a Program may take.
+type Task struct {
+	wire.Task
+	// key finds the task by name, and then its record.
+	key     string
+	engine  *Engine
+	program Program
+	plan    *Plan
+	mark    mark
+	// claims has one for each in the plan, and calls one for each in the rules.
+	claims []claim
+	calls  []call
+	// replies is the memory for its calls' replies.
+	replies []byte
+	woken   bool
+
+	// What the latest pass waited for, and whether it found the task hopeless.
+	waitsForSystem *system
+	waitsInLane    *claim
+	hopeless       *system
+}
+
+// Expect says whether the task will make the call. If not, it leaves that lane. If so,
+// no call that is beyond recall is made while that system is out of reach.
+func (t *Task) Expect(index int, needed bool) {
+	if !t.beginStep() {
+		return
+	}
+	switch call := &t.calls[index]; {
+	case call.Stage != wire.Call_PLANNED:
+	case !needed:
+		call.drop()
+	default:
+		call.change(func() { call.Stage = wire.Call_NEEDED })
+		// Those who wait for one system must not fill the cell, or tasks that need
+		// none of it would be refused too. But one that is merely busy, as after a
+		// stall somewhere else, is within reach and fails nobody.
+		if t.engine.away(call.system) && call.system.needed > int(t.engine.state.Settings.MaxInFlight)/3 {
+			t.hopeless = call.system
+		}
+	}
+	t.endStep()
+}
+
+// Make makes a call, and does not wait for it. It reports whether the call's turn has
+// come just now, and then the program must Send its request.
+func (t *Task) Make(index int) (due bool) {
+	if !t.beginStep() {
+		return false
+	}
+	switch call := &t.calls[index]; {
+	case !t.mayMake(index), call.Stage == wire.Call_BOUND, call.Stage == wire.Call_ANSWERED:
+	case call.Stranded:
+		call.doubtUnsent()
+	case call.Overtaken && t.canFail():
+		t.hopeless = call.system
+	default:
+		due = t.mayBind(call)
+	}
+	t.endStep()
+	return due
+}
+
+// mayMake notes the call as made, unless that is a misuse.
+//
+// Calls to one system may share a lane, which they join in the order that the rules list
+// them. So they must be made in that order, or the task would wait behind itself.
+func (t *Task) mayMake(index int) bool {
+	call := &t.calls[index]
+	switch {
+	case t.hasMade(index):
+		t.Misused("the rules made the call " + call.spec.Name + " twice; declare a second call to its system")
+	case call.Stage == wire.Call_DROPPED:
+		t.Misused("the rules made the call " + call.spec.Name + " after a later call to its system, or after saying that they would not")
+	}
+	for i := 0; i < index && !t.Stopped(); i++ {
+		switch earlier := &t.calls[i]; {
+		case earlier.system != call.system || t.hasMade(i) || earlier.Stage == wire.Call_DROPPED:
+		case earlier.Stage == wire.Call_PLANNED:
+			earlier.drop()
+		default:
+			t.Misused("the rules made the call " + call.spec.Name + " before " + earlier.spec.Name + ", which is listed first")
+		}
+	}
+	t.engine.pass.made |= 1 << index
+	return !t.Stopped()
+}
+
+// Send follows a Make that was due.
+func (t *Task) Send(index int, request []byte) {
+	if !t.beginStep() {
+		return
+	}
+	call := &t.calls[index]
+	if !call.spec.Harmless && t.canFail() {
+		t.stake(call)
+	}
+	call.bind(request)
+	t.endStep()
+}
+
+// Reply returns the agreed reply to a call that was made. The program must not keep the bytes.
+func (t *Task) Reply(index int) (reply []byte, answered bool) {
+	call := &t.calls[index]
+	if !t.hasMade(index) {
+		t.Misused("the rules waited for the call " + call.spec.Name + ", which they have not made")
+	}
+	if !t.Stopped() && call.Stage != wire.Call_ANSWERED {
+		t.engine.pass.waiting = true
+	}
+	return call.Reply, !t.Stopped()
+}
+
+func (t *Task) mayBind(call *call) bool {
+	if !t.reachable(call) {
+		return false
+	}
+	if ahead := call.claim.ahead; ahead != nil && !(call.system.Ordered && ahead.call.Stage == wire.Call_BOUND) {
+		t.waitsInLane = ahead
+		return false
+	}
+	if call.spec.Harmless || !t.canFail() {
+		return true
+	}
+	// After this call the task can only wait, so don't start what can't be finished.
+	for i := range t.calls {
+		other := &t.calls[i]
+		if other != call && other.Stage != wire.Call_NEEDED {
+			continue
+		}
+		if !t.reachable(other) {
+			return false
+		}
+		if !t.engine.mayStake(other.system) {
+			t.waitsForSystem = other.system
+			other.system.heldBack.Set(t.Position, t)
+			return false
+		}
+	}
+	return true
+}
+
+// reachable reports whether the call's system takes calls and its lane is
+// moving. If not, the task is woken when that changes.
+func (t *Task) reachable(call *call) bool {
+	if !t.engine.hasRoom(call.system) {
+		t.waitsForSystem = call.system
+		call.system.waiters.Set(t.Position, t)
+		return false
+	}
+	if lane := call.claim.lane; lane != nil && lane.unsure > 0 {
+		t.waitsInLane = &call.claim
+		return false
+	}
+	return true
+}
+
+// canFail reports whether the task is certain to have changed nothing outside.
+func (t *Task) canFail() bool {
+	for i := range t.calls {
+		call := &t.calls[i]
+		if call.Stranded || call.changesOutside() {
+			return false
+		}
+	}
+	return true
+}
+
+// hasActed reports whether the task is certain to have changed something outside.
+func (t *Task) hasActed() bool {
+	for i := range t.calls {
+		if call := &t.calls[i]; !call.spec.Harmless && call.Stage == wire.Call_ANSWERED {
+			return true
+		}
+	}
+	return false
+}
+
+// decide fixes the task's outcome and lets go of all that it holds.
+func (t *Task) decide(outcome Outcome) {
+	e := t.engine
+	t.Result, t.Reason, t.Reads = outcome.Result, outcome.Reason, t.Reads[:0]
+	t.leaveClaims()
+	for i := range t.calls {
+		call := &t.calls[i]
+		call.system.waiters.Delete(t.Position)
+		call.system.heldBack.Delete(t.Position)
+		if call.unfinished() {
+			call.drop()
+		}
+	}
+	if !e.state.Settings.Total {
+		e.end(t)
+		return
+	}
+	for first := e.tasks.first(); first != nil && first.Result != ""; first = e.tasks.first() {
+		e.end(first)
+	}
+}

@@ -1,0 +1,40 @@
+// Package fair shares a bounded resource among tenants that don't know each other.
+package fair
+
+// Share counts what each tenant holds. The zero value is ready to use.
+type Share struct {
+	total int
+	held  map[string]int
+}
+
+// Room reports whether the tenant may take one more of limit.
+//
+// A tenant may hold no more than is still free. So one flood gets half of the
+// resource, n floods get 1/(n+1) each, and as much again is left for the tenants
+// that ask for little.
+func (s *Share) Room(tenant string, limit int) bool {
+	return s.held[tenant] < limit-s.total
+}
+
+// Take counts one more for the tenant.
+func (s *Share) Take(tenant string) {
+	if s.held == nil {
+		s.held = map[string]int{}
+	}
+	s.held[tenant]++
+	s.total++
+}
+
+// Release undoes one Take.
+func (s *Share) Release(tenant string) {
+	s.total--
+	if s.held[tenant]--; s.held[tenant] == 0 {
+		delete(s.held, tenant)
+	}
+}
+
+// Total returns what all tenants hold.
+func (s *Share) Total() int { return s.total }
+
+// Held returns what the tenant holds.
+func (s *Share) Held(tenant string) int { return s.held[tenant] }

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// maxApplyBytes ends a Flush, so that catching up leaves time for heartbeats.
+	maxApplyBytes = 256 << 10
+	// maxUnwritten checkpoints wait for the disk before the engine waits too.
+	maxUnwritten = 8
+	// commandsPerRun lets tasks run while they are still in the processor's cache.
+	// Otherwise a replica would be slowest just when it has a backlog. It decides how
+	// calls are numbered, so it is part of wire.Version.
+	commandsPerRun = 64
+)
+
+// applier feeds committed entries to the engine, and never any other. That is
+// why no call and no answer can come from state that is later undone.
+type applier struct {
+	index   uint64
+	decoder wire.EntryDecoder
+	// span is that of the last entry applied.
+	span span
+	// seqs has the last proposal to take effect from each replica.
+	seqs [Size + 1]uint64
+	// freshUntil passes when no tick has been applied for too long.
+	freshUntil time.Duration
+
+	// taken is the newest of the unwritten checkpoints, until its turn to be written.
+	taken     *CheckpointWrite
+	unwritten []entryID
+	// digests has those of the latest checkpoints, oldest first.
+	digests []*wire.Digest
+	// keepLogUntil is when peers should have caught up from their snapshots.
+	keepLogUntil time.Duration
+	snapshotsOut int
+}
+
+func (r *Replica) apply() {
+	a, from := &r.applier, r.applier.index
+	for bytes := 0; a.index < r.status.GetCommit() && len(a.unwritten) < maxUnwritten && r.effects.Stop == nil; {
+		if bytes > maxApplyBytes {
+			r.effects.More = true
+			break
+		}
+		applied := r.applyNext()
+		if applied == 0 {
+			break
+		}
+		bytes += applied
+	}
+	if a.index > from {
+		r.shareDigest()
+		r.retryOvertaken()
+		r.retryReads()
+	}
+}
+
+func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
+	entry, err := r.applier.decoder.Decode(committed.Data)
+	if err != nil {
+		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrUndecodable, committed.GetIndex(), err)
+		return 0
+	}
+	r.engine.Begin(entry)
+	for _, proposal := range entry.Proposals {
+		r.applyProposal(proposal)
+	}
+	for _, ended := range r.engine.End() {
+		r.answerWatchers(ended)
+	}
+
+	id := entryID{committed.GetTerm(), committed.GetIndex()}
+	r.applier.index = id.index
+	if len(committed.Data) > 0 {
+		r.applier.span = span{entry.Build, entry.ClosesSpan, id.index}
+	}
+	switch {
+	case entry.ClosesSpan:
+		r.checkpoint(id)
+		r.writeCheckpoint()
+	case entry.TickMs != 0:
+		r.applier.freshUntil = r.now + stallElections*r.Election
+		r.checkpointIfDue(id)
+	}
+	return len(committed.Data) + entryOverheadBytes
+}
+
+func (r *Replica) applyProposal(proposal *wire.Proposal) {
+	ours := proposal.Replica == r.ID && proposal.Incarnation == r.Incarnation
+	if ours {
+		r.joined = true
+		r.becomeTrusted()
+	}
+	if proposal.Replica > Size || proposal.Seq <= r.applier.seqs[proposal.Replica] {
+		return
+	}
+	r.applier.seqs[proposal.Replica] = proposal.Seq
+
+	next := 0
+	if ours {
+		for _, item := range r.takeApplied(proposal.Seq) {
+			end := next + len(item.commands())
+			r.finishItem(item, r.applyCommands(proposal.Commands, next, end))
+			next = end
+		}
+	}
+	r.applyCommands(proposal.Commands, next, len(proposal.Commands))
+}
+
+// applyCommands applies a proposal's commands from first up to end, and returns the
+// last one's receipt. However they are divided, the engine runs after the same ones.
+func (r *Replica) applyCommands(commands []*wire.Command, first, end int) (receipt engine.Receipt) {
+	for i := first; i < end; i++ {
+		if i%commandsPerRun == 0 {
+			r.engine.Run()
+			r.engine.Expect(commands[i:min(i+commandsPerRun, len(commands))])
+		}
+		if receipt = r.engine.Apply(commands[i]); receipt.Refusal == engine.Unentitled {
+			r.refuse(cmp.Or(commands[i].GetReply().GetShim(), commands[i].GetBadReply().GetShim()), commands[i])
+		}
+	}
+	return receipt
+}
+
+// finishItem tells whoever is waiting here that the item's commands are applied.
+func (r *Replica) finishItem(item item, receipt engine.Receipt) {
+	r.retire(item)
+	if item.request != nil {
+		r.proceed(item.request, receipt)
+	} else {
+		item.shim.committed = append(item.shim.committed, item.report.Id)
+	}
+}

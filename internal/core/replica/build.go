@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"fmt"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A build is one executable, known by its hash. Two builds may have different rules,
+// whether or not their author knew it, and the log holds only commands, not outcomes.
+// So a new build that replayed an old entry could reject an order whose dose has
+// already left the cabinet.
+//
+// To prevent that, every entry names the one build that may decide it. A replica of
+// that build applies the entry freely. Any other replica first needs the digest that
+// the deciding build reached, at that entry or a later one. It then applies the entries
+// up to there within one Flush, and stops if its own digest differs. A Flush that stops
+// has no effects, so no client, shim or disk ever sees a second decision.
+//
+// Digests come from peers, which is quick, and from later ticks in the log, which
+// serves a replica that is catching up. span.go says how a leader picks the build.
+
+// HaltBuild is the halt of a replica that waits for a build which nobody runs.
+const HaltBuild = "build"
+
+// applyNext applies the next entry, or if it is another build's, all up to the nearest
+// digest. It returns the bytes that it applied, which is zero if it must wait.
+func (r *Replica) applyNext() (bytes int) {
+	a := &r.applier
+	next := r.log.entry(a.index + 1)
+	build := wire.BuildOf(next.Data)
+	if build == r.Build || len(next.Data) == 0 { // Raft's own empty entries decide nothing.
+		return r.applyEntry(next)
+	}
+	decided := r.nearestDigest()
+	if decided == nil {
+		return 0
+	}
+	for a.index < decided.Index && r.effects.Stop == nil {
+		bytes += r.applyEntry(r.log.entry(a.index + 1))
+	}
+	if r.effects.Stop == nil && r.engine.Digest() != decided.Value {
+		r.effects.Stop = fmt.Errorf("%w: build %016x decided entries %d to %d, and this is build %016x",
+			engine.ErrDecidedDifferently, build, next.GetIndex(), decided.Index, r.Build)
+	}
+	return bytes
+}
+
+// nearestDigest returns the first known digest of a committed entry that this replica
+// has not applied, or nil.
+func (r *Replica) nearestDigest() (nearest *wire.Digest) {
+	consider := func(d *wire.Digest) {
+		if d.GetIndex() > r.applier.index && d.Index <= r.status.GetCommit() && (nearest == nil || d.Index < nearest.Index) {
+			nearest = d
+		}
+	}
+	for _, peer := range r.others() {
+		consider(peer.decided)
+	}
+	// The digest in a tick is always that of an earlier entry.
+	for index, last := r.applier.index+2, r.log.last().index; index <= last && (nearest == nil || index <= nearest.Index); index++ {
+		consider(wire.HeaderOf(r.log.entry(index).Data).Decided)
+	}
+	return nearest
+}
+
+// decided is how far this replica has got, and with what result.
+func (r *Replica) decided() *wire.Digest {
+	return &wire.Digest{Index: r.applier.index, Value: r.engine.Digest()}
+}
+
+// shareDigest spares the peers of another build the wait for the next heartbeat.
+func (r *Replica) shareDigest() {
+	for _, peer := range r.heard() {
+		if peer.heartbeat.Build != r.Build {
+			peer.outgoing().Decided = r.decided()
+		}
+	}
+}
+
+// running counts the replicas that run the build and are in touch with this one, itself included.
+func (r *Replica) running(build uint64) (replicas int) {
+	if r.Build == build {
+		replicas++
+	}
+	for _, peer := range r.heard() {
+		if peer.heartbeat.Build == build && peer.heartbeat.HearsYou {
+			replicas++
+		}
+	}
+	return replicas
+}
+
+// awaitedBuild returns the build of the next entry if nobody runs that build, or else zero.
+func (r *Replica) awaitedBuild() uint64 {
+	if r.now < r.applier.freshUntil || r.now < r.Election { // It has not had time to hear its peers.
+		return 0
+	}
+	for index := r.applier.index + 1; index <= r.log.last().index; index++ {
+		if data := r.log.entry(index).Data; len(data) > 0 {
+			if build := wire.BuildOf(data); r.running(build) == 0 {
+				return build
+			}
+			break
+		}
+	}
+	return 0
+}

@@ -1,0 +1,97 @@
+package replica_test
+
+import (
+	"io"
+	"log"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// A cell is five replicas with a perfect network and perfect disks. Faults are
+// for package sim.
+type cell struct {
+	t        *testing.T
+	replicas [replica.Size + 1]*replica.Replica
+	disks    [replica.Size + 1]enginetest.Disk
+	now      time.Duration
+	// stopped has why each replica that has stopped did so.
+	stopped [replica.Size + 1]error
+	// stuck says whose disk finishes no write, and writing who waits for one.
+	stuck, writing [replica.Size + 1]bool
+	// garble, unless nil, changes a message on its way.
+	garble func(from uint64, message *wire.PeerMessage)
+}
+
+func newCell(t *testing.T) *cell {
+	c := &cell{t: t}
+	for id := uint64(1); id <= replica.Size; id++ {
+		var err error
+		c.disks[id] = enginetest.Disk{}
+		c.replicas[id], err = replica.New(replica.Config{
+			ID: id, Cell: "a", Rules: pharmacy.Rules, Incarnation: 100 + id,
+			Settings: &wire.Settings{WindowMs: 1000, DeadlineMs: 1000, RetentionMs: 10_000, MaxInFlight: 100, CallTicks: 10},
+			Election: 400 * time.Millisecond, Silence: time.Second, KeepLogBytes: 1 << 20,
+			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		}, replica.Saved{Disk: c.disks[id]})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.run(time.Second)
+	c.wantServing()
+	return c
+}
+
+func (c *cell) run(d time.Duration) {
+	for end := c.now + d; c.now < end; c.now += 10 * time.Millisecond {
+		for id := uint64(1); id <= replica.Size; id++ {
+			if c.stopped[id] == nil {
+				c.step(id)
+			}
+		}
+	}
+}
+
+func (c *cell) step(id uint64) []replica.Answer {
+	r := c.replicas[id]
+	r.Advance(c.now, time.Unix(1_800_000_000, 0).Add(c.now))
+	effects := r.Flush()
+	c.stopped[id] = effects.Stop
+	for _, out := range effects.Peers {
+		message := &wire.PeerMessage{}
+		if err := message.UnmarshalVT(wire.Marshal(out.Message)); err != nil {
+			c.t.Fatal(err)
+		}
+		if c.garble != nil {
+			c.garble(id, message)
+		}
+		if c.stopped[out.To] == nil {
+			c.replicas[out.To].FromPeer(id, message)
+		}
+	}
+	if c.writing[id] = c.writing[id] || effects.Log != nil; c.writing[id] && !c.stuck[id] {
+		c.writing[id] = false
+		r.LogWritten()
+	}
+	for _, checkpoint := range effects.Checkpoints {
+		c.disks[id].Write(checkpoint.Writes)
+		r.CheckpointWritten()
+	}
+	return effects.Answers
+}
+
+func (c *cell) wantServing() {
+	c.t.Helper()
+	for id, r := range c.replicas[1:] {
+		if !r.Status().Serving || c.stopped[id+1] != nil {
+			c.t.Fatalf("replica %d is not serving: %+v, %v", id+1, r.Status(), c.stopped[id+1])
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// checkpointTicks is counted in the log, so that all replicas take their
+	// checkpoints at the same entries and can compare them.
+	checkpointTicks = 10
+	keptDigests     = 4
+	// fewWrites take the disk no longer than an entry does, and need not wait their turn.
+	fewWrites = 16
+)
+
+// ErrDiverged means that this replica's state is not that of its peers.
+var ErrDiverged = errors.New("this replica's state has diverged from its cell's")
+
+func (r *Replica) checkpoint(id entryID) {
+	a := &r.applier
+	r.writeCheckpoint() // A span may close before the last one has had its turn.
+	saved, writes := r.engine.Save()
+	digest := chain(a.digests[len(a.digests)-1].Value, saved)
+	a.digests = append(a.digests, &wire.Digest{Index: id.index, Value: digest})
+	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
+	a.unwritten = append(a.unwritten, id)
+	a.taken = &CheckpointWrite{
+		Checkpoint: &wire.Checkpoint{
+			Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved,
+			Build: a.span.build, SpanOpen: !a.span.closed,
+		},
+		Writes: writes,
+	}
+}
+
+// checkpointIfDue follows a tick. The replicas take a checkpoint together, but write
+// it in turn, so that a majority always has its disk free for the log.
+func (r *Replica) checkpointIfDue(id entryID) {
+	a, phase := &r.applier, r.engine.Ticks()%checkpointTicks
+	if phase == 0 {
+		r.checkpoint(id)
+	}
+	ourTurn := phase == (r.ID-1)*checkpointTicks/Size
+	if a.taken != nil && (ourTurn || len(a.taken.Writes) < fewWrites) {
+		r.writeCheckpoint()
+	}
+}
+
+func (r *Replica) writeCheckpoint() {
+	if a := &r.applier; a.taken != nil {
+		r.effects.Checkpoints, a.taken = append(r.effects.Checkpoints, *a.taken), nil
+	}
+}
+
+// chain makes a difference at any time show in every later digest. The saved state
+// holds the engine's own digest, which covers the writes.
+func chain(previous uint64, saved []byte) uint64 {
+	hash := xxhash.New()
+	_, _ = hash.Write(binary.BigEndian.AppendUint64(nil, previous))
+	_, _ = hash.Write(saved)
+	return hash.Sum64()
+}
+
+// CheckpointWritten says that the oldest outstanding CheckpointWrite is synced.
+func (r *Replica) CheckpointWritten() {
+	a := &r.applier
+	r.log.saved, a.unwritten = a.unwritten[0], a.unwritten[1:]
+	r.engine.Saved()
+
+	keepBytes := r.KeepLogBytes
+	if a.snapshotsOut > 0 || r.now < a.keepLogUntil {
+		keepBytes *= catchUpFactor
+	}
+	// Raft still reads the entries that it hasn't counted as applied.
+	r.log.compact(min(r.log.saved.index, r.node.BasicStatus().Applied), keepBytes)
+}
+
+// restore puts the engine at a checkpoint that is on the disk, or nil for none.
+func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
+	restored, err := engine.Restore(r.Cell, r.Rules, r.disk, checkpoint.GetEngine())
+	if err != nil {
+		return fmt.Errorf("restoring the checkpoint: %w", err) // It is ErrDamaged only if the disk said so.
+	}
+	r.engine = restored
+	a := &r.applier
+	a.index, a.taken, a.unwritten = checkpoint.GetIndex(), nil, nil
+	a.span = span{checkpoint.GetBuild(), !checkpoint.GetSpanOpen(), a.index}
+	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest()}}
+	copy(a.seqs[:], checkpoint.GetSeqs())
+	return nil
+}
+
+// compareDigests stops this replica if three peers agree against it.
+func (r *Replica) compareDigests() {
+	for _, own := range r.applier.digests {
+		var dissent []uint64
+		for _, peer := range r.heard() {
+			for _, theirs := range peer.heartbeat.Digests {
+				if theirs.Index == own.Index && theirs.Value != own.Value {
+					dissent = append(dissent, theirs.Value)
+					break
+				}
+			}
+		}
+		slices.Sort(dissent)
+		for i := quorum - 1; i < len(dissent); i++ {
+			if dissent[i] == dissent[i-quorum+1] {
+				r.effects.Stop = fmt.Errorf("%w: digest %016x at entry %d, where three peers have %016x",
+					ErrDiverged, own.Value, own.Index, dissent[i])
+			}
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Effects is what a replica asks of its owner. Messages may be sent at once, and
+// may be lost, repeated or reordered: none is given out before it is safe.
+type Effects struct {
+	Peers   []ToPeer
+	Shims   []ToShim
+	Answers []Answer
+	// Log is to be synced, and then LogWritten called. There is one at a time.
+	Log *LogWrite
+	// Checkpoints are each to be written atomically and in order, and then
+	// CheckpointWritten called.
+	Checkpoints []CheckpointWrite
+	// Snapshots are to be sent, and then SnapshotSent called.
+	Snapshots []SnapshotSend
+	// Refused is for a person to look into.
+	Refused []RefusedReport
+	// More asks for another Flush as soon as there is nothing new to tell.
+	More bool
+	// Stop is why the replica can't go on. It comes with no other effect.
+	Stop error
+}
+
+// ToPeer is a message for the replica with that id.
+type ToPeer struct {
+	To      uint64
+	Message *wire.PeerMessage
+}
+
+// ToShim is a message for the shim with that name.
+type ToShim struct {
+	To      string
+	Message *wire.ToShim
+}
+
+// LogWrite is one atomic write of the Raft log.
+type LogWrite struct {
+	Head *wire.LogHead
+	// Entries replace those with the same indexes. Any entry at or before the
+	// head's base, or after its last index, is no longer part of the log.
+	Entries []*raftpb.Entry
+	// Marker replaces the one outside the disk, after the sync. Nil removes it.
+	Marker *wire.Marker
+}
+
+// CheckpointWrite is the engine's state after an entry.
+type CheckpointWrite struct {
+	Checkpoint *wire.Checkpoint
+	Writes     []engine.Write
+}
+
+// SnapshotSend asks for the latest written checkpoint, with all the stored state
+// that goes with it, to be copied to a peer.
+type SnapshotSend struct {
+	To    uint64
+	Offer *wire.SnapshotOffer
+}
+
+// reset keeps the slices' memory for the next Flush.
+func (e *Effects) reset() {
+	*e = Effects{Peers: e.Peers[:0], Shims: e.Shims[:0], Answers: e.Answers[:0]}
+}

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// election decides when to campaign. Raft's own timer draws on crypto/rand,
+// which a simulator can't replay, and can't be hurried when a leader is known to
+// be dead. So only a leader ticks Raft.
+type election struct {
+	leaderHeardAt time.Duration
+	campaignAt    time.Duration
+	// leaderless counts the terms that have begun since there was a leader.
+	leaderless int
+	leaving    bool
+	// stopAt is the soonest that a stopping replica may end, and zero in any other.
+	stopAt time.Duration
+}
+
+func (r *Replica) leading() bool { return r.status.RaftState == raft.StateLeader }
+
+func (r *Replica) hearLeader(m *raftpb.Message) {
+	if m.GetTerm() >= r.status.GetTerm() {
+		r.election.leaderHeardAt = r.now
+	}
+}
+
+// notice takes in what has changed in Raft since the last look.
+func (r *Replica) notice(status raft.BasicStatus) {
+	was := r.status
+	r.status = status
+	newTerm := status.GetTerm() != was.GetTerm()
+	if !newTerm && status.Lead == was.Lead {
+		return
+	}
+	r.leader = leader{}
+	if status.Lead != raft.None {
+		r.election.leaderless, r.election.leaderHeardAt = 0, r.now
+		r.proposer.resendAt = r.now
+	} else if newTerm {
+		r.postponeCampaign()
+		r.election.leaderless++
+	}
+}
+
+// postponeCampaign gives an election time to finish, and more after each that
+// didn't, in case disks are slow.
+func (r *Replica) postponeCampaign() {
+	patience := r.Election / 4 << min(r.election.leaderless, 4)
+	r.election.campaignAt = r.now + patience + r.jitter(patience)
+}
+
+func (r *Replica) jitter(limit time.Duration) time.Duration {
+	return time.Duration(r.random.Int64N(int64(limit)))
+}
+
+// loseLeader frees this replica to vote for another, and gives it its turn to
+// campaign. Turns follow the lost leader's id, so that votes seldom split.
+func (r *Replica) loseLeader() {
+	turn := time.Duration((r.ID + Size - r.status.Lead) % Size)
+	r.election.campaignAt = r.now + turn*r.heartbeatInterval()/4
+	_ = r.node.ForgetLeader()
+	r.notice(r.node.BasicStatus())
+}
+
+func (r *Replica) watchLeader() {
+	r.notice(r.node.BasicStatus())
+	if r.leading() {
+		return
+	}
+	if r.status.Lead != raft.None && r.now-r.election.leaderHeardAt > r.Election {
+		r.loseLeader()
+	}
+	if r.status.Lead == raft.None && r.now >= r.election.campaignAt && r.trust.mayCampaign(r.log.last()) {
+		// This is a pre-vote, which disturbs nobody, so it can be tried again soon.
+		r.election.campaignAt = r.now + r.heartbeatInterval() + r.jitter(r.heartbeatInterval())
+		_ = r.node.Campaign()
+	}
+}
+
+// handOver passes the lead to the follower with the longest log, if this leader
+// is leaving or its disk can't keep up with the others'.
+func (r *Replica) handOver() {
+	write := r.log.writing
+	crawling := write != nil && r.now-write.since > r.Election && r.status.GetCommit() > write.lastIndex
+	if !r.election.leaving && !crawling && !r.behind() || r.status.LeadTransferee != raft.None {
+		return
+	}
+	matches, best := r.matches(), raft.None
+	for id, peer := range r.heard() {
+		if peer.heartbeat.Trusted && !peer.heartbeat.Leaving && matches[id] > matches[best] {
+			best = id
+		}
+	}
+	if best != raft.None {
+		r.node.TransferLeader(best)
+	}
+}

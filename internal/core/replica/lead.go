@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/pace"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// entriesInFlight trades the wait for the next entry against its cost.
+	entriesInFlight = 3
+	// maxEntryBytes ends an entry after the proposal that passes it.
+	maxEntryBytes = 512 << 10
+	// maxQueuedProposals is far more than peers send unless Raft has stopped
+	// taking entries. Those that are dropped get resent.
+	maxQueuedProposals = 1 << 14
+)
+
+// leader gathers proposals into entries. It is reset when the lead changes.
+type leader struct {
+	queue []*wire.Proposal
+	// newest keeps a resent proposal from being put in the log again.
+	newest [Size + 1]struct{ incarnation, seq uint64 }
+	// tickAt is zero in a new leader, whose first entry is therefore a tick.
+	tickAt time.Duration
+	pacer  pace.Pacer
+	// timed is the entry, proposed at timedAt, whose commit the pacer will be told of.
+	timed   uint64
+	timedAt time.Duration
+	// begun says that it has proposed its first entry.
+	begun bool
+	// outreached counts the heartbeats in a row at which a peer had the greater reach.
+	outreached int
+	// span is the one at the end of the log, or nil until it is looked up.
+	span *span
+}
+
+func (r *Replica) enqueue(proposal *wire.Proposal) {
+	newest := &r.leader.newest[proposal.Replica]
+	if !r.leading() || len(r.leader.queue) >= maxQueuedProposals || newest.incarnation == proposal.Incarnation && newest.seq >= proposal.Seq {
+		return
+	}
+	newest.incarnation, newest.seq = proposal.Incarnation, proposal.Seq
+	r.leader.queue = append(r.leader.queue, proposal)
+}
+
+// lead proposes one entry, if one is due.
+func (r *Replica) lead() {
+	l := &r.leader
+	if l.timed != 0 && r.status.GetCommit() >= l.timed {
+		l.pacer.Committed(r.now - l.timedAt)
+		l.timed = 0
+	}
+	tick := r.now >= l.tickAt
+	if !r.leading() || r.logIsFull() || !tick && len(l.queue) == 0 {
+		return
+	}
+	if l.pacer.Holds(r.now, entriesInFlight) && r.status.GetCommit() < r.log.last().index {
+		return
+	}
+	entry := r.nextEntry()
+	if entry == nil {
+		return
+	}
+	if tick {
+		entry.Decided = cmp.Or(entry.Decided, r.decided())
+		if !r.addTick(entry) {
+			return // Nothing is admitted by a stale time.
+		}
+		if r.engine.Settings() == nil {
+			entry.Settings = r.Settings
+		}
+		if r.engine.Founding() == nil {
+			entry.Placement = r.Placement
+		}
+	}
+	if !l.begun {
+		r.beginStretch(entry)
+	}
+	taken := 0
+	for bytes := 0; taken < len(l.queue) && bytes < maxEntryBytes; taken++ {
+		bytes += l.queue[taken].SizeVT()
+	}
+	entry.Proposals = l.queue[:taken]
+	if !r.append(entry) {
+		return
+	}
+	l.begun = true
+	l.queue = slices.Delete(l.queue, 0, taken)
+	l.pacer.Sent(r.now)
+	if l.timed == 0 {
+		l.timed, l.timedAt = r.log.last().index+1, r.now
+	}
+	if tick {
+		l.tickAt = r.now + TickInterval
+	}
+}
+
+// append reports false if the lead is being handed over, or too much is uncommitted.
+func (r *Replica) append(entry *wire.Entry) bool {
+	if r.node.Propose(wire.Marshal(entry)) != nil {
+		return false
+	}
+	*r.leader.span = span{entry.Build, entry.ClosesSpan, r.log.last().index + 1}
+	return true
+}
+
+// AllowingForLag makes the deadline a lower bound on a real clock. It lengthens
+// it only as far as retention still covers every dose that an order can count.
+func AllowingForLag(s *wire.Settings) *wire.Settings {
+	spareMS := s.GetRetentionMs() - (s.GetWindowMs() + s.GetAheadMs() + s.GetDeadlineMs())
+	if spareMS <= 0 {
+		return s
+	}
+	s = proto.CloneOf(s)
+	s.DeadlineMs += min(timeLag.Milliseconds(), spareMS)
+	return s
+}

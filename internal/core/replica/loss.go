@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"fmt"
+)
+
+// The ways in which a disk can be known to have lost what its replica once promised.
+// A suspect's disk only may have, which is why an operator can vouch for it.
+const (
+	// SetAside: the disk was damaged, and the replica went on with a blank one.
+	SetAside = "set_aside"
+	// Blank: the replica started with nothing. It can't tell a new cell from a wiped disk.
+	Blank = "blank"
+	// RolledBack: the marker counts syncs that the disk lacks.
+	RolledBack = "rolled_back"
+)
+
+// LostDiskError refuses an operator's word for a disk that is known not to be current.
+type LostDiskError struct{ Loss string }
+
+func (e *LostDiskError) Error() string {
+	return fmt.Sprintf("nobody can vouch for its disk (%s): it must first catch up from three trusted peers, or from all four", e.Loss)
+}
+
+// Loss returns how the disk is known to have lost something, or "". Every write of
+// the log repeats it until the replica has caught up, so no restart hides it.
+func (s Saved) Loss() string {
+	switch {
+	case s.Head == nil && s.SetAside:
+		return SetAside
+	case s.Head == nil:
+		return Blank
+	case s.Head.Loss != "":
+		return s.Head.Loss
+	case s.Marker != nil && !s.matchesMarker():
+		return RolledBack
+	}
+	return ""
+}
+
+// matchesMarker reports whether there is a marker, and it proves the disk current.
+// The disk may be one sync ahead of the marker, and that sync may have been the
+// first of a new incarnation. No message that rested on it has left.
+func (s Saved) matchesMarker() bool {
+	marker, onDisk := s.Marker, s.Head.GetMarker()
+	if marker == nil || onDisk == nil {
+		return false
+	}
+	return onDisk.Incarnation == marker.Incarnation && onDisk.Syncs >= marker.Syncs || marker.EqualVT(s.Head.Inherited)
+}
+
+// Vouch is the operator's word that this replica's disk is current.
+func (r *Replica) Vouch() error {
+	if r.trust.loss != "" {
+		return &LostDiskError{r.trust.loss}
+	}
+	r.becomeTrusted()
+	return nil
+}

@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// heartbeatsPerElection is how many heartbeats in a row a leader must miss to be replaced.
+const heartbeatsPerElection = 8
+
+// A peer is what a replica knows of another, and has ready to send to it.
+type peer struct {
+	incarnation uint64
+	// heartbeat is its latest, or nil.
+	heartbeat   *wire.Heartbeat
+	heartbeatAt time.Duration
+	// knowsUs says that the heartbeat was for this incarnation, and so is no older than it.
+	knowsUs bool
+	// shunnedUntil follows an entry of its that could not be decoded.
+	shunnedUntil time.Duration
+	// fork is nil unless its history is not ours.
+	fork *fork
+	// decided is how far it has applied, and its engine's digest there.
+	decided *wire.Digest
+
+	// acked is the term and index of the last acknowledgment that it was sent.
+	acked   entryID
+	ackedAt time.Duration
+
+	raft []*raftpb.Message
+	out  *wire.PeerMessage
+}
+
+func (r *Replica) heartbeatInterval() time.Duration { return r.Election / heartbeatsPerElection }
+
+// others yields every peer with its id.
+func (r *Replica) others() iter.Seq2[uint64, *peer] {
+	return func(yield func(uint64, *peer) bool) {
+		for id := uint64(1); id <= Size; id++ {
+			if id != r.ID && !yield(id, &r.peers[id]) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Replica) hears(p *peer) bool { return p.heartbeat != nil && r.now-p.heartbeatAt <= r.Election }
+
+// heard yields the peers that have sent a heartbeat lately.
+func (r *Replica) heard() iter.Seq2[uint64, *peer] {
+	return func(yield func(uint64, *peer) bool) {
+		for id, peer := range r.others() {
+			if r.hears(peer) && !yield(id, peer) {
+				return
+			}
+		}
+	}
+}
+
+// FromPeer takes a message from the replica whose certificate has that id. The
+// message is the replica's to keep.
+func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
+	peer := &r.peers[id]
+	if peer.incarnation != message.Incarnation {
+		r.withdrawVotes(id)
+		peer.incarnation, peer.heartbeat, peer.decided = message.Incarnation, nil, nil
+	}
+	if r.hasForked(peer, message) {
+		return
+	}
+	if message.Decided != nil {
+		peer.decided = message.Decided
+	}
+	forThisIncarnation := message.ForIncarnation == r.Incarnation
+	for _, encoded := range message.Raft {
+		m := &raftpb.Message{}
+		if proto.Unmarshal(encoded, m) == nil && m.GetFrom() == id && m.GetTo() == r.ID && m.GetTerm() != 0 && plausible(m.GetTerm()) && !r.shuns(peer, m) {
+			r.stepPeer(m, forThisIncarnation)
+		}
+	}
+	for _, proposal := range message.Proposals {
+		if proposal.Replica == id && plausible(proposal.Seq) {
+			r.enqueue(proposal)
+		}
+	}
+	if heartbeat := message.Heartbeat; heartbeat != nil && plausible(max(heartbeat.Term, heartbeat.LastTerm, heartbeat.LastIndex, heartbeat.Ticks)) {
+		peer.heartbeat, peer.heartbeatAt = heartbeat, r.now
+		if peer.knowsUs = forThisIncarnation; forThisIncarnation {
+			r.followTimebase(id, heartbeat)
+			r.takeProbeAnswer(id, heartbeat)
+		}
+		if id == r.status.Lead && !heartbeat.Leading && heartbeat.Term >= r.status.GetTerm() {
+			r.loseLeader()
+		}
+	}
+}
+
+// plausible reports whether a cell can have counted that far. A term or a seq that
+// is garbage would be kept for good, and the next one would wrap round to zero.
+func plausible(count uint64) bool { return count < 1<<56 }
+
+// withdrawVotes drops the unsent votes for a peer's last incarnation. Its new one may
+// have forgotten that it stood, and must not count votes that it didn't ask for.
+func (r *Replica) withdrawVotes(id uint64) {
+	r.drainRaft()
+	isVote := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVoteResp && m.GetTo() == id }
+	r.peers[id].raft = slices.DeleteFunc(r.peers[id].raft, isVote)
+	r.log.held = slices.DeleteFunc(r.log.held, isVote)
+	if write := r.log.writing; write != nil {
+		write.held = slices.DeleteFunc(write.held, isVote)
+	}
+}
+
+// PeerLost says that the connection to a peer broke. It is only a hint, but it
+// lets an election start at once when a leader's process dies.
+func (r *Replica) PeerLost(id uint64) {
+	r.peers[id].heartbeat = nil
+	r.node.ReportUnreachable(id)
+	if id == r.status.Lead {
+		r.loseLeader()
+	}
+}
+
+// heartbeat does what is done at every beat.
+func (r *Replica) heartbeat() {
+	if r.leading() {
+		r.node.Tick()
+		r.probeSuspects()
+		r.closeSilentEpochs()
+		r.handOver()
+		r.giveWay()
+	}
+	r.compareDigests()
+	r.watchForks()
+	r.askToRejoin()
+
+	last, silent, shims, reach := r.log.last(), r.silentOwners(), r.linkedShims(), r.reach()
+	digests, point := slices.Clone(r.applier.digests), r.engine.Point()
+	barred := r.barredTokens()
+	for _, peer := range r.others() {
+		peer.outgoing().Decided = r.decided()
+		peer.outgoing().Heartbeat = &wire.Heartbeat{
+			ClockMs: r.clockUS / 1000, Timebase: r.timebase.id, MonotonicMs: r.monotonicMS(),
+			Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
+			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
+			Build: r.Build, Stopping: r.stopping(), Joined: r.joined, Point: point,
+			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), BarredTokens: barred,
+			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach, QuickDisk: r.quickDisk(),
+		}
+	}
+}
+
+func (p *peer) outgoing() *wire.PeerMessage {
+	if p.out == nil {
+		p.out = &wire.PeerMessage{}
+	}
+	return p.out
+}
+
+// addressPeers puts all that is ready for a peer into one message.
+func (r *Replica) addressPeers() {
+	for id, peer := range r.others() {
+		for _, m := range peer.raft {
+			out := peer.outgoing()
+			out.Raft = append(out.Raft, encodeRaft(m))
+		}
+		if out := peer.out; out != nil {
+			out.Incarnation, out.ForIncarnation = r.Incarnation, peer.incarnation
+			lineage := r.engine.Lineage()
+			out.Stretch, out.Index, out.Forked = lineage.Stretch, lineage.Index, peer.fork != nil && peer.fork.proven
+			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
+		}
+		clear(peer.raft)
+		peer.raft, peer.out = peer.raft[:0], nil
+	}
+}

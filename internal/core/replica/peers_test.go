@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"io"
+	stdlog "log"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+)
+
+func TestAVoteGoesOnlyToTheIncarnationThatAskedForIt(t *testing.T) {
+	const candidate, askingIncarnation = 2, 7
+	for heardIncarnation, want := range map[uint64]bool{askingIncarnation: true, askingIncarnation + 1: false} {
+		voter, err := New(Config{
+			ID: 1, Rules: pharmacy.Rules, Incarnation: 1, Election: time.Second,
+			Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
+		}, Saved{Head: &wire.LogHead{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := voter.Vouch(); err != nil {
+			t.Fatal(err)
+		}
+		ask := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(uint64(candidate)), To: &voter.ID, Term: new(uint64(1))}
+		voter.FromPeer(candidate, &wire.PeerMessage{Incarnation: askingIncarnation, Raft: [][]byte{encodeRaft(ask)}})
+		voter.Flush()
+
+		// The voter hears from the candidate again while its vote is being synced.
+		voter.FromPeer(candidate, &wire.PeerMessage{Incarnation: heardIncarnation})
+		voter.LogWritten()
+
+		voted := false
+		for _, out := range voter.Flush().Peers {
+			for _, encoded := range out.Message.Raft {
+				m := &raftpb.Message{}
+				voted = voted || proto.Unmarshal(encoded, m) == nil && m.GetType() == raftpb.MsgVoteResp
+			}
+		}
+		if voted != want {
+			t.Errorf("incarnation %d asked, and incarnation %d got the vote: %v", askingIncarnation, heardIncarnation, voted)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"larchfield.example/unidose/internal/core/pace"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// proposalsInFlight is high because a follower's proposals are few anyway, until
+// the cell is busy.
+const proposalsInFlight = 6
+
+// proposer gets this replica's commands into the log, each exactly once, through
+// whichever replica leads.
+type proposer struct {
+	seq uint64
+	// unsent goes into the next proposal, and sent awaits its entry, oldest first.
+	unsent   []item
+	sent     []sentProposal
+	resendAt time.Duration
+	pacer    pace.Pacer
+	// reports has the ids of the shims' reports among those, and reported counts
+	// their commands.
+	reports  map[uint64]bool
+	reported int
+}
+
+// An item is a client's request or a shim's report.
+type item struct {
+	request *Request
+	report  *wire.Report
+	shim    *shimLink
+}
+
+type sentProposal struct {
+	*wire.Proposal
+	items  []item
+	madeAt time.Duration
+}
+
+func (i item) commands() []*wire.Command {
+	switch {
+	case i.report != nil:
+		return i.report.Commands
+	case i.request.Command != nil:
+		return []*wire.Command{i.request.Command}
+	}
+	return nil // A read needs only to know where in the log its proposal fell.
+}
+
+func (r *Replica) newProposal(commands []*wire.Command) *wire.Proposal {
+	r.proposer.seq = max(r.proposer.seq, r.applier.seqs[r.ID]) + 1
+	return &wire.Proposal{Replica: r.ID, Incarnation: r.Incarnation, Seq: r.proposer.seq, Commands: commands}
+}
+
+func (r *Replica) propose() {
+	p := &r.proposer
+	if r.status.Lead == raft.None {
+		return
+	}
+	if resend := r.now >= p.resendAt; resend || len(p.sent) == 0 {
+		for _, sent := range p.sent {
+			r.sendProposal(sent.Proposal)
+		}
+		p.resendAt = r.now + r.Election/2
+	}
+	if len(p.unsent) == 0 || !r.leading() && len(p.sent) > 0 && p.pacer.Holds(r.now, proposalsInFlight) {
+		return
+	}
+	p.pacer.Sent(r.now)
+	var commands []*wire.Command
+	for _, item := range p.unsent {
+		commands = append(commands, item.commands()...)
+	}
+	proposal := r.newProposal(commands)
+	p.sent, p.unsent = append(p.sent, sentProposal{proposal, p.unsent, r.now}), nil
+	r.sendProposal(proposal)
+}
+
+func (r *Replica) sendProposal(proposal *wire.Proposal) {
+	if r.leading() {
+		r.enqueue(proposal)
+		return
+	}
+	out := r.peers[r.status.Lead].outgoing()
+	out.Proposals = append(out.Proposals, proposal)
+}
+
+// takeApplied returns the items of one of our proposals, which has taken effect.
+func (r *Replica) takeApplied(seq uint64) []item {
+	p := &r.proposer
+	i := slices.IndexFunc(p.sent, func(sent sentProposal) bool { return sent.Seq == seq })
+	if i < 0 {
+		return nil
+	}
+	items := p.sent[i].items
+	p.pacer.Committed(r.now - p.sent[i].madeAt)
+	p.sent = slices.Delete(p.sent, i, i+1)
+	p.resendAt = max(p.resendAt, r.now+r.Election/2)
+	return items
+}
+
+// retryOvertaken proposes afresh what can no longer take effect under its seq.
+func (r *Replica) retryOvertaken() {
+	p := &r.proposer
+	var overtaken []item
+	for len(p.sent) > 0 && p.sent[0].Seq <= r.applier.seqs[r.ID] {
+		overtaken, p.sent = append(overtaken, p.sent[0].items...), p.sent[1:]
+	}
+	if overtaken != nil {
+		p.unsent = append(overtaken, p.unsent...)
+	}
+}
+
+// abandonProposals stops trying. What was sent may still take effect.
+func (r *Replica) abandonProposals() {
+	p := &r.proposer
+	for _, sent := range p.sent {
+		p.unsent = append(p.unsent, sent.items...)
+	}
+	for _, item := range p.unsent {
+		r.retire(item)
+		if item.request != nil {
+			r.Cancel(item.request)
+		}
+	}
+	p.sent, p.unsent = nil, nil
+}
+
+// retire gives back the room that an item took.
+func (r *Replica) retire(item item) {
+	if item.request != nil {
+		r.clients.queue(item.request).Release(item.request.Share())
+		return
+	}
+	delete(r.proposer.reports, item.report.Id)
+	r.proposer.reported -= len(item.report.Commands)
+}

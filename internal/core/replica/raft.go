@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+)
+
+// stepPeer gives Raft a peer's message, unless this replica must not heed it.
+func (r *Replica) stepPeer(m *raftpb.Message, forThisIncarnation bool) {
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		r.hearLeader(m)
+		if r.logIsFull() || !wellFormed(m) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		r.hearLeader(m)
+		// This commit index rests on what the leader remembers of our log, which
+		// a suspect may have lost. The one in an append is checked against the log.
+		if !r.trust.trusted || m.GetCommit() > r.log.last().index {
+			m.Commit = nil
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !r.trust.mayVoteFor(m) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !r.trust.trusted {
+			return
+		}
+	case raftpb.MsgVoteResp:
+		// An earlier incarnation may have stood in the same term, and we have forgotten it.
+		if !forThisIncarnation {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if m.GetReject() {
+			r.forgetLostMatch(m)
+		} else if m.GetIndex() > r.log.last().index {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		m.Context = nil
+	case raftpb.MsgPreVoteResp:
+	default:
+		return
+	}
+	r.step(m)
+}
+
+func wellFormed(m *raftpb.Message) bool {
+	for i, entry := range m.Entries {
+		if entry.GetIndex() != m.GetIndex()+1+uint64(i) || entry.GetType() != raftpb.EntryNormal {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Replica) step(m *raftpb.Message) {
+	_ = r.node.Step(m) // Raft refuses only what it is right to drop.
+}
+
+// forgetLostMatch helps a follower that has lost entries which it acknowledged.
+// Raft would never send those again. Removing the follower and at once adding it,
+// here and not through the log, resets that memory and changes nothing else: a
+// majority of four is three too. (As one change, Raft would go joint and keep it.)
+func (r *Replica) forgetLostMatch(rejection *raftpb.Message) {
+	if !r.leading() || rejection.GetTerm() != r.status.GetTerm() {
+		return
+	}
+	id := rejection.GetFrom()
+	if match := r.matches()[id]; match > 0 && rejection.GetIndex() <= match {
+		r.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+		r.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+	}
+}
+
+// matches returns how much of the leader's log each replica has acknowledged.
+func (r *Replica) matches() (matches [Size + 1]uint64) {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		matches[id] = progress.Match
+	})
+	return matches
+}
+
+// drainRaft takes all that Raft has to say.
+func (r *Replica) drainRaft() {
+	for r.node.HasReady() {
+		messages := r.node.Ready().Messages
+		r.notice(r.node.BasicStatus())
+		for _, m := range messages {
+			r.route(m)
+		}
+		l := r.log
+		if l.dirty {
+			continue
+		}
+		// Nothing new needs syncing, so these wait at most for the write under way.
+		held := l.held
+		l.held = nil
+		if l.writing != nil {
+			l.writing.held = append(l.writing.held, held...)
+		} else {
+			r.release(held)
+		}
+	}
+}
+
+func (r *Replica) route(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgStorageAppend:
+		r.store(m)
+	case raftpb.MsgStorageApply:
+		// The engine doesn't wait for this, which comes only after our own sync.
+		// It follows the commit index, so one slow disk delays nobody.
+		r.release(m.Responses)
+	case raftpb.MsgSnap:
+		r.sendSnapshot(m.GetTo())
+	case raftpb.MsgVote:
+		// A candidate must not forget, in a crash, that it stood in this term.
+		r.log.held = append(r.log.held, m)
+	default:
+		r.sendRaft(m)
+	}
+}
+
+func (r *Replica) store(m *raftpb.Message) {
+	l := r.log
+	if m.Term != nil && (m.GetTerm() != l.term || m.GetVote() != l.vote) {
+		l.term, l.vote, l.dirty = m.GetTerm(), m.GetVote(), true
+	}
+	if metadata := m.GetSnapshot().GetMetadata(); metadata != nil {
+		l.saved = entryID{metadata.GetTerm(), metadata.GetIndex()}
+		l.restart(l.saved)
+	}
+	l.append(m.Entries)
+	for _, response := range m.Responses {
+		if r.trust.limitAck(response, r.status) {
+			l.held = append(l.held, response)
+		}
+	}
+}
+
+// release lets go of messages whose wait is over.
+func (r *Replica) release(messages []*raftpb.Message) {
+	for _, m := range messages {
+		if m.GetTo() == r.ID {
+			r.step(m)
+		} else {
+			r.sendRaft(m)
+		}
+	}
+}
+
+func (r *Replica) sendRaft(m *raftpb.Message) {
+	peer := &r.peers[m.GetTo()]
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+		// Raft acknowledges even the news of a commit, which would be a third of all
+		// messages. An ack is repeated only once it may have been lost.
+		ack := entryID{m.GetTerm(), m.GetIndex()}
+		if ack == peer.acked && r.now < peer.ackedAt+r.heartbeatInterval()/2 {
+			return
+		}
+		peer.acked, peer.ackedAt = ack, r.now
+	}
+	if n := len(peer.raft); n > 0 && supersedes(m, peer.raft[n-1]) {
+		peer.raft = peer.raft[:n-1]
+	}
+	peer.raft = append(peer.raft, m)
+}
+
+// supersedes reports whether m says all that the message before it does.
+func supersedes(m, before *raftpb.Message) bool {
+	if m.GetType() != before.GetType() || m.GetTerm() != before.GetTerm() || m.GetIndex() < before.GetIndex() {
+		return false
+	}
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		return len(before.Entries) == 0
+	case raftpb.MsgAppResp:
+		return !m.GetReject() && !before.GetReject()
+	}
+	return false
+}
+
+func encodeRaft(m *raftpb.Message) []byte {
+	encoded, err := proto.Marshal(m)
+	must(err)
+	return encoded
+}

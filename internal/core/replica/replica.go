@@ -1,0 +1,256 @@
+// Package replica is the pure core of a replica: it agrees on a log with its
+// peers, feeds the committed entries to the engine, votes for the engine's calls
+// and answers clients.
+//
+// It has no I/O, clock or goroutine. Its owner tells it the time with Advance
+// and what has happened with the other methods, then calls Flush and carries out
+// the Effects. Package replicad does that with sockets and disks, and package
+// sim with a seed.
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// Size is the number of replicas in a cell. Their ids are 1 to Size.
+	Size   = 5
+	quorum = 3
+
+	// TickInterval is how often a leader puts the time into the log.
+	TickInterval = 100 * time.Millisecond
+	// timeLag is how far the cell's time may be behind when it dates an order: a
+	// tick, and the delay of the heartbeats that the tick was made from.
+	timeLag = 5 * TickInterval
+)
+
+// Config is what a replica is told when it starts.
+type Config struct {
+	ID    uint64
+	Cell  string
+	Rules engine.Rules
+	// Settings and Placement go into the log if the cell has none yet.
+	Settings  *wire.Settings
+	Placement *wire.Placement
+	// Build identifies the executable, and so the rules. See build.go.
+	Build uint64
+	// Witnesses names the shims, which a cell that has just started waits to hear.
+	Witnesses []string
+	// Incarnation must be random, and new at every start.
+	Incarnation uint64
+	// Election is how long a leader may be silent, and Silence how long a shim may.
+	Election, Silence time.Duration
+	// KeepLogBytes is how much log to keep for peers that fall behind.
+	KeepLogBytes int
+	Logger       raft.Logger
+}
+
+// Saved is what a replica finds when it starts. A blank disk has only Disk.
+type Saved struct {
+	Head *wire.LogHead
+	// Entries are those after the head's base, up to its last index.
+	Entries    []*raftpb.Entry
+	Checkpoint *wire.Checkpoint
+	// Disk holds the writes of every checkpoint up to that one.
+	Disk engine.Disk
+	// Marker is the one kept outside the disk, if there is one.
+	Marker *wire.Marker
+	// SetAside says that a damaged disk is kept beside this one.
+	SetAside bool
+}
+
+// Replica is not safe for concurrent use.
+type Replica struct {
+	Config
+	random *rand.Rand
+	// now only goes forward, from zero at the start. clockUS is the wall clock,
+	// which may be wrong.
+	now      time.Duration
+	clockUS  int64
+	timebase timebase
+	// drowsyUntil follows a pause. Heartbeats read before then may have waited through it.
+	drowsyUntil time.Duration
+
+	node *raft.RawNode
+	// status is the node's, as of the last look.
+	status raft.BasicStatus
+	log    *log
+	disk   engine.Disk
+	engine *engine.Engine
+
+	peers          [Size + 1]peer
+	heartbeatAt    time.Duration
+	trust          trust
+	election       election
+	proposer       proposer
+	leader         leader
+	applier        applier
+	clients        clients
+	shims          []*shimLink
+	refusedReports uint64
+
+	// joined says that it has applied a proposal of this incarnation.
+	joined bool
+	// inspector decodes entries as they arrive.
+	inspector wire.EntryDecoder
+
+	effects Effects
+	// announced says that the last Flush put off applying.
+	announced bool
+}
+
+// New starts a replica from its disk.
+func New(config Config, saved Saved) (*Replica, error) {
+	r := &Replica{Config: config, disk: saved.Disk, random: rand.New(rand.NewPCG(config.Incarnation, config.ID))}
+	var err error
+	if r.log, err = openLog(saved); err != nil {
+		return nil, err
+	}
+	if err := r.restore(saved.Checkpoint); err != nil {
+		return nil, err
+	}
+	if r.applier.span.build != r.Build {
+		// A peer of this build might not be able to replay the other build's entries.
+		// Without them, it is sent the checkpoint.
+		r.log.compact(r.applier.index, 0)
+	}
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: config.ID, Storage: r.log, Applied: r.applier.index, Logger: config.Logger,
+		HeartbeatTick: 1, ElectionTick: heartbeatsPerElection - 1,
+		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 32 << 20,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("starting raft: %w", err)
+	}
+	r.status = r.node.BasicStatus()
+	r.trust = newTrust(saved)
+	// The disk may be a sync ahead of its marker. Nothing may rest on that sync
+	// until a marker covers it, or the older disk would pass for current.
+	r.log.dirty = r.log.dirty || r.trust.trusted
+	r.proposer.reports = map[uint64]bool{}
+	r.clients.watching = map[uint64][]*Request{}
+	r.postponeCampaign()
+	return r, nil
+}
+
+// Advance gives the monotonic time since New, and the wall clock. With nothing else to
+// do it should be called, and then Flush, every few milliseconds.
+func (r *Replica) Advance(now time.Duration, clock time.Time) {
+	if now-r.now > r.Election {
+		r.drowsyUntil = now + r.heartbeatInterval()
+	}
+	r.now, r.clockUS = now, clock.UnixMicro()
+}
+
+// Flush does all the work that is due, and returns what the owner must now do.
+// The effects are valid until the next call of any method.
+func (r *Replica) Flush() Effects {
+	r.watchLeader()
+	r.drainRaft()
+	if !r.announce() {
+		r.work()
+	}
+	effects := r.effects
+	r.effects.reset()
+	if err := r.engine.Err(); err != nil {
+		return Effects{Stop: err}
+	}
+	if effects.Stop != nil {
+		return Effects{Stop: effects.Stop}
+	}
+	return effects
+}
+
+// announce reports whether this Flush is given over to the peers and the disk, so
+// that they work while the next one applies entries, and not after it.
+func (r *Replica) announce() bool {
+	if r.announced || r.applier.index == r.status.GetCommit() {
+		r.announced = false
+		return false
+	}
+	r.replicate()
+	r.announced = len(r.effects.Peers) > 0 || r.effects.Log != nil
+	r.effects.More = r.announced
+	return r.announced
+}
+
+func (r *Replica) work() {
+	r.apply()
+	r.serveClients()
+	heartbeat := r.now >= r.heartbeatAt
+	if heartbeat {
+		r.heartbeatAt = r.now + r.heartbeatInterval()
+		r.heartbeat()
+	}
+	r.replicate()
+	r.vote(heartbeat)
+}
+
+func (r *Replica) replicate() {
+	r.propose()
+	r.lead()
+	r.drainRaft()
+	r.addressPeers()
+	r.writeLog()
+}
+
+// The roles of the contract's status.
+const (
+	Leader     = "leader"
+	Follower   = "follower"
+	Recovering = "recovering"
+)
+
+// Status is a replica's own view.
+type Status struct {
+	Role string
+	// Serving says whether it would take an order now.
+	Serving bool
+	// Halt, unless empty, says why the whole cell serves nobody.
+	Halt string
+	// AwaitedBuild is the build that HaltBuild waits for.
+	AwaitedBuild uint64
+	// Fence is nil unless the cell is fenced. It must not be changed.
+	Fence *wire.Fence
+	// Crawling says that it would not, because its disk is far slower than its peers'.
+	Crawling bool
+	Trusted  bool
+	// DiskLoss, unless empty, says why nobody can vouch for it: SetAside, Blank or RolledBack.
+	DiskLoss      string
+	Term, Applied uint64
+	// Leader is the id of the leader, or zero.
+	Leader uint64
+	// WrongClocks says whose wall clocks disagree with the cell's time, in the order of their ids.
+	WrongClocks [Size]bool
+}
+
+// Status returns the replica's own view.
+func (r *Replica) Status() Status {
+	status := Status{
+		Role: Follower, Halt: r.engine.Halt(), Fence: r.engine.Fence(), Crawling: r.crawling(), Trusted: r.trust.trusted, DiskLoss: r.trust.loss,
+		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead, WrongClocks: r.wrongClocks(),
+	}
+	if status.AwaitedBuild = r.awaitedBuild(); status.AwaitedBuild != 0 {
+		status.Halt = HaltBuild
+	}
+	status.Serving = r.serving() && status.Halt == ""
+	if !r.trust.trusted || r.behind() || r.engine.InRollCall() {
+		status.Role = Recovering
+	} else if r.leading() {
+		status.Role = Leader
+	}
+	return status
+}
+
+// Engine returns the state as far as this replica has applied it, which may be
+// stale. For an answer that respects real time, use a Request.
+func (r *Replica) Engine() *engine.Engine { return r.engine }

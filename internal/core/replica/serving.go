@@ -1,0 +1,61 @@
+package replica
+
+const (
+	// A replica sends clients elsewhere once it has applied no tick for
+	// stallElections, or is maxTicksBehind a peer.
+	stallElections = 3
+	maxTicksBehind = 10
+	// crawlElections outlasts the quicker syncs between a crawling disk's slow ones.
+	crawlElections = 5
+)
+
+func (r *Replica) serving() bool {
+	return r.trust.trusted && r.now < r.applier.freshUntil && !r.behind() && !r.crawling()
+}
+
+func (r *Replica) behind() bool {
+	for _, peer := range r.heard() {
+		if peer.heartbeat.Ticks > r.engine.Ticks()+maxTicksBehind {
+			return true
+		}
+	}
+	return false
+}
+
+// crawling reports whether this follower's disk has lately been far slower than the
+// others'. The leader sends it entries only as fast as it syncs them, so its clients
+// are better off elsewhere. A leader never crawls: it hands over first.
+func (r *Replica) crawling() bool { return r.now < r.clients.crawlsUntil && !r.leading() }
+
+// watchDisk needs three quick peers to have gone on without us. Slowness that all
+// share is no reason to send anyone away, and three replicas must be left to serve.
+func (r *Replica) watchDisk() {
+	write, quick := r.log.writing, 0
+	if write == nil || r.now-write.since <= r.Election {
+		return
+	}
+	for _, peer := range r.heard() {
+		if heartbeat := peer.heartbeat; heartbeat.Trusted && heartbeat.QuickDisk && heartbeat.Ticks > write.ticks+uint64(r.Election/TickInterval) {
+			quick++
+		}
+	}
+	if quick >= quorum {
+		r.clients.crawlsUntil = r.now + crawlElections*r.Election
+	}
+}
+
+func (r *Replica) quickDisk() bool {
+	longest := r.log.lastSync
+	if write := r.log.writing; write != nil {
+		longest = max(longest, r.now-write.since)
+	}
+	return longest < r.Election/4 && !r.crawling()
+}
+
+// serveClients keeps nobody waiting at a replica that is getting nowhere.
+func (r *Replica) serveClients() {
+	r.watchDisk()
+	if !r.serving() {
+		r.cancelAll()
+	}
+}

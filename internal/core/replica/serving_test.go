@@ -1,0 +1,70 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+)
+
+func TestAReplicaWhoseDiskCrawlsSendsClientsElsewhereUntilItRecovers(t *testing.T) {
+	for id := uint64(1); id <= replica.Size; id++ {
+		c := newCell(t)
+		c.stuck[id] = true
+		c.run(800 * time.Millisecond)
+		for other := uint64(1); other <= replica.Size; other++ {
+			if status := c.replicas[other].Status(); status.Serving == (other == id) || status.Crawling != (other == id) {
+				t.Errorf("with the disk of %d stuck, replica %d has %+v", id, other, status)
+			}
+		}
+		c.stuck[id] = false
+		c.run(3 * time.Second)
+		c.wantServing()
+	}
+}
+
+func TestAStallOfEveryDiskSendsNobodyAway(t *testing.T) {
+	c := newCell(t)
+	c.stuck = [...]bool{1: true, true, true, true, true}
+	c.run(700 * time.Millisecond)
+	for id := uint64(1); id <= replica.Size; id++ {
+		c.stuck[id] = false
+		c.run(20 * time.Millisecond)
+		c.wantServing()
+	}
+}
+
+func TestDisksThatAreAllSlowForLongSendNobodyAway(t *testing.T) {
+	for _, sync := range []time.Duration{450 * time.Millisecond, 600 * time.Millisecond, time.Second} {
+		c := newCell(t)
+		for range 20 {
+			c.stuck = [...]bool{1: true, true, true, true, true}
+			c.run(sync)
+			c.stuck = [replica.Size + 1]bool{}
+			c.run(10 * time.Millisecond)
+			for id, r := range c.replicas[1:] {
+				if r.Status().Crawling {
+					t.Fatalf("with every sync taking %v, replica %d crawls", sync, id+1)
+				}
+			}
+		}
+	}
+}
+
+func TestSlownessThatGoesRoundLeavesThreeReplicasServing(t *testing.T) {
+	c := newCell(t)
+	for turn := range uint64(20) {
+		c.stuck = [replica.Size + 1]bool{}
+		c.stuck[1+turn%replica.Size] = true
+		c.run(650 * time.Millisecond)
+		serving := 0
+		for _, r := range c.replicas[1:] {
+			if r.Status().Serving {
+				serving++
+			}
+		}
+		if serving < 3 {
+			t.Fatalf("in turn %d, %d replicas serve", turn, serving)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// maxReported bounds the shims' commands that wait here for their entry. A shim
+// keeps what is dropped, and reports it again.
+const maxReported = 1 << 16
+
+// A shimLink is a replica's dealings with one shim.
+type shimLink struct {
+	name, system string
+	heardAt      time.Duration
+	hearsUs      bool
+	// owner names the epoch that the shim holds, and voted is the last number of
+	// that epoch which it has been sent.
+	owner, voted uint64
+	committed    []uint64
+	// told is what it last heard from us, apart from votes.
+	told shimNews
+	// relayAt is when it may next be asked to relay replies.
+	relayAt time.Duration
+}
+
+func (l *shimLink) holds(epoch *wire.Epoch) bool {
+	return l.owner == epoch.Owner && l.name == epoch.Shim
+}
+
+type shimNews struct {
+	leading, open   bool
+	epoch, rollCall uint64
+}
+
+// FromShim takes a message from the shim with that name in its certificate, which
+// the configuration puts in front of that system.
+func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
+	i := slices.IndexFunc(r.shims, func(link *shimLink) bool { return link.name == name })
+	if i < 0 {
+		i, r.shims = len(r.shims), append(r.shims, &shimLink{name: name, system: system})
+	}
+	link := r.shims[i]
+	link.heardAt, link.hearsUs = r.now, message.HearsYou
+	if link.owner != message.Owner {
+		link.owner, link.voted = message.Owner, 0
+	}
+	if message.RevoteFrom != 0 {
+		link.voted = min(link.voted, message.RevoteFrom-1)
+	}
+
+	p := &r.proposer
+	for _, report := range message.Reports {
+		if r.vet(link, report) && r.serving() && !p.reports[report.Id] && p.reported < maxReported {
+			p.reports[report.Id] = true
+			p.reported += len(report.Commands)
+			p.unsent = append(p.unsent, item{report: report, shim: link})
+		}
+	}
+}
+
+// ShimLost says that the connection to a shim broke. On the next one, it gets
+// all the votes that it may still need.
+func (r *Replica) ShimLost(name string) {
+	r.shims = slices.DeleteFunc(r.shims, func(link *shimLink) bool { return link.name == name })
+}
+
+// vote sends each shim the calls that have been bound to its epoch.
+func (r *Replica) vote(heartbeat bool) {
+	if !r.trust.trusted {
+		return
+	}
+	for _, link := range r.shims {
+		epoch := r.engine.Epoch(link.system)
+		var votes []*wire.Vote
+		if epoch.Open && link.holds(epoch) && !r.engine.InRollCall() {
+			link.voted = max(link.voted, epoch.Forwarded)
+			votes = epoch.Stream[min(link.voted-epoch.Forwarded, uint64(len(epoch.Stream))):]
+		}
+		news := shimNews{r.leading(), epoch.Open, epoch.Number, r.engine.Summons(link.name)}
+		if !heartbeat && len(votes) == 0 && news == link.told {
+			continue
+		}
+		lineage := r.engine.Lineage()
+		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
+			Leading: news.leading, Term: r.status.GetTerm(),
+			Epoch: epoch.Number, Owner: epoch.Owner, Shim: epoch.Shim, Open: epoch.Open,
+			First: link.voted + 1, Votes: votes, Committed: link.committed, Relays: r.relays(link),
+			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
+			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(),
+			Fresh: r.now < r.applier.freshUntil, Fenced: r.engine.Fence() != nil, RollCall: news.rollCall,
+		}})
+		link.voted += uint64(len(votes))
+		link.committed, link.told = nil, news
+	}
+}
+
+// silentOwners lists the open epochs whose shims this replica does not hear.
+func (r *Replica) silentOwners() (owners []uint64) {
+	for system := range r.engine.Systems() {
+		epoch := r.engine.Epoch(system)
+		heard := slices.ContainsFunc(r.shims, func(link *shimLink) bool {
+			return link.holds(epoch) && r.now-link.heardAt <= r.Silence
+		})
+		if epoch.Open && !heard && r.now > r.Silence {
+			owners = append(owners, epoch.Owner)
+		}
+	}
+	return owners
+}
+
+// closeSilentEpochs stops binding calls to a shim that can't get three votes.
+// Each would only end up in doubt.
+func (r *Replica) closeSilentEpochs() {
+	silent := r.silentOwners()
+	for _, peer := range r.heard() {
+		silent = append(silent, peer.heartbeat.SilentOwners...)
+	}
+	for system := range r.engine.Systems() {
+		epoch, deaf := r.engine.Epoch(system), 0
+		for _, owner := range silent {
+			if owner == epoch.Owner {
+				deaf++
+			}
+		}
+		if epoch.Open && deaf > Size-quorum {
+			closing := &wire.CloseEpoch{System: system, Number: epoch.Number, Owner: epoch.Owner}
+			r.enqueue(r.newProposal([]*wire.Command{{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}}}))
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package replica
+
+// A planned stop has two steps. Leave sends clients and the lead elsewhere, while the
+// orders under way finish. Stop then says that the process is about to end. If fewer
+// than three replicas are staying, the cell is stopping too, and its leader closes
+// the span while there is still a majority to commit that.
+
+// Leave prepares for a planned stop: the replica hands over the lead if it has
+// it, and takes no new requests.
+func (r *Replica) Leave() {
+	r.election.leaving = true
+	r.heartbeatAt = r.now
+}
+
+// Stop follows Leave. The process should end once Stopped reports true.
+func (r *Replica) Stop() {
+	r.Leave()
+	// Peers that are told to stop at the same moment need time to say so.
+	r.election.stopAt = r.now + 2*r.heartbeatInterval()
+}
+
+func (r *Replica) stopping() bool { return r.election.stopAt != 0 }
+
+// Stopped reports whether the cell has no more need of this replica.
+func (r *Replica) Stopped() bool {
+	a := &r.applier
+	staying, stopping := r.countStopping()
+	switch {
+	case !r.stopping() || r.now < r.election.stopAt:
+		return false
+	case staying >= quorum:
+		return true
+	case a.span.closed:
+		return len(a.unwritten) == 0
+	}
+	// Without a majority, or without the span's build, nothing will close it.
+	return staying+stopping < quorum && a.index == r.status.GetCommit() || r.awaitedBuild() != 0
+}
+
+// countStopping counts this replica and those that it hears.
+func (r *Replica) countStopping() (staying, stopping int) {
+	count := func(stops bool) {
+		if stops {
+			stopping++
+		} else {
+			staying++
+		}
+	}
+	count(r.stopping())
+	for _, peer := range r.heard() {
+		count(peer.heartbeat.Stopping)
+	}
+	return staying, stopping
+}

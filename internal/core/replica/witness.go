@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// forkPatience is how long a replica whose cell has forgotten its history stays up, so
+// that its peers can put what it remembers into their log.
+const forkPatience = 5 * time.Second
+
+// ErrOutlived is the ErrDiverged of a replica that is right, and whose peers have forgotten.
+var ErrOutlived = fmt.Errorf("%w: it remembers a history that three peers have forgotten", ErrDiverged)
+
+// beginStretch marks a leader's first entry, as engine/lineage.go explains.
+//
+// It also calls the roll, unless three replicas have been running in the cell since
+// before this election. Then at most two disks can have been changed, nothing can have
+// been forgotten, and a change of leader costs orders nothing more than it must.
+func (r *Replica) beginStretch(entry *wire.Entry) {
+	entry.Stretch = r.random.Uint64() | 1
+	joined := 0
+	if r.joined {
+		joined++
+	}
+	for _, peer := range r.heard() {
+		if peer.heartbeat.Joined {
+			joined++
+		}
+	}
+	if joined < quorum {
+		entry.RollCall = r.Witnesses
+	}
+}
+
+// A fork is a peer that has applied entries which can't be in one log with ours. That
+// happens when three disks are restored and vouched for, and a fourth replica returns.
+// Raft would splice the two logs or panic, so nothing that such a peer says is heeded.
+type fork struct {
+	since, heardAt time.Duration
+	// proven says that we can see it for ourselves. Otherwise only the peer can.
+	proven bool
+	// point is the peer's latest, or nil.
+	point *wire.Point
+}
+
+// hasForked looks at where the sender of a message has got to.
+func (r *Replica) hasForked(peer *peer, message *wire.PeerMessage) bool {
+	proven := r.engine.Contradicts(message.Stretch, message.Index)
+	if !proven && !(message.Forked && message.ForIncarnation == r.Incarnation) {
+		peer.fork = nil
+		return false
+	}
+	if peer.fork == nil {
+		peer.fork = &fork{since: r.now}
+	}
+	peer.heartbeat, peer.decided = nil, nil
+	peer.fork.heardAt, peer.fork.proven = r.now, proven
+	if point := message.Heartbeat.GetPoint(); point != nil {
+		peer.fork.point = point
+	}
+	return true
+}
+
+// watchForks testifies for each forked peer, which can't reach our log by itself. A
+// replica that three peers have forked from can never serve again, so it stops.
+func (r *Replica) watchForks() {
+	lasting := 0
+	for id, peer := range r.others() {
+		fork := peer.fork
+		if fork == nil || r.now-fork.heardAt > r.Election {
+			continue
+		}
+		if fork.point != nil && r.serving() {
+			testimony := &wire.Testimony{Witness: fmt.Sprint("replica ", id), Point: fork.point}
+			r.sendProposal(r.newProposal([]*wire.Command{{Kind: &wire.Command_Testimony{Testimony: testimony}}}))
+		}
+		if r.now-fork.since > forkPatience {
+			lasting++
+		}
+	}
+	if lasting >= quorum {
+		r.effects.Stop = fmt.Errorf("%w, up to entry %d and position %d", ErrOutlived, r.applier.index, r.engine.LastPosition())
+	}
+}

@@ -1,0 +1,117 @@
+package shim
+
+import (
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cell is a shim's dealings with one cell. Each has its own quorum and epoch.
+type cell struct {
+	shim     *Shim
+	index    int
+	replicas [cellSize + 1]replica
+	// latest is the furthest that any replica has seen the system's epochs get.
+	latest struct {
+		number, owner uint64
+		shim          string
+		open          bool
+	}
+	// epoch is the one that this shim holds or is opening, or nil.
+	epoch *epoch
+	// opened is the number of the last that it tried to open, or zero.
+	opened uint64
+	// announce says that the replicas have not heard which epoch it holds.
+	announce bool
+	outbox   outbox
+	witness  witness
+}
+
+type replica struct {
+	heard   bool
+	heardAt time.Duration
+	leading bool
+	term    uint64
+	// recognized says that its history includes all that the shim has seen.
+	recognized bool
+}
+
+// FromReplica takes a message from the replica whose certificate has that id.
+func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
+	c := s.cells[cellIndex]
+	recognized := c.check(id, message)
+	c.replicas[id] = replica{heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized}
+	c.outbox.forget(message.Committed, s.now)
+	if !recognized {
+		return
+	}
+	if latest := &c.latest; message.Epoch > latest.number || message.Epoch == latest.number && !message.Open {
+		latest.number, latest.owner, latest.shim, latest.open = message.Epoch, message.Owner, message.Shim, message.Open
+	}
+	s.relay(message.Relays)
+	if c.epoch != nil && message.Open && message.Owner == c.epoch.owner {
+		c.count(id, message.First, message.Votes)
+	}
+}
+
+// ReplicaLost says that the connection to a replica broke.
+func (s *Shim) ReplicaLost(cellIndex int, id uint64) {
+	s.cells[cellIndex].replicas[id].heard = false
+}
+
+func (c *cell) hears(id uint64) bool {
+	return c.replicas[id].heard && c.shim.now-c.replicas[id].heardAt <= c.shim.Silence
+}
+
+func (c *cell) hearsQuorum() bool { return c.quorumOf(c.hears) }
+
+func (c *cell) heeds(id uint64) bool { return c.hears(id) && c.replicas[id].recognized }
+
+func (c *cell) quorumOf(counts func(id uint64) bool) bool {
+	counted := 0
+	for id := range c.replicas {
+		if counts(uint64(id)) {
+			counted++
+		}
+	}
+	return counted >= quorum
+}
+
+// tendEpoch closes an epoch that can't go on, and opens one when none is open.
+func (c *cell) tendEpoch() {
+	s, latest := c.shim, c.latest
+	able := !s.leaving && s.outside.current != nil && c.hearsQuorum()
+	if e := c.epoch; e != nil {
+		superseded := latest.number > e.number || latest.number == e.number && (latest.owner != e.owner || !latest.open)
+		if able && !superseded {
+			return
+		}
+		c.closeEpoch(true)
+	}
+	// An epoch in our name that we didn't open is that of our last incarnation.
+	vacant := !latest.open || latest.shim == s.Name && c.opened == 0
+	// Until our last attempt shows in the log, another would lose to it.
+	if !able || !vacant || latest.number < c.opened || !c.quorumOf(c.heeds) {
+		return
+	}
+	c.opened, c.announce = latest.number+1, true
+	secret := s.random.Uint64()
+	c.epoch = &epoch{number: c.opened, owner: wire.OwnerOf(secret), secret: secret, next: 1}
+	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
+		System: s.System, Number: c.epoch.number, Owner: c.epoch.owner, Secret: secret, Shim: s.Name,
+		Ordered: s.Ordered, Settle: s.Settle,
+	}}})
+}
+
+// closeEpoch forgets the epoch, and with it the means to forward its calls. That
+// makes it true that those not forwarded yet never will be.
+func (c *cell) closeEpoch(repliesExpected bool) {
+	if c.epoch == nil {
+		return
+	}
+	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
+		System: c.shim.System, Number: c.epoch.number, Owner: c.epoch.owner, Secret: c.epoch.secret,
+		Forwarded: new(c.epoch.next - 1), Draining: repliesExpected,
+	}}})
+	c.epoch = nil
+}

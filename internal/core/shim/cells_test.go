@@ -1,0 +1,46 @@
+package shim_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+func TestACellAddedLaterIsNotPutBehindAnothersBacklog(t *testing.T) {
+	r := newRig(t)
+	r.AddCell("b")
+	hearB := func(message *wire.ToShim) {
+		for id := uint64(1); id <= 3; id++ {
+			r.FromReplica(1, id, message)
+		}
+	}
+	hearB(&wire.ToShim{})
+	r.flush()
+	opens := reported(r, (*wire.Command).GetOpenEpoch)
+	if len(opens) != 1 || len(reported(r, (*wire.Command).GetCloseEpoch)) > 0 {
+		t.Fatalf("adding a cell should open its epoch and close none: %v", r.sent)
+	}
+
+	const backlog = 5000
+	flood := r.news(1)
+	flood.First = 1
+	for i := range backlog {
+		flood.Votes = append(flood.Votes, &wire.Vote{Call: fmt.Sprint("a", i), Request: []byte("{}")})
+	}
+	for id := uint64(1); id <= 3; id++ {
+		r.FromReplica(0, id, flood)
+	}
+	hearB(&wire.ToShim{Epoch: 1, Owner: opens[0].Owner, Open: true, First: 1, Votes: []*wire.Vote{{Call: "b", Request: []byte("{}")}}})
+
+	var forwarded []*wire.Vote
+	for more := true; more; {
+		effects := r.Flush()
+		forwarded, more = append(forwarded, effects.Forward...), effects.More
+	}
+	ahead := slices.IndexFunc(forwarded, func(vote *wire.Vote) bool { return vote.Call == "b" })
+	if len(forwarded) != backlog+1 || ahead > backlog/10 {
+		t.Errorf("%d calls were forwarded, %d of them ahead of b's", len(forwarded), ahead)
+	}
+}

@@ -1,0 +1,181 @@
+package shim
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/pace"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// A backlog must not become one huge entry, nor, when all that is uncommitted
+	// is sent again, a message too large to arrive.
+	maxReportBytes = 256 << 10
+	maxSentBytes   = 4 << 20
+	// reportsInFlight trades the wait for the next report against the leader's cost.
+	reportsInFlight = 6
+	// overdueHeartbeats is more than one because a replica with no votes to send says
+	// what is committed only with its heartbeat.
+	overdueHeartbeats = 2
+	// resendHeartbeats is how long reports may get nowhere before another replica is tried.
+	resendHeartbeats = 5
+)
+
+// An outbox keeps what a cell must learn until the cell has committed it. It needs
+// no limit of its own: the engine binds no more calls while replies are owed.
+type outbox struct {
+	unsent    []*wire.Command
+	sent      []sentReport
+	sentBytes int
+	// to is the replica that gets the reports. Any can take them, but the leader
+	// saves a hop.
+	to uint64
+	// leader and term are whom we last knew to lead.
+	leader, term uint64
+	// waitingSince is when the reports were last sent afresh or one was committed.
+	waitingSince time.Duration
+	progressed   bool
+	pacer        pace.Pacer
+}
+
+type sentReport struct {
+	*wire.Report
+	madeAt    time.Duration
+	bytes     int
+	journaled bool
+}
+
+func (o *outbox) add(command *wire.Command) { o.unsent = append(o.unsent, command) }
+
+func (o *outbox) empty() bool { return len(o.unsent) == 0 && len(o.sent) == 0 }
+
+// isAmong reports whether the testimony went in one of those reports.
+func (o *outbox) isAmong(testimony *wire.Testimony, reports []uint64) bool {
+	is := func(command *wire.Command) bool { return command.GetTestimony() == testimony }
+	return slices.ContainsFunc(o.sent, func(sent sentReport) bool {
+		return slices.Contains(reports, sent.Id) && slices.ContainsFunc(sent.Commands, is)
+	})
+}
+
+func (o *outbox) forget(committed []uint64, now time.Duration) {
+	for _, id := range committed {
+		if i := slices.IndexFunc(o.sent, func(sent sentReport) bool { return sent.Id == id }); i >= 0 {
+			o.pacer.Committed(now - o.sent[i].madeAt)
+			o.sentBytes -= o.sent[i].bytes
+			o.sent = slices.Delete(o.sent, i, i+1)
+			o.progressed = o.progressed || i == 0
+		}
+	}
+}
+
+// report sends what is new, and everything again if it seems to be lost.
+func (c *cell) report(heartbeat bool) {
+	s, o := c.shim, &c.outbox
+	from := len(o.sent)
+	if from == 0 || o.progressed {
+		o.waitingSince, o.progressed = s.now, false
+	}
+	if c.redirect() {
+		from, o.waitingSince = 0, s.now
+	}
+	c.seal(heartbeat)
+
+	for id := uint64(1); id <= cellSize; id++ {
+		if !heartbeat && !c.announce && (id != o.to || from == len(o.sent)) {
+			continue
+		}
+		message := &wire.FromShim{HearsYou: c.hears(id)}
+		if c.epoch != nil {
+			message.Owner, message.RevoteFrom = c.epoch.owner, c.epoch.lostVote(id)
+		}
+		if id == o.to {
+			for _, sent := range o.sent[from:] {
+				message.Reports = append(message.Reports, sent.Report)
+			}
+		}
+		s.effects.Replicas = append(s.effects.Replicas, ToReplica{c.index, id, message})
+	}
+	c.announce = false
+}
+
+// redirect reports whether it has chosen a replica to send everything to afresh:
+// a new leader, or else the next one along if the reports are getting nowhere.
+func (c *cell) redirect() bool {
+	o := &c.outbox
+	for id, replica := range c.replicas {
+		id := uint64(id)
+		returned := replica.term == o.term && id == o.leader && id != o.to && len(o.sent) == 0
+		if replica.leading && c.hears(id) && (replica.term > o.term || returned) {
+			o.to, o.leader, o.term = id, id, replica.term
+			return true
+		}
+	}
+	if c.hears(o.to) && c.shim.now-o.waitingSince <= resendHeartbeats*c.shim.heartbeatInterval() {
+		return false
+	}
+	for step := range uint64(cellSize) {
+		if id := (o.to+step)%cellSize + 1; c.hears(id) {
+			o.to = id
+			return true
+		}
+	}
+	return false
+}
+
+// seal makes reports of the unsent commands.
+func (c *cell) seal(heartbeat bool) {
+	s, o := c.shim, &c.outbox
+	// Votes are kept until the cell hears this. Once it stops hearing, it stops
+	// binding calls, so these can't pile up either.
+	if e := c.epoch; e != nil && e.reported < e.next-1 && heartbeat {
+		e.reported = e.next - 1
+		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: s.System, Owner: e.owner, Secret: e.secret, Through: e.reported}}})
+	}
+	if len(o.unsent) == 0 || !heartbeat && !c.announce && len(o.sent) > 0 && o.pacer.Holds(s.now, reportsInFlight) {
+		return
+	}
+	o.pacer.Sent(s.now)
+	for len(o.unsent) > 0 && o.sentBytes < maxSentBytes {
+		count, bytes := 0, 0
+		for ; count < len(o.unsent) && bytes < maxReportBytes; count++ {
+			bytes += o.unsent[count].SizeVT()
+		}
+		report := &wire.Report{Id: s.random.Uint64(), Commands: o.unsent[:count:count]}
+		o.sent, o.unsent = append(o.sent, sentReport{Report: report, madeAt: s.now, bytes: bytes}), o.unsent[count:]
+		o.sentBytes += bytes
+	}
+}
+
+// journal saves the reports that are overdue, in case this process dies before
+// the cell is back. While all is well it writes nothing.
+func (s *Shim) journal() {
+	overdue := func(sent sentReport) bool { return s.now-sent.madeAt >= overdueHeartbeats*s.heartbeatInterval() }
+	anyOverdue, anyNew := false, false
+	for _, c := range s.cells {
+		for _, sent := range c.outbox.sent {
+			anyOverdue = anyOverdue || overdue(sent) || sent.journaled
+			anyNew = anyNew || overdue(sent) && !sent.journaled
+		}
+	}
+	if !anyNew && anyOverdue == s.journaled {
+		return
+	}
+	s.journaled, s.effects.Journal = anyOverdue, []*wire.Journal_Cell{}
+	for _, c := range s.cells {
+		saved := &wire.Journal_Cell{Name: s.Cells[c.index]}
+		for i := range c.outbox.sent {
+			sent := &c.outbox.sent[i]
+			sent.journaled = anyOverdue
+			for _, command := range sent.Commands {
+				// An epoch must not be opened in the name of an incarnation that is over.
+				if command.GetOpenEpoch() == nil {
+					saved.Commands = append(saved.Commands, command)
+				}
+			}
+		}
+		if anyOverdue && len(saved.Commands) > 0 {
+			s.effects.Journal = append(s.effects.Journal, saved)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package shim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	silence   = time.Second
+	heartbeat = silence / 10
+)
+
+// A rig is a shim, and the test plays its cell and its outside system.
+type rig struct {
+	*shim.Shim
+	t   *testing.T
+	now time.Duration
+	// epoch is the cell's latest.
+	epoch *wire.OpenEpoch
+	// lineage is how far the cell's log has got.
+	lineage wire.Lineage
+	fenced  bool
+
+	// What the shim has done so far.
+	connection uint64
+	forwarded  []*wire.Vote
+	dissent    []shim.Dissent
+	sent       []shim.ToReplica
+	journal    []*wire.Journal_Cell
+	memory     []*wire.Testimony
+}
+
+// newRig returns a shim that has connected, and whose epoch the cell has opened.
+func newRig(t *testing.T) *rig {
+	r := startIncarnation(t, 1, nil, nil)
+	r.commitEpoch()
+	return r
+}
+
+func startIncarnation(t *testing.T, incarnation uint64, epoch *wire.OpenEpoch, journal []*wire.Journal_Cell) *rig {
+	r := &rig{t: t, epoch: epoch, Shim: shim.New(shim.Config{
+		Name: "shim-cabinet", System: "cabinet", Cells: []string{"a"}, Ordered: true,
+		Incarnation: [2]uint64{incarnation}, Silence: silence, Call: 3 * silence,
+	}, journal)}
+	r.flush()
+	r.Connected(r.connection)
+	r.wait(heartbeat)
+	return r
+}
+
+func (r *rig) flush() {
+	effects := r.Flush()
+	r.connection = max(r.connection, effects.Dial)
+	r.forwarded = append(r.forwarded, effects.Forward...)
+	r.dissent = append(r.dissent, effects.Dissent...)
+	r.sent = append(r.sent, effects.Replicas...)
+	if effects.Memory != nil {
+		r.memory = effects.Memory
+	}
+	if effects.Journal != nil {
+		r.journal = effects.Journal
+	}
+}
+
+// news is what every replica says. Replica 1 leads.
+func (r *rig) news(id uint64) *wire.ToShim {
+	return &wire.ToShim{
+		Leading: id == 1, Term: 1, Fresh: true, Fenced: r.fenced,
+		Stretch: r.lineage.Stretch, Index: r.lineage.Index, Parent: r.lineage.Parent, ParentEnd: r.lineage.ParentEnd,
+		Epoch: r.epoch.GetNumber(), Owner: r.epoch.GetOwner(), Shim: r.epoch.GetShim(), Open: r.epoch != nil,
+	}
+}
+
+// wait lets time pass, in which all five replicas heartbeat.
+func (r *rig) wait(d time.Duration) { r.waitHearing(d, 1, 2, 3, 4, 5) }
+
+func (r *rig) waitHearing(d time.Duration, ids ...uint64) {
+	for end := r.now + d; r.now < end; r.flush() {
+		r.now += heartbeat
+		r.Advance(r.now)
+		for _, id := range ids {
+			r.FromReplica(0, id, r.news(id))
+		}
+	}
+}
+
+// vote has each of the replicas vote for a call, whose request is its name too.
+func (r *rig) vote(number uint64, request string, ids ...uint64) {
+	for _, id := range ids {
+		message := r.news(id)
+		message.First, message.Votes = number, []*wire.Vote{{Call: request, Request: []byte(request)}}
+		r.FromReplica(0, id, message)
+		r.flush()
+	}
+}
+
+// reported returns what the shim has reported since the last commit, of one kind.
+func reported[T any](r *rig, kind func(*wire.Command) *T) (found []*T) {
+	for _, out := range r.sent {
+		for _, report := range out.Message.Reports {
+			for _, command := range report.Commands {
+				if one := kind(command); one != nil {
+					found = append(found, one)
+				}
+			}
+		}
+	}
+	return found
+}
+
+// commit tells the shim that all it has reported is in the log.
+func (r *rig) commit() {
+	message := r.news(1)
+	for _, out := range r.sent {
+		for _, report := range out.Message.Reports {
+			message.Committed = append(message.Committed, report.Id)
+		}
+	}
+	r.sent = nil
+	r.FromReplica(0, 1, message)
+	r.flush()
+}
+
+func (r *rig) commitEpoch() {
+	r.t.Helper()
+	opens := reported(r, (*wire.Command).GetOpenEpoch)
+	if len(opens) == 0 {
+		r.t.Fatal("the shim asked for no epoch")
+	}
+	r.epoch = opens[0]
+	r.commit()
+}
+
+func (r *rig) wantForwarded(want ...string) {
+	r.t.Helper()
+	var got []string
+	for _, vote := range r.forwarded {
+		got = append(got, string(vote.Request))
+	}
+	if !slices.Equal(got, want) {
+		r.t.Fatalf("the shim has forwarded %q, want %q", got, want)
+	}
+}

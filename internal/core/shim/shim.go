@@ -1,0 +1,163 @@
+// Package shim is the pure core of a shim: it stands in front of one outside
+// system, forwards a call once three replicas have voted for the same bytes, and
+// keeps the reply until the cell has committed it.
+//
+// It never sends a call twice, and needs no disk to be sure of that. A call is
+// bound to one epoch, an epoch belongs to one incarnation of one shim, and within it the
+// calls are numbered, so a counter in memory drops every later copy.
+//
+// Like package replica, it has no I/O, clock or goroutine.
+package shim
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	cellSize = 5
+	quorum   = 3
+	// heartbeatsPerSilence is how many heartbeats in a row must go missing to close an epoch.
+	heartbeatsPerSilence = 20
+	// maxHeartbeatInterval keeps a long Silence from slowing the retries, which go by
+	// heartbeats, until orders reach their deadline.
+	maxHeartbeatInterval = 250 * time.Millisecond
+)
+
+// Config is what a shim is told when it starts.
+type Config struct {
+	Name, System    string
+	Cells           []string
+	Ordered, Settle bool
+	// Incarnation must be random, and new at every start.
+	Incarnation [2]uint64
+	// Silence is how long replicas, or a busy system, may say nothing before the
+	// epoch is closed. Call is how long one call may take.
+	Silence, Call time.Duration
+}
+
+// Effects is what a shim asks of its owner.
+type Effects struct {
+	// Dial, unless zero, numbers a connection to make to the outside system. The
+	// owner then calls Connected or Disconnected.
+	Dial uint64
+	// Forward is to be written to connection On, in order and at most once.
+	On      uint64
+	Forward []*wire.Vote
+	// HangUp has the connections to close.
+	HangUp   []uint64
+	Replicas []ToReplica
+	// Journal, unless nil, is to replace the one on the disk. Nothing waits for it.
+	Journal []*wire.Journal_Cell
+	// Memory, unless nil, is to replace the one on the disk, for Remember. Nothing waits for it.
+	Memory []*wire.Testimony
+	// Dissent is for a person to look into.
+	Dissent []Dissent
+	// More asks for another Flush as soon as there is nothing new to tell.
+	More bool
+}
+
+// ToReplica is a message for the replica of that cell and id.
+type ToReplica struct {
+	Cell    int
+	To      uint64
+	Message *wire.FromShim
+}
+
+// Dissent is a vote that differs from the one that three replicas cast.
+type Dissent struct {
+	Cell          int
+	Replica       uint64
+	Epoch, Number uint64
+}
+
+// Shim is not safe for concurrent use. Cells are named by their index in Config.
+type Shim struct {
+	Config
+	random      *rand.Rand
+	now         time.Duration
+	heartbeatAt time.Duration
+	cells       []*cell
+	outside     outside
+	leaving     bool
+	// journaled says that the journal is not empty.
+	journaled bool
+	effects   Effects
+}
+
+// New starts a shim. What its journal holds did happen, however old it is, so it
+// is reported again. What it lacks proves nothing.
+func New(config Config, journal []*wire.Journal_Cell) *Shim {
+	s := &Shim{Config: config, random: rand.New(rand.NewPCG(config.Incarnation[0], config.Incarnation[1])), journaled: len(journal) > 0}
+	for i, name := range config.Cells {
+		c := &cell{shim: s, index: i}
+		for _, saved := range journal {
+			if saved.Name == name {
+				c.outbox.unsent = saved.Commands
+			}
+		}
+		s.cells = append(s.cells, c)
+	}
+	return s
+}
+
+// AddCell serves one more cell, under the next index.
+func (s *Shim) AddCell(name string) {
+	s.Cells = append(slices.Clip(s.Cells), name)
+	s.cells = append(s.cells, &cell{shim: s, index: len(s.cells)})
+}
+
+// Advance gives the time since New. With nothing else to do it should be called,
+// and then Flush, every few milliseconds.
+func (s *Shim) Advance(now time.Duration) { s.now = now }
+
+// Flush does all the work that is due, and returns what the owner must now do.
+func (s *Shim) Flush() Effects {
+	heartbeat := s.now >= s.heartbeatAt
+	if heartbeat {
+		s.heartbeatAt = s.now + s.heartbeatInterval()
+		s.watchOutside()
+	}
+	s.dial()
+	for _, c := range s.cells {
+		c.tendEpoch()
+		c.forward()
+		c.report(heartbeat)
+	}
+	if heartbeat {
+		s.journal()
+		s.saveMemory()
+	}
+	effects := s.effects
+	s.effects = Effects{}
+	return effects
+}
+
+func (s *Shim) heartbeatInterval() time.Duration {
+	return min(s.Silence/heartbeatsPerSilence, maxHeartbeatInterval)
+}
+
+// Leave prepares for a planned stop: the shim closes its epochs, so that a
+// standby can open the next, and sees its last calls through.
+func (s *Shim) Leave() { s.leaving = true }
+
+// Drained reports whether a shim that is leaving can stop and leave no doubt.
+func (s *Shim) Drained() bool {
+	for _, c := range s.cells {
+		if c.epoch != nil || !c.outbox.empty() {
+			return false
+		}
+	}
+	for _, conn := range s.outside.connections {
+		for _, call := range slices.Sorted(maps.Keys(conn.unanswered)) {
+			if s.now-conn.unanswered[call].sentAt < s.Call {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,136 @@
+package shim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// maxAhead bounds the ballots that wait for a quorum. Votes beyond it are
+	// asked for again.
+	maxAhead = 1 << 15
+	// maxTurn is how many calls one cell forwards before the others get their turn,
+	// so that one cell's backlog is not put ahead of them all.
+	maxTurn = 256
+	// remembered is how many forwarded calls a late vote can be checked against.
+	remembered = 1 << 12
+)
+
+// An epoch is the right to forward one numbered stream of calls.
+type epoch struct {
+	number, owner uint64
+	// secret is what owner is made from. Only the replicas are shown it.
+	secret uint64
+	// next is the lowest number not yet forwarded, and ballots[0] its ballot.
+	next    uint64
+	ballots []ballot
+	// reported is the highest number that the cell has been told is forwarded.
+	reported uint64
+	// voted has the highest number that each replica says it has voted for.
+	voted     [cellSize + 1]uint64
+	forwarded [remembered]uint64
+	// dissented keeps one wrong replica from flooding the log with reports.
+	dissented [cellSize + 1]bool
+}
+
+// A ballot has each replica's vote for one number.
+type ballot [cellSize + 1]*wire.Vote
+
+func same(a, b *wire.Vote) bool {
+	return a != nil && b != nil && a.Call == b.Call && bytes.Equal(a.Request, b.Request)
+}
+
+func fingerprint(vote *wire.Vote) uint64 {
+	return xxhash.Sum64String(vote.Call) ^ xxhash.Sum64(vote.Request)
+}
+
+// winner returns the vote that three replicas have cast, or nil.
+func (b *ballot) winner() *wire.Vote {
+	for _, vote := range b {
+		matching := 0
+		for _, other := range b {
+			if same(vote, other) {
+				matching++
+			}
+		}
+		if matching >= quorum {
+			return vote
+		}
+	}
+	return nil
+}
+
+// disputes reports whether another replica's vote differs from this one's.
+func (b *ballot) disputes(id uint64) bool {
+	return slices.ContainsFunc(b[:], func(other *wire.Vote) bool { return other != nil && !same(other, b[id]) })
+}
+
+func (c *cell) count(id, first uint64, votes []*wire.Vote) {
+	e := c.epoch
+	if first == 0 {
+		return
+	}
+	e.voted[id] = first - 1 + uint64(len(votes))
+	for i, vote := range votes {
+		number := first + uint64(i)
+		if number < e.next {
+			if number > 0 && e.next-number <= remembered && e.forwarded[number%remembered] != fingerprint(vote) {
+				c.dissent(id, number)
+			}
+			continue
+		}
+		ahead := number - e.next
+		if ahead >= maxAhead {
+			return
+		}
+		for uint64(len(e.ballots)) <= ahead {
+			e.ballots = append(e.ballots, ballot{})
+		}
+		e.ballots[ahead][id] = vote
+	}
+}
+
+// forward sends on, in number order, each call that has its quorum.
+func (c *cell) forward() {
+	e := c.epoch
+	for turn := 0; e != nil && len(e.ballots) > 0; turn++ {
+		ballot := &e.ballots[0]
+		winner := ballot.winner()
+		if winner == nil {
+			return
+		}
+		if turn == maxTurn && len(c.shim.cells) > 1 {
+			c.shim.effects.More = true
+			return
+		}
+		for id, vote := range ballot {
+			if vote != nil && !same(vote, winner) {
+				c.dissent(uint64(id), e.next)
+			}
+		}
+		e.forwarded[e.next%remembered] = fingerprint(winner)
+		e.next, e.ballots = e.next+1, e.ballots[1:]
+		c.shim.send(c, winner)
+	}
+}
+
+func (c *cell) dissent(id, number uint64) {
+	if e := c.epoch; !e.dissented[id] {
+		e.dissented[id] = true
+		c.shim.effects.Dissent = append(c.shim.effects.Dissent, Dissent{c.index, id, e.number, number})
+	}
+}
+
+// lostVote returns the number that is holding things up, if the replica has voted
+// for it and the vote never came. Otherwise it returns zero. Where votes differ, a
+// wrong one may be standing in for the lost vote of that replica's next incarnation.
+func (e *epoch) lostVote(id uint64) uint64 {
+	if e.voted[id] >= e.next && (len(e.ballots) == 0 || e.ballots[0][id] == nil || e.ballots[0].disputes(id)) {
+		return e.next
+	}
+	return 0
+}

@@ -1,0 +1,73 @@
+package shim_test
+
+import (
+	"testing"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// The nonces of three stretches of a log.
+const first, second, third = 11, 22, 33
+
+// newWitness returns a shim that has seen entry 150 of the first stretch.
+func newWitness(t *testing.T) *rig {
+	r := newRig(t)
+	r.lineage = wire.Lineage{Stretch: first, Index: 150}
+	r.wait(heartbeat)
+	return r
+}
+
+func (r *rig) wantTestimony(want bool) {
+	r.t.Helper()
+	got := reported(r, (*wire.Command).GetTestimony)
+	if (len(got) > 0) != want || want && (got[0].Point.Stretch != first || got[0].Point.Index != 150) {
+		r.t.Fatalf("the shim has testified %v", got)
+	}
+}
+
+func TestANewLeaderCostsAShimNoTestimony(t *testing.T) {
+	r := newWitness(t)
+	r.vote(1, "one", 1) // This replica has yet to hear of the new leader.
+	r.lineage = wire.Lineage{Stretch: second, Index: 152, Parent: first, ParentEnd: 151}
+	r.vote(1, "one", 2, 3)
+	r.wantForwarded("one")
+	r.wantTestimony(false)
+}
+
+func TestAShimThatMissedTwoLeadersForwardsOnceItsTestimonyHasPassed(t *testing.T) {
+	r := newWitness(t)
+	r.lineage = wire.Lineage{Stretch: third, Index: 170, Parent: second, ParentEnd: 160}
+	r.vote(1, "one", 1, 2, 3)
+	r.wantForwarded()
+	r.wantTestimony(true)
+	r.commit()
+	r.vote(1, "one", 1, 2, 3)
+	r.wantForwarded("one")
+}
+
+func TestAShimForwardsNothingForARestoredCellInWhichItsEpochIsOpen(t *testing.T) {
+	for name, restore := range map[string]func(*rig){
+		"with a new leader": func(r *rig) { r.lineage = wire.Lineage{Stretch: second, Index: 200, Parent: first, ParentEnd: 120} },
+		"with its memory":   func(r *rig) { r.lineage.Index = 120 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newWitness(t)
+			restore(r)
+			r.vote(1, "one", 1, 2, 3, 4, 5)
+			r.wantTestimony(true)
+			r.fenced = true
+			r.commit()
+			r.vote(1, "one", 1, 2, 3, 4, 5)
+			r.wantForwarded()
+		})
+	}
+}
+
+func TestAShimIsStillAWitnessAfterARestart(t *testing.T) {
+	memory := newWitness(t).memory
+	r := startIncarnation(t, 2, nil, nil)
+	r.Remember(memory)
+	r.lineage = wire.Lineage{Stretch: second, Index: 3} // The cell's disks are blank.
+	r.wait(heartbeat)
+	r.wantTestimony(true)
+}

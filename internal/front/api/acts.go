@@ -1,0 +1,63 @@
+package api
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+func (a *api) postAct(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if !grant.Operates() {
+		return service.ErrForbidden
+	}
+	body, err := readJSON(w, r)
+	if err != nil {
+		return err
+	}
+	act := &wire.Act{}
+	if protojson.Unmarshal(body, act) != nil {
+		return &problem{Status: http.StatusBadRequest, Detail: "the body must be one act"}
+	}
+	if err := a.service.Act(r.Context(), grant, act); err != nil {
+		return err
+	}
+	slog.Warn("an operator acted", "by", grant.Name, "act", wire.KindOfAct(act))
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) listActs(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	acts, err := a.service.Acts(r.Context(), grant)
+	if err != nil {
+		return err
+	}
+	listed := make([]json.RawMessage, len(acts))
+	for i, act := range acts {
+		if listed[i], err = protojson.Marshal(act); err != nil {
+			return err
+		}
+	}
+	return writeJSON(w, http.StatusOK, listed)
+}
+
+func (a *api) getSettings(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	settings, err := a.service.Settings(r.Context(), grant)
+	if err != nil {
+		return err
+	}
+	return writeMessage(w, settings)
+}
+
+func (a *api) listTokens(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	tokens, err := a.service.Tokens(r.Context(), grant)
+	if err != nil {
+		return err
+	}
+	return writeMessage(w, tokens)
+}

@@ -1,0 +1,32 @@
+package api
+
+import (
+	"mime"
+	"net/http"
+
+	"larchfield.example/unidose/internal/front/httpdoor"
+
+	"github.com/segmentio/encoding/json"
+)
+
+func readJSON(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	if contentType := r.Header.Get("Content-Type"); contentType != "" && contentType != "application/json" {
+		if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != "application/json" {
+			return nil, errNotJSON
+		}
+	}
+	return httpdoor.ReadBody(w, r, httpdoor.MaxBodyBytes)
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) error {
+	return write(w, status, "application/json", value)
+}
+
+func write(w http.ResponseWriter, status int, contentType string, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	httpdoor.Write(w, status, contentType, body)
+	return nil
+}

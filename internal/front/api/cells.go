@@ -1,0 +1,39 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"larchfield.example/unidose/internal/front/httpdoor"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+// redirect turns another cell's hospital into a 307 to any replica of that cell. A
+// hospital between two cells stays a 503, or they would send its clients to and
+// fro, but that too says where else to ask.
+func (a *api) redirect(w http.ResponseWriter, r *http.Request, err error) error {
+	if arriving, ok := errors.AsType[*service.ArrivingError](err); ok {
+		httpdoor.PointTo(w, r, a.node, arriving.From)
+	}
+	elsewhere, ok := errors.AsType[*service.ElsewhereError](err)
+	if !ok {
+		return err
+	}
+	if !httpdoor.PointTo(w, r, a.node, elsewhere.Cell) {
+		return &problem{Status: http.StatusServiceUnavailable, Detail: elsewhere.Error() + ", which this replica's configuration lacks"}
+	}
+	return &problem{Status: http.StatusTemporaryRedirect, Detail: elsewhere.Error()}
+}
+
+func (a *api) getPlacement(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	where, err := a.service.Placement(r.Context(), grant)
+	if err != nil {
+		return err
+	}
+	where.Cells = map[string][]string{}
+	for _, cell := range a.node.Deployment().Cells {
+		where.Cells[cell.Name] = cell.URLs()
+	}
+	return writeJSON(w, http.StatusOK, where)
+}

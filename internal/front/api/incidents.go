@@ -1,0 +1,61 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+func (a *api) listIncidents(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	incidents, err := a.service.Incidents(r.Context(), grant, r.URL.Query().Get("closed") == "true")
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, incidents)
+}
+
+func (a *api) closeIncidents(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	body, err := readJSON(w, r)
+	if err != nil {
+		return err
+	}
+	var closure service.Closure
+	if json.Unmarshal(body, &closure) != nil {
+		return &problem{Status: http.StatusBadRequest, Detail: `the body must have "call" and "why"`}
+	}
+	if err := a.service.CloseIncidents(r.Context(), grant, closure); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) submitEvidence(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	body, err := readJSON(w, r)
+	if err != nil {
+		return err
+	}
+	var evidence service.Evidence
+	if json.Unmarshal(body, &evidence) != nil {
+		return &problem{Status: http.StatusBadRequest, Detail: `the body must have "call", and "replies" or "void"`}
+	}
+	if err := a.service.Submit(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), evidence); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) listAttempts(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	after, err := slotAfter(r)
+	if err != nil {
+		return err
+	}
+	page, err := a.service.Attempts(r.Context(), grant, r.URL.Query().Get("system"), after)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, page)
+}

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/front/httpdoor"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// maxStepBytes has room for a page of records.
+const maxStepBytes = 4 << 20
+
+var errNotStep = &problem{Status: http.StatusBadRequest, Detail: "the body must be one step of a move, of at most 4 MiB"}
+
+func (a *api) getStanding(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	standing, err := a.service.Standing(r.Context(), grant, r.PathValue("hospital"))
+	if err != nil {
+		return err
+	}
+	return writeMessage(w, standing)
+}
+
+func (a *api) getPage(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	after, err := slotAfter(r)
+	if err != nil {
+		return err
+	}
+	page, err := a.service.Page(r.Context(), grant, r.PathValue("hospital"), after)
+	if err != nil {
+		return err
+	}
+	return writeMessage(w, page)
+}
+
+func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	hospital := r.PathValue("hospital")
+	if err := service.AllowMove(grant, hospital); err != nil {
+		return err
+	}
+	step := &wire.MoveStep{}
+	body, err := httpdoor.ReadBody(w, r, maxStepBytes)
+	if errors.Is(err, service.ErrUnavailable) || errors.Is(err, service.ErrOverloaded) {
+		return err
+	}
+	if err != nil || protojson.Unmarshal(body, step) != nil {
+		return errNotStep
+	}
+	if err := a.service.Step(r.Context(), grant, hospital, step); err != nil {
+		return err
+	}
+	if step.GetCopy() == nil {
+		slog.Info("an operator took a step of a move", "by", grant.Name, "step", step)
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) export(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	after, err := slotAfter(r)
+	if err != nil {
+		return err
+	}
+	export, err := a.service.Export(r.Context(), grant, after)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, export)
+}
+
+func slotAfter(r *http.Request) (uint64, error) {
+	after, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("after"), "0"), 10, 64)
+	if err != nil {
+		return 0, &pharmacy.FieldError{Field: "after", Problem: "must be the number of a slot"}
+	}
+	return after, nil
+}
+
+func writeMessage(w http.ResponseWriter, message proto.Message) error {
+	body, err := protojson.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, json.RawMessage(body))
+}

@@ -1,0 +1,727 @@
+openapi: 3.0.3
+info:
+  title: unidose
+  version: "1"
+  description: |
+    Pharmacy ordering that never releases a dose twice. Any replica answers any request.
+    Reads respect real time, or answer 503. Later versions may add fields and reasons.
+    Each operation names the role that its token needs. The FHIR door describes itself
+    at /fhir/metadata.
+security:
+  - bearer: []
+
+paths:
+  /v1/hospitals/{hospital}/orders/{order_id}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - $ref: "#/components/parameters/OrderID"
+    put:
+      operationId: placeOrder
+      summary: Place an order and wait for it
+      description: |
+        Role: ordering. Sending it again, with every field the same, to any replica and at
+        any time, never releases a second dose.
+      parameters:
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Order"}}}
+      responses:
+        "200":
+          description: The acknowledgment. The state is dispensed or rejected.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "202":
+          description: Admitted on a majority, and pending or in_doubt. Send it again to keep waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "422":
+          description: The id is taken by a different order, or is new and ordered_at is too old or too far ahead. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "424":
+          description: The order failed. No dose was or ever will be released for it.
+          content:
+            application/problem+json:
+              schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {type: object, required: [order]}]}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getOrder
+      summary: Read an order's record, in any state
+      description: "Role: reading."
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "404":
+          description: There is no such order, or it is past retention.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/patients/{patient}/doses:
+    get:
+      operationId: getDoses
+      summary: Read a patient's doses of the last 24 hours
+      description: "Role: reading. It waits for the patient's earlier orders."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200":
+          description: The doses released by orders up to that position.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Doses"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/orders/{order_id}/resolutions:
+    post:
+      operationId: resolve
+      summary: Settle a call in doubt
+      description: "Role: pharmacist. The order's record keeps who did it and why."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: It has reply or void, and not both.
+              required: [call, why]
+              properties:
+                call: {type: string}
+                reply: {type: object, description: The reply that the call got.}
+                void: {type: boolean, description: The call never happened and never will.}
+                why: {type: string, maxLength: 1000}
+      responses:
+        "204": {description: It is in the log.}
+        "409":
+          description: That call is not in doubt.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/doubts:
+    get:
+      operationId: listDoubts
+      summary: List this cell's calls in doubt at the token's hospitals, oldest first
+      description: "Role: pharmacist."
+      parameters:
+        - {name: system, in: query, schema: {$ref: "#/components/schemas/System"}}
+      responses:
+        "200":
+          description: The calls.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Doubt"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/incidents:
+    get:
+      operationId: listIncidents
+      summary: List this cell's open incidents at the token's hospitals, oldest first
+      description: "Role: pharmacist. An incident is proof that an outside system did other than a record says."
+      parameters:
+        - {name: closed, in: query, description: List the closed ones too., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The incidents.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Incident"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/incidents/closures:
+    post:
+      operationId: closeIncidents
+      summary: Close this cell's incidents of one call
+      description: "Role: pharmacist, at the call's hospital. It is safe to repeat, and the first closure is kept."
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [call, why]
+              properties:
+                call: {type: string}
+                why: {type: string, maxLength: 1000}
+      responses:
+        "204": {description: They are closed.}
+        "409":
+          description: That call has no incident in this cell.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/orders/{order_id}/evidence:
+    post:
+      operationId: submitEvidence
+      summary: Show the cell what an action log says of one call
+      description: "Role: pharmacist. If the cell believed otherwise, it raises an incident. It is safe to repeat."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [call]
+              properties:
+                call: {type: string}
+                replies: {type: array, maxItems: 16, items: {type: object}, description: One for each time that the call was performed.}
+                void: {type: boolean, description: The log has a line that calls it void.}
+      responses:
+        "204": {description: It has been weighed.}
+        "409":
+          description: Too many incidents are open.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/attempts:
+    get:
+      operationId: listAttempts
+      summary: Read the next attempts that this cell has made at one system's calls, to hold against its action log
+      description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight."
+      parameters:
+        - {name: system, in: query, schema: {$ref: "#/components/schemas/System"}}
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Attempts"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/export:
+    get:
+      operationId: export
+      summary: Read the next finished orders of the token's hospitals in this cell
+      description: "Role: reading. A page may be empty and yet not be the last."
+      parameters:
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/placement:
+    get:
+      operationId: getPlacement
+      summary: Learn which cell has which of the token's hospitals
+      description: Any token. It may be out of date, which costs a redirect.
+      responses:
+        "200":
+          description: The map.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Read this replica's own view
+      description: Any token.
+      responses:
+        "200":
+          description: The view.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/acts:
+    get:
+      operationId: listActs
+      summary: List the latest commands that people have given to this cell, oldest first
+      description: "Role: admin, of every hospital."
+      responses:
+        "200":
+          description: The protobuf JSON of each Act, of internal/core/wire.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Message"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    post:
+      operationId: act
+      summary: Give this cell a command, which it records with who gave it and why
+      description: "Role: admin, of every hospital. Sending it again with the same id changes nothing more."
+      requestBody:
+        required: true
+        description: The protobuf JSON of an Act, of internal/core/wire.
+        content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+      responses:
+        "204": {description: The act has taken effect.}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409":
+          description: The cell declined the act, and the detail says why.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/settings:
+    get:
+      operationId: getSettings
+      summary: Read the settings that this cell goes by
+      description: "Role: admin, of every hospital."
+      responses:
+        "200":
+          description: The protobuf JSON of the Settings, of internal/core/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/keys:
+    get:
+      operationId: listKeys
+      summary: List the key that this replica holds, and those that its shims hold, for `unidose revoke` and `unidose authority`
+      description: "Role: admin, of every hospital. It is this replica's own view, and needs no majority."
+      responses:
+        "200":
+          description: The protobuf JSON of a Holdings, of internal/core/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List every token that this cell has known, with its digest
+      description: "Role: admin, of every hospital. The act `mergeTokens` issues and revokes them."
+      responses:
+        "200":
+          description: The protobuf JSON of the Tokens, of internal/core/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/trail:
+    get:
+      operationId: getTrail
+      summary: Read who placed, read or changed a patient's orders in this cell, and who was refused
+      description: |
+        Role: admin, of the hospital. Each cell keeps what happened in it, so ask every cell.
+        With no patient, it gives the hospital's reads, changes and refusals. With no hospital
+        it gives the cell's, and needs the admin of every hospital. The request is itself in the trail.
+      parameters:
+        - {name: hospital, in: query, schema: {type: string}}
+        - {name: patient, in: query, schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: integer}}
+      responses:
+        "200":
+          description: One page. Its entries are not sorted.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  next: {type: integer, description: Absent on the last page.}
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, by, action, cell]
+                      properties:
+                        at: {type: string, format: date-time}
+                        by: {type: string, description: "The token's name, or empty if nobody knows the token."}
+                        action: {type: string, enum: [placed, read, changed, refused]}
+                        what: {type: string, description: "What was read or changed, or the request that was refused."}
+                        hospital: {type: string}
+                        patient: {type: string}
+                        order_id: {type: string}
+                        door: {type: string, enum: [json, fhir, hl7, console]}
+                        address: {type: string, description: The client's address and port.}
+                        cell: {type: string}
+                        status: {type: integer, enum: [401, 403]}
+                        count: {type: integer, description: "The entry stands for this many refusals, whose details were not kept."}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/vouch:
+    post:
+      operationId: vouch
+      summary: Attest that this replica's disk is current
+      description: "Role: admin, of every hospital. The replica logs who did it."
+      responses:
+        "204": {description: The replica has been told.}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409":
+          description: The disk was set aside, or is blank or rolled back, and the replica has not caught up yet.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/moves/{hospital}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+    get:
+      operationId: getStanding
+      summary: Read this cell's account of a hospital, for `unidose move`
+      description: "Role: admin, of every hospital."
+      responses:
+        "200":
+          description: The protobuf JSON of a Standing, of internal/core/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+    put:
+      operationId: putStep
+      summary: Take one step of a hospital's move, for `unidose move`
+      description: "Role: admin, of every hospital. Each step is safe to repeat."
+      requestBody:
+        description: The protobuf JSON of a MoveStep, of internal/core/wire.
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+      responses:
+        "204": {description: It is in the log.}
+        "400": {$ref: "#/components/responses/Bad"}
+        "409": {$ref: "#/components/responses/OutOfStep"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/moves/{hospital}/records:
+    get:
+      operationId: getPage
+      summary: Read the next records of a hospital that is moving away, for `unidose move`
+      description: "Role: admin, of every hospital."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: The protobuf JSON of a Page, of internal/core/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "409": {$ref: "#/components/responses/OutOfStep"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+components:
+  securitySchemes:
+    bearer:
+      type: http
+      scheme: bearer
+      description: A token from `unidose token issue`, or a JWT from a configured issuer.
+
+  parameters:
+    Hospital: {name: hospital, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    OrderID: {name: order_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    After: {name: after, in: query, description: The slot to go on after., schema: {type: integer, minimum: 0, default: 0}}
+    Prefer:
+      name: Prefer
+      in: header
+      description: wait=SECONDS, up to 120. The default is 10.
+      schema: {type: string, example: wait=30}
+
+  responses:
+    Elsewhere:
+      description: The hospital belongs to another cell. Send the same request, and token, there.
+      headers: {Location: {required: true, schema: {type: string}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Bad:
+      description: The request is malformed. Nothing changed.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unauthorized:
+      description: The token is missing, unknown, revoked or expired.
+      headers: {WWW-Authenticate: {required: true, schema: {type: string}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Forbidden:
+      description: The token lacks the role or the hospital.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    OutOfStep:
+      description: The move is not at the stage for that.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    TooLarge:
+      description: The body is over 64 KiB.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NotJSON:
+      description: Content-Type is not application/json.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Again:
+      description: Overloaded, or no majority. The request may or may not take effect, so send it again.
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+        Location: {description: "For a hospital between two cells, the other place to ask.", schema: {type: string}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    ID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$", description: Not dots alone.}
+    Quantity: {type: integer, minimum: 1, maximum: 1000}
+    Time: {type: string, format: date-time}
+    System: {type: string, enum: [formulary, cabinet, billing, register]}
+    Reply: {type: object, description: As the outside system gave it.}
+    Message: {type: object, description: "A message between unidose's own parts, which may change with the version."}
+    Order:
+      type: object
+      description: Any other member is refused, and so is one that is given twice or is null.
+      required: [patient, cabinet, drug, quantity, ordered_at]
+      additionalProperties: false
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+    Record:
+      type: object
+      description: Once final it never changes, and is kept for 7 days by default.
+      required: [hospital, order_id, patient, cabinet, drug, quantity, ordered_at, admitted_at, cell, position, state, replies]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+        namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
+        admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
+        cell: {type: string}
+        position: {type: integer, description: Its place in the serial order of the cell.}
+        moves: {type: integer, description: "Counts the moves of its hospital between cells, and is absent if 0. A hospital's serial order is by this, and then by position."}
+        state: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed]}
+        reason:
+          type: string
+          description: |
+            If rejected: not_on_formulary, interaction, dose_limit or out_of_stock.
+            If failed: SYSTEM_unavailable, blocked, deadline, or fenced (it was in flight on disks that were restored).
+        placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
+        daily_total: {type: integer, description: The quantity and the patient's recent doses of this drug.}
+        replies:
+          type: object
+          properties:
+            formulary: {$ref: "#/components/schemas/Reply"}
+            cabinet: {$ref: "#/components/schemas/Reply"}
+            billing: {$ref: "#/components/schemas/Reply"}
+            register: {$ref: "#/components/schemas/Reply"}
+        resolutions:
+          type: array
+          items:
+            type: object
+            required: [call, performed, by, why, at]
+            properties:
+              call: {type: string}
+              performed: {type: boolean}
+              by: {type: string}
+              why: {type: string}
+              at: {$ref: "#/components/schemas/Time"}
+        slot: {type: integer, description: Only in an export.}
+    Doses:
+      type: object
+      required: [cell, position, doses]
+      properties:
+        cell: {type: string}
+        position: {type: integer}
+        moves: {type: integer, description: As in a record.}
+        doses:
+          type: array
+          items:
+            type: object
+            required: [order_id, drug, quantity, ordered_at, admitted_at]
+            properties:
+              order_id: {$ref: "#/components/schemas/ID"}
+              drug: {$ref: "#/components/schemas/ID"}
+              quantity: {$ref: "#/components/schemas/Quantity"}
+              ordered_at: {$ref: "#/components/schemas/Time"}
+              admitted_at: {$ref: "#/components/schemas/Time"}
+    Doubt:
+      type: object
+      required: [call, system, hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, position, behind]
+      properties:
+        call: {type: string}
+        system: {$ref: "#/components/schemas/System"}
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+        cell: {type: string}
+        position: {type: integer, description: Its place in the serial order of the cell.}
+        behind: {type: array, items: {type: string}, description: The first few orders that wait for it.}
+        stranded:
+          type: boolean
+          description: A history that the cell has forgotten may have made the call, under this id or that of a later attempt.
+        listed_us: {type: integer, description: "When this list was made, in Unix microseconds."}
+    Incident:
+      type: object
+      required: [id, kind, call, system, hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, at, extra_dose, taken]
+      properties:
+        id: {type: string}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, repeated_voids]}
+        call: {type: string}
+        system: {$ref: "#/components/schemas/System"}
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+        cell: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
+        believed: {description: The reply that the order went by. It is left out if the call was taken to be void.}
+        truth: {description: The reply that the system gave. It is left out if the call was void.}
+        extra_dose: {type: boolean, description: A dose was released that the record does not show. It counts toward the patient's limit.}
+        taken: {type: boolean, description: "The proof came in time, and the order went by the true reply."}
+        resolved: {$ref: "#/components/schemas/Signature"}
+        shim: {type: string, description: The shim that brought the proof.}
+        reporter: {type: string, description: The person who brought the proof from an action log.}
+        closed: {$ref: "#/components/schemas/Signature"}
+    Signature:
+      type: object
+      required: [by, why, at]
+      properties:
+        by: {type: string}
+        why: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
+    Attempts:
+      type: object
+      required: [cell, attempts, through, last, now_us]
+      properties:
+        cell: {type: string}
+        attempts:
+          type: array
+          items:
+            type: object
+            required: [call, stage]
+            properties:
+              call: {type: string}
+              stage: {type: string, enum: [sent, answered, void]}
+              why: {type: string, description: "A person's reason, if a person gave the answer."}
+              epoch: {type: integer}
+              sent_us: {type: integer}
+              answered_us: {type: integer}
+        through: {type: integer}
+        last: {type: integer}
+        now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
+    Export:
+      type: object
+      required: [cell, orders, through, last, expired]
+      properties:
+        cell: {type: string}
+        orders: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        through: {type: integer, description: The slot to go on after. The export has caught up once it is last.}
+        last: {type: integer}
+        expired: {type: integer, description: "The newest slot that is past retention, and gone."}
+    Placement:
+      type: object
+      required: [founding, hospitals, cells]
+      properties:
+        founding: {type: array, items: {type: string}, description: The cells over which other hospitals are hashed.}
+        hospitals: {type: object, additionalProperties: {type: string}, description: Each hospital's cell.}
+        cells: {type: object, additionalProperties: {type: array, items: {type: string}}, description: The URLs of each cell's replicas.}
+    Status:
+      type: object
+      required: [name, cell, role, in_flight, in_doubt]
+      properties:
+        name: {type: string}
+        cell: {type: string}
+        zone: {type: string}
+        role: {type: string, enum: [leader, follower, recovering]}
+        serving: {type: boolean}
+        halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
+        trusted: {type: boolean}
+        fence:
+          type: object
+          description: Present while the cell is fenced, because a witness remembers something that it has forgotten.
+          required: [position, witnesses]
+          properties:
+            position: {type: integer, description: The newest position that the cell had when it was fenced.}
+            witnesses:
+              type: array
+              items:
+                type: object
+                description: The last that one witness saw of the lost history.
+                required: [name, entry, position, at]
+                properties:
+                  name: {type: string}
+                  entry: {type: integer}
+                  position: {type: integer}
+                  at: {type: string, format: date-time}
+        disk_loss:
+          type: string
+          enum: [set_aside, blank, rolled_back]
+          description: Present until a replica that is known to have lost its disk has caught up. Nobody can vouch for it.
+        term: {type: integer}
+        applied: {type: integer}
+        in_flight: {type: integer}
+        in_doubt: {type: integer}
+    Problem:
+      type: object
+      description: RFC 9457.
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        field: {type: string, description: The field at fault.}
+        order: {$ref: "#/components/schemas/Record"}

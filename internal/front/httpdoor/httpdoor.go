@@ -1,0 +1,100 @@
+// Package httpdoor is the HTTP that the JSON door, the FHIR door and the console have
+// in common: tokens, paths, bodies, waits and redirects. Each words its own errors.
+package httpdoor
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path"
+
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/node/gate"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// MaxBodyBytes is the limit on any body but a step of a move.
+const MaxBodyBytes = 64 << 10
+
+// These are ReadBody's errors.
+var (
+	ErrTooLarge = errors.New("the body is over 64 KiB")
+	ErrCutShort = errors.New("the body was cut short")
+)
+
+// Node is the replica behind a door.
+type Node interface {
+	service.Replica
+	// Deployment is the configuration as it is now, with any cells added since the start.
+	Deployment() *config.Deployment
+}
+
+// A Handler is given a caller who has shown a token. It writes only a success.
+type Handler func(w http.ResponseWriter, r *http.Request, grant access.Grant) error
+
+// CleanPaths gives to unclean the requests that mux would redirect, since the
+// redirect might be to another hospital or order.
+func CleanPaths(mux *http.ServeMux, unclean http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if escaped := r.URL.EscapedPath(); path.Clean(escaped) != escaped {
+			unclean(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// ReadBody returns the whole body, or ErrTooLarge, ErrCutShort, service.ErrOverloaded or
+// service.ErrUnavailable.
+func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte, error) {
+	conn, expected := gate.From(r.Context()), limitBytes
+	if r.ContentLength >= 0 {
+		expected = min(r.ContentLength, limitBytes)
+	}
+	// A client can stop just short of the end, and leave us holding the rest.
+	if held := 2 * int(expected); held > gate.SmallBytes {
+		if conn.Crowded() {
+			conn.Refused()
+			return nil, service.ErrOverloaded
+		}
+		conn.Hold(held)
+		defer conn.Release(held)
+	}
+	defer conn.Digested()
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limitBytes))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, ErrTooLarge
+	}
+	// The delay may be the network's or this replica's own, so the client must send again.
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, service.ErrUnavailable
+	}
+	if err != nil {
+		return nil, ErrCutShort
+	}
+	return body, nil
+}
+
+// PointTo sets Location to the same request at any replica of the named cell. It
+// reports false if the node's configuration lacks that cell.
+func PointTo(w http.ResponseWriter, r *http.Request, node Node, cellName string) (known bool) {
+	cell, err := node.Deployment().Cell(cellName)
+	if err == nil {
+		w.Header().Set("Location", cell.Replicas[rand.IntN(len(cell.Replicas))].URL()+r.URL.RequestURI())
+	}
+	return err == nil
+}
+
+// Write sends an answer that no cache may keep. It appends a newline to body.
+func Write(w http.ResponseWriter, status int, contentType string, body []byte) {
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_, _ = w.Write(append(body, '\n')) // A client that has gone will ask again.
+}

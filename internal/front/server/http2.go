@@ -1,0 +1,78 @@
+//lint:file-ignore SA1019 net/http's own HTTP/2 lets us choose neither the scheduler nor the connection.
+
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+
+	"golang.org/x/net/http2"
+
+	"larchfield.example/unidose/internal/node/gate"
+)
+
+const (
+	// http2Bytes is what HTTP/2 adds to a connection's memory, and streamBytes what a
+	// stream holds even when no handler is running for it.
+	http2Bytes  = 24 << 10
+	streamBytes = 16 << 10
+	// strangerStreams is how many a connection may have open before it has shown a token.
+	strangerStreams = 8
+)
+
+// useHTTP2 gives the server x/net's copy of net/http's HTTP/2, for two changes.
+// The usual scheduler visits every waiting stream for each frame, and nearly all of
+// ours are waiting: this one knows only those with something to send. And an
+// answer's header and body leave together.
+func useHTTP2(server *http.Server) {
+	h2 := &http2.Server{}
+	_ = http2.ConfigureServer(server, h2) // It fails only on a choice of ciphers, and we make none.
+	server.TLSNextProto[http2.NextProtoTLS] = func(server *http.Server, conn *tls.Conn, handler http.Handler) {
+		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
+		gated := gate.Of(conn)
+		gated.Hold(http2Bytes) // Closing the connection releases it.
+		// A first burst of requests can fill a TLS record, which must be read whole.
+		gated.Expect(maxFrameBytes)
+		own := *h2 // The scheduler must know its connection. The copy shares all else.
+		own.NewWriteScheduler = func() http2.WriteScheduler { return meteredScheduler{http2.NewRandomWriteScheduler(), gated} }
+		own.ServeConn(meteredConn{newJoiningConn(conn), gated}, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: handler})
+	}
+}
+
+// A meteredScheduler charges each open stream to its connection. A handler could not do
+// that, because a stream lasts until its answer has been taken, which may be never, and
+// because the library answers a malformed request without calling any handler of ours.
+type meteredScheduler struct {
+	http2.WriteScheduler
+	gated *gate.Conn
+}
+
+func (s meteredScheduler) OpenStream(id uint32, options http2.OpenStreamOptions) {
+	s.gated.Hold(streamBytes)
+	s.WriteScheduler.OpenStream(id, options)
+}
+
+func (s meteredScheduler) CloseStream(id uint32) {
+	s.gated.Release(streamBytes)
+	s.WriteScheduler.CloseStream(id)
+}
+
+// A meteredConn is not read while a stranger has its few streams open. The server reads
+// a frame at a time, so the rest wait in the socket until a token has been seen.
+type meteredConn struct {
+	*joiningConn
+	gated *gate.Conn
+}
+
+func (c meteredConn) Read(p []byte) (int, error) {
+	c.gated.AwaitRelease(http2Bytes + strangerStreams*streamBytes)
+	return c.joiningConn.Read(p)
+}
+
+// Write takes an answer to any frame as a sign that the server has dealt with those
+// before it.
+func (c meteredConn) Write(p []byte) (int, error) {
+	c.gated.Digested()
+	return c.joiningConn.Write(p)
+}

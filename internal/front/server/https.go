@@ -1,0 +1,84 @@
+package server
+
+import (
+	"crypto/tls"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/front/api"
+	"larchfield.example/unidose/internal/front/console"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/node/gate"
+	"larchfield.example/unidose/internal/node/health"
+	"larchfield.example/unidose/internal/node/metrics"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy/fhir"
+)
+
+const (
+	maxStreams = 8192
+	// maxUnreadBytes is HTTP/2's flow-control window, for a connection and for a stream.
+	maxUnreadBytes = 128 << 10
+	// maxFrameBytes is the least that HTTP/2 allows.
+	maxFrameBytes = 16 << 10
+	maxIdle       = 5 * time.Minute
+)
+
+// httpsLimits let in thousands at once, since an HTTP/1.1 client needs a connection for
+// each order that it waits on. One token can have about 3,500 orders waiting that way,
+// or 8,000 over HTTP/2. A client may connect long before its first request, so a
+// stranger may idle for as long as anybody.
+var httpsLimits = gate.Limits{
+	Strangers: 3072, StrangerBytes: 96 << 20, Grace: 500 * time.Millisecond, Patience: maxIdle + 10*time.Second,
+	MemberBytes: 256 << 20,
+}
+
+// routes puts every door that speaks HTTP on one port. It is no ServeMux, because
+// that would redirect paths that the doors must refuse.
+func routes(deployment *config.Deployment, cell *config.Cell, member config.Replica, node observedNode, keeper *access.Keeper) http.Handler {
+	jsonDoor := node.tracer.Continuing(api.New(cell.Name, member, node, keeper))
+	fhirDoor := node.tracer.Continuing(fhir.New(node, keeper))
+	watch := health.WatchReplica(node, cell, deployment.Systems)
+	monitor, monitored := metrics.ForReplica(cell.Name, member.Name, member.Zone, watch, node.answers, metrics.ForKeys(node.Identity()),
+		metrics.ForAuthentication(node.trail.FailedAuthentications)), metrics.Paths()
+	page := console.New(service.Service{Replica: node}, watch, keeper)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch path := r.URL.Path; {
+		case strings.HasPrefix(path, console.Path) || path == strings.TrimSuffix(console.Path, "/"):
+			page.ServeHTTP(w, r)
+		case slices.Contains(monitored, path):
+			monitor.ServeHTTP(w, r)
+		case strings.HasPrefix(path, fhir.Path):
+			fhirDoor.ServeHTTP(w, r)
+		default:
+			jsonDoor.ServeHTTP(w, r)
+		}
+	})
+}
+
+// guard is the listener that newHTTPS's server must be given.
+func guard(listener net.Listener) net.Listener {
+	return hangUpListener{gate.Guard(listener, httpsLimits)}
+}
+
+func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
+	server := &http.Server{
+		Handler: gate.Meter(handler), TLSConfig: tlsConfig, ConnContext: gate.WithConn,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: maxIdle, MaxHeaderBytes: 32 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameBytes,
+			MaxReceiveBufferPerConnection: maxUnreadBytes, MaxReceiveBufferPerStream: maxUnreadBytes,
+			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
+		},
+		// Anyone who can reach the port could otherwise fill the log with bad handshakes.
+		ErrorLog: log.New(io.Discard, "", 0),
+	}
+	useHTTP2(server)
+	return server
+}

@@ -1,0 +1,178 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchfield.example/unidose/internal/node/gate"
+)
+
+// A door is a server in memory, which counts its writes.
+type door struct {
+	listener pipeListener
+	writes   atomic.Int64
+}
+
+// withDoor runs a test on a clock of its own.
+func withDoor(t *testing.T, handler http.HandlerFunc, test func(*testing.T, *door)) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	synctest.Test(t, func(t *testing.T) {
+		d := &door{listener: make(pipeListener)}
+		server := newHTTPS(handler, &tls.Config{Certificates: lender.TLS.Certificates})
+		go server.ServeTLS(guard(d.listener), "", "")
+		test(t, d)
+		server.Close()
+		time.Sleep(time.Minute)
+	})
+}
+
+type countingConn struct {
+	net.Conn
+	writes *atomic.Int64
+}
+
+func (c countingConn) Write(p []byte) (int, error) {
+	c.writes.Add(1)
+	return c.Conn.Write(p)
+}
+
+// A bufferedConn, like a socket, takes writes that are not being read. A client
+// that held its lock over such a write would stop the test's clock.
+type bufferedConn struct {
+	net.Conn
+	unsent chan []byte
+}
+
+func newBufferedConn(conn net.Conn) bufferedConn {
+	c := bufferedConn{conn, make(chan []byte, 1<<10)}
+	go func() {
+		for {
+			select {
+			case p := <-c.unsent:
+				_, _ = conn.Write(p)
+			case <-time.After(30 * time.Second):
+				return
+			}
+		}
+	}()
+	return c
+}
+
+func (c bufferedConn) Write(p []byte) (int, error) {
+	c.unsent <- bytes.Clone(p)
+	return len(p), nil
+}
+
+func (d *door) client(http2 bool) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		ForceAttemptHTTP2: http2, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ExpectContinueTimeout: time.Hour,
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			ours, theirs := net.Pipe()
+			d.listener <- countingConn{theirs, &d.writes}
+			return newBufferedConn(ours), nil
+		},
+	}}
+}
+
+func put(t *testing.T, client *http.Client, path, body string, header http.Header) (answer string) {
+	request, _ := http.NewRequest(http.MethodPut, "https://a1"+path, strings.NewReader(body))
+	if header != nil {
+		request.Header = header
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		t.Error(err)
+		return ""
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return string(text)
+}
+
+func echo(w http.ResponseWriter, r *http.Request) {
+	gate.From(r.Context()).Admit("somebody")
+	if r.URL.Path == "/refused" {
+		gate.From(r.Context()).Refused()
+	}
+	body, _ := io.ReadAll(r.Body)
+	_, _ = w.Write(append([]byte(r.Proto), body...))
+}
+
+func TestAnAnswerOverHTTP2TakesOneWrite(t *testing.T) {
+	withDoor(t, echo, func(t *testing.T, d *door) {
+		client := d.client(true)
+		put(t, client, "/", "", nil)
+		synctest.Wait()
+		before := d.writes.Load()
+		if got := put(t, client, "/", "{}", nil); got != "HTTP/2.0{}" || d.writes.Load() != before+1 {
+			t.Errorf("got %q in %d writes", got, d.writes.Load()-before)
+		}
+	})
+}
+
+func TestAHeaderWithNoBodyBehindItIsStillSent(t *testing.T) {
+	withDoor(t, echo, func(t *testing.T, d *door) {
+		if got := put(t, d.client(true), "/", "{}", http.Header{"Expect": {"100-continue"}}); got != "HTTP/2.0{}" {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
+func TestAnswersOfAnySizeShareAConnection(t *testing.T) {
+	withDoor(t, echo, func(t *testing.T, d *door) {
+		client := d.client(true)
+		put(t, client, "/", "", nil)
+		var callers sync.WaitGroup
+		for i := range 100 {
+			callers.Go(func() {
+				body := strings.Repeat(string(rune(i)), 10*i*i)
+				if got := put(t, client, "/", body, nil); got != "HTTP/2.0"+body {
+					t.Errorf("got %d bytes for %d", len(got), len(body))
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestAClientThatResendsWithoutLimitIsSlowedAndNoOtherIs(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a small allowance
+	for _, http2 := range []bool{false, true} {
+		withDoor(t, echo, func(t *testing.T, d *door) {
+			pest, other := d.client(http2), d.client(http2)
+			began, allowance := time.Now(), gate.RefusalsPerSecond()
+			for range allowance {
+				put(t, pest, "/refused", "", nil)
+			}
+			if waited := time.Since(began); waited != 0 {
+				t.Errorf("within the allowance it waited %v", waited)
+			}
+			for range allowance / 5 {
+				put(t, pest, "/refused", "", nil)
+			}
+			if waited := time.Since(began); waited < time.Second/6 || waited > time.Second/4 {
+				t.Errorf("a fifth of a second's allowance more took %v", waited)
+			}
+			began = time.Now()
+			for range 10 {
+				put(t, other, "/", "", nil)
+			}
+			if waited := time.Since(began); waited != 0 {
+				t.Errorf("another client waited %v", waited)
+			}
+		})
+	}
+}

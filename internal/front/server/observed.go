@@ -1,0 +1,47 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/gate"
+	"larchfield.example/unidose/internal/node/metrics"
+	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/node/tracing"
+	"larchfield.example/unidose/internal/node/trail"
+)
+
+// observedNode is the replica as every front door gets it, so that none can forget
+// to count or trace an order, to keep a token within its memory, or to charge for a refusal.
+type observedNode struct {
+	*replicad.Node
+	answers *metrics.Answers
+	tracer  *tracing.Tracer
+	trail   *trail.Recorder
+}
+
+func (n observedNode) Trail() *trail.Recorder { return n.trail }
+
+func (n observedNode) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
+	started := time.Now()
+	answer := replica.Answer{Request: request, Refusal: engine.Overloaded}
+	if !waitsLong(request) || !gate.From(ctx).Crowded() {
+		answer = n.Node.Do(ctx, request, wait)
+	}
+	if answer.Unavailable || answer.Refusal == engine.Overloaded {
+		gate.From(ctx).Refused()
+	}
+	if request.Command.GetAdmit() != nil {
+		n.answers.Count(answer, time.Since(started))
+		n.tracer.Order(ctx, answer, started)
+	}
+	return answer
+}
+
+// waitsLong reports whether the request is a hospital's order or read. Those are what
+// pile up, and an operator must be able to act even with a token that has too many.
+func waitsLong(request *replica.Request) bool {
+	return request.Command.GetAdmit() != nil || request.OwnedOnly
+}

@@ -1,0 +1,88 @@
+// Package server runs one replica's process: the replica, and the front doors
+// through which clients reach it.
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/node/metrics"
+	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/node/tracing"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+)
+
+// maxDrain is how long a replica that is told to stop waits for its orders.
+const maxDrain = 3 * time.Second
+
+// Run runs the named replica until ctx ends or the replica fails. After an error
+// the process must end.
+func Run(ctx context.Context, deployment *config.Deployment, name string) error {
+	cell, id, err := deployment.Replica(name)
+	if err != nil {
+		return err
+	}
+	member := cell.Replicas[id-1]
+	identity, err := keys.Load(deployment.Dir, name)
+	if err != nil {
+		return err
+	}
+	keeper, err := access.Load(deployment.Dir, deployment.Issuers...)
+	if err != nil {
+		return err
+	}
+	tracer, err := tracing.FromEnvironment(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer tracer.Close()
+	started, err := replicad.Start(deployment, name, identity)
+	if err != nil {
+		return err
+	}
+	keeper.Follow(started)
+	go keeper.Watch(ctx)
+	node := observedNode{started, metrics.NewAnswers(), tracer, trail.NewRecorder(name, started)}
+	recording, stopRecording := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRecording()
+	go node.trail.Run(recording)
+	stopMLLP, err := serveMLLP(member.MLLP, deployment, service.Service{Replica: node}, keeper, identity.Serving())
+	if err != nil {
+		return errors.Join(err, node.Close())
+	}
+	defer stopMLLP()
+	listener, err := net.Listen("tcp", config.ListenAddress(member.API))
+	if err != nil {
+		return errors.Join(err, node.Close())
+	}
+
+	https := newHTTPS(routes(deployment, cell, member, node, keeper), identity.Serving())
+	defer https.Close()
+	served := make(chan error, 1)
+	go func() {
+		served <- https.ServeTLS(guard(listener), "", "")
+	}()
+	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.MLLP, "peer", member.Peer)
+
+	select {
+	case err = <-served:
+	case <-node.Failed():
+	case <-ctx.Done():
+		flushing, cancel := context.WithTimeout(recording, time.Second)
+		defer cancel()
+		node.trail.Flush(flushing) // A replica that is leaving takes no more requests.
+		node.Leave()
+		draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxDrain)
+		defer cancel()
+		_ = https.Shutdown(draining) // Those still waiting will ask another replica.
+		node.Stop()
+	}
+	return errors.Join(err, node.Close())
+}

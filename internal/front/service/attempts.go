@@ -1,0 +1,72 @@
+package service
+
+import (
+	"context"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// Attempts is one page of the attempts that a cell has made at one system's calls.
+type Attempts struct {
+	Cell     string             `json:"cell"`
+	Attempts []pharmacy.Attempt `json:"attempts"`
+	// These are slots, as in an Export.
+	Through uint64 `json:"through"`
+	Last    uint64 `json:"last"`
+	// NowUS is the leader's clock.
+	NowUS int64 `json:"now_us"`
+}
+
+// Attempts returns those of the grant's hospitals' orders that ended after that slot.
+// The page after slot 0 also has those of the orders in flight.
+func (s Service) Attempts(ctx context.Context, grant access.Grant, system string, after uint64) (*Attempts, error) {
+	if !grant.Has(access.Pharmacist) {
+		return nil, ErrForbidden
+	}
+	page := &Attempts{Attempts: []pharmacy.Attempt{}}
+	var inFlight [][]byte
+	var running int // Those of the orders in flight come first.
+	look := func(e *engine.Engine) {
+		if page.Cell, page.NowUS = e.Cell(), e.StampUS(); after == 0 {
+			inFlight = e.Tasks()
+		}
+	}
+	err := s.scan(ctx, grant, "", look, func(view *engine.View) error {
+		ended := view.Export(after)
+		page.Through, page.Last = ended.Through, ended.Last
+		for i, encoded := range append(inFlight, ended.Records...) {
+			var task wire.Task
+			if err := task.UnmarshalVTUnsafe(encoded); err != nil {
+				return err
+			}
+			if grant.Covers(task.Tenant) {
+				page.Attempts = append(page.Attempts, pharmacy.Attempts(&task, system)...)
+			}
+			if i < len(inFlight) {
+				running = len(page.Attempts)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = s.noteAttempts(ctx, grant, page.Attempts[:running], page.Attempts[running:], &wire.Slots{After: after, Through: page.Through})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+func (s Service) noteAttempts(ctx context.Context, grant access.Grant, running, ended []pharmacy.Attempt, slots *wire.Slots) error {
+	event := func(a pharmacy.Attempt) *wire.Event {
+		hospital, orderID, _ := engine.ParseCall(a.Call)
+		return eventOf(grant, "calls", hospital, "", orderID)
+	}
+	if err := noteList(ctx, s, running, event); err != nil {
+		return err
+	}
+	return noteSlots(ctx, s, grant, "calls", slots, ended, func(a pharmacy.Attempt) string { return event(a).Tenant })
+}

@@ -1,0 +1,73 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/placement"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/sys/sleep"
+)
+
+const (
+	// A request for a hospital that is between two cells is tried again every
+	// holdStep, for up to maxHold. A move needs well under that.
+	holdStep = 50 * time.Millisecond
+	maxHold  = 3 * time.Second
+)
+
+// ElsewhereError says that the hospital belongs to another cell, and that nothing
+// was admitted here.
+type ElsewhereError struct{ Cell string }
+
+func (e *ElsewhereError) Error() string { return "this hospital belongs to cell " + e.Cell }
+
+// ArrivingError is ErrUnavailable for a hospital that this cell expects, and has not
+// been handed. If that move was undone, only the other cell may know it.
+type ArrivingError struct{ From string }
+
+func (e *ArrivingError) Error() string { return "this hospital is on its way from cell " + e.From }
+
+func (e *ArrivingError) Unwrap() error { return ErrUnavailable }
+
+// hold calls ask, with what is left of wait, until it does not find the hospital
+// in the middle of a move.
+func hold(ctx context.Context, wait time.Duration, ask func(wait time.Duration) replica.Answer) replica.Answer {
+	began := time.Now()
+	for answer := ask(wait); ; answer = ask(max(0, wait-time.Since(began))) {
+		if answer.Refusal != engine.Moving || time.Since(began) >= min(wait, maxHold) {
+			return answer
+		}
+		if !sleep.For(ctx, holdStep) {
+			return answer
+		}
+	}
+}
+
+// Placement returns where this cell knows the grant's hospitals to be. It leaves
+// the map's Cells to the caller.
+func (s Service) Placement(ctx context.Context, grant access.Grant) (*placement.Map, error) {
+	var founding *placement.Founding
+	where := &placement.Map{Hospitals: map[string]string{}}
+	err := s.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
+		founding, where.Founding = e.Founding(), []string{e.Cell()}
+		for _, home := range e.Moved() {
+			if grant.Covers(home.Tenant) {
+				where.Hospitals[home.Tenant] = home.Cell
+			}
+		}
+		return true
+	})
+	if err != nil || founding == nil {
+		return where, err
+	}
+	where.Founding = founding.Cells
+	for _, home := range founding.Homes {
+		if _, moved := where.Hospitals[home.Tenant]; !moved && grant.Covers(home.Tenant) {
+			where.Hospitals[home.Tenant] = home.Cell
+		}
+	}
+	return where, nil
+}

@@ -1,0 +1,158 @@
+package audit
+
+import (
+	"fmt"
+	"math"
+
+	"larchfield.example/unidose/internal/lab/history"
+)
+
+// never is the time of something that was not seen to happen.
+const never = math.MaxInt64
+
+// hospital is one hospital's share of the evidence, and what was found in it.
+type hospital struct {
+	*Evidence
+	name    string
+	answers []*answer
+	logs    [systems][]*action
+
+	orders []*order
+	byID   map[string]*order
+	reads  []*answer           // the doses reads that were answered
+	doses  map[string][]*order // by patient, the orders that released a dose
+	serial []*order            // the orders with a position, in serial order
+	byCell map[string][]*order // the same, for each cell
+	moved  bool                // the records count its moves
+
+	found                findings
+	searched, unsearched int
+}
+
+// order is all that is known under one order id.
+type order struct {
+	hospital, id string
+	answers      []*answer
+	actions      [systems]*action // the first that each system performed
+	placed       bool             // some attempt tried to place it
+
+	// fields is the order that was admitted, or may have been.
+	fields history.Request
+	// admitted holds its admitted_at, and nothing else if there is a record.
+	admitted period
+	// record is the first final one seen, else the newest, else nil.
+	record *record
+	// agreed is each reply as the cell knows it, else as the log has it.
+	agreed [systems]*reply
+	// rank is the index in hospital.serial, if there is a record.
+	rank int
+	// binLine is the index of the order's line in the hospital's cabinet log.
+	binLine int
+
+	sentUS  int64 // start of the first attempt that may have admitted it
+	seenUS  int64 // end of the first answer with a record
+	endedUS int64 // end of the first answer with a final record
+}
+
+func (o *order) state() string {
+	if o.record == nil {
+		return ""
+	}
+	return o.record.State
+}
+
+func (o *order) acknowledged() bool { return o.record != nil && o.record.acknowledged() }
+
+func (o *order) released() bool { return o.agreed[cabinet] != nil && o.agreed[cabinet].Released }
+
+func splitByHospital(evidence *Evidence, answers []answer, logs [systems][]*action) []*hospital {
+	var hospitals []*hospital
+	byName := map[string]*hospital{}
+	named := func(name string) *hospital {
+		h := byName[name]
+		if h == nil {
+			h = &hospital{Evidence: evidence, name: name}
+			byName[name] = h
+			hospitals = append(hospitals, h)
+		}
+		return h
+	}
+	for i := range answers {
+		h := named(answers[i].Request.Hospital)
+		h.answers = append(h.answers, &answers[i])
+	}
+	for s, log := range logs {
+		for _, a := range log {
+			h := named(a.request.Hospital)
+			h.logs[s] = append(h.logs[s], a)
+		}
+	}
+	return hospitals
+}
+
+func (h *hospital) check() {
+	h.byID = make(map[string]*order, len(h.answers))
+	h.doses = map[string][]*order{}
+	h.fileAnswers()
+	h.fileActions()
+	for _, o := range h.orders {
+		o.summarize()
+		h.dateAdmission(o)
+		h.checkRecords(o)
+		h.checkCalls(o)
+		if o.released() {
+			h.doses[o.fields.Patient] = append(h.doses[o.fields.Patient], o)
+		}
+	}
+	h.arrange()
+	for _, o := range h.orders {
+		h.replay(o)
+	}
+	h.replayBins()
+	for _, read := range h.reads {
+		h.checkDoses(read)
+	}
+}
+
+func (h *hospital) order(id string) *order {
+	o := h.byID[id]
+	if o == nil {
+		o = &order{hospital: h.name, id: id, sentUS: never, seenUS: never, endedUS: never}
+		h.byID[id] = o
+		h.orders = append(h.orders, o)
+	}
+	return o
+}
+
+func (h *hospital) fileAnswers() {
+	for _, a := range h.answers {
+		var o *order
+		if a.Op != opDoses {
+			o = h.order(a.Request.OrderID)
+			o.answers = append(o.answers, a)
+			o.placed = o.placed || a.Op == opOrder
+		} else if a.record != nil {
+			h.reads = append(h.reads, a)
+		}
+		if a.flaw != nil {
+			h.found.add(NoGuess, "malformed_answer", fmt.Sprintf("%s answered %d: %v", a.Op, a.HTTP, a.flaw), o)
+		}
+	}
+}
+
+func (h *hospital) fileActions() {
+	for s := range systems {
+		for line, a := range h.logs[s] {
+			o := h.order(a.request.OrderID)
+			a.order = o
+			if first := o.actions[s]; first != nil {
+				h.found.add(ExactlyOnce, "duplicate_call", fmt.Sprintf("%s performed both %q and %q", s, first.call, a.call), o)
+				continue
+			}
+			o.actions[s] = a
+			if s == cabinet {
+				o.binLine = line
+			}
+		}
+	}
+}

@@ -1,0 +1,174 @@
+// Package bench measures a deployment on one machine, one row of
+// docs/benchmarks.md at a time. Only an audited run yields figures.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/cluster"
+	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/lab/usage"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// DefaultWarmUp is long enough for connections, stacks and heaps to grow.
+const DefaultWarmUp = 3 * time.Second
+
+// Options holds what may differ between two runs of a row.
+type Options struct {
+	// Self is this build, which runs the stand-ins. Binary runs the rest.
+	Self, Binary string
+	// Dir is where the deployment's folder is made. The folder is removed after a
+	// good run, unless Keep is set.
+	Dir  string
+	Keep bool
+	// ReplicaDir, if set, gets the replicas' data instead, in a folder of the same name.
+	ReplicaDir string
+	// ProfileDir, if set, gets ROW-NODE.prof for each node that can profile itself.
+	ProfileDir string
+	// Log is told how the run goes.
+	Log io.Writer
+
+	// Seed decides the traffic and the stand-ins' latencies. 0 draws a fresh one.
+	Seed uint64
+	// Rate and Duration replace the row's, unless 0.
+	Rate             float64
+	Duration, WarmUp time.Duration
+	Ordering         string
+	Connections      int
+
+	// Orders is how many the row "stored" preloads, at PreloadRate.
+	Orders      int
+	PreloadRate float64
+	// Rounds is how often it then measures. Runs that name the same file in Turns
+	// preload side by side, and then take their rounds in turn.
+	Rounds int
+	Turns  string
+}
+
+// run is one run of a row.
+type run struct {
+	Options
+	row
+	deployment *config.Deployment
+	cluster    *cluster.Cluster
+	player     load.Player
+	// subjects are the processes that are measured, and usage what they used.
+	subjects []usage.Subject
+	usage    *usage.Report
+	// watcher has connections of its own, so that a status waits behind no order.
+	watcher *client.Client
+
+	// histories lists every history, and measured is the one that is reported on.
+	histories []string
+	measured  string
+	phases    uint64 // how many have been played
+	rounds    []round
+	// figures are those taken while playing.
+	figures []Figure
+}
+
+// Run runs the named row. It returns an error and no result unless the audit is
+// clean and no node crashed unasked.
+func Run(ctx context.Context, name string, options Options) (*Result, error) {
+	i := slices.IndexFunc(rows, func(r row) bool { return r.name == name })
+	if i < 0 {
+		return nil, fmt.Errorf("there is no row named %q", name)
+	}
+	return runRow(ctx, rows[i], options)
+}
+
+func runRow(ctx context.Context, row row, options Options) (*Result, error) {
+	r := &run{Options: options, row: row}
+	r.Seed = cmp.Or(r.Seed, 1+rand.Uint64N(math.MaxUint32))
+	r.Rate, r.Duration = cmp.Or(r.Rate, row.rate, peakRate), cmp.Or(r.Duration, row.duration, 30*time.Second)
+	if r.Rate < 0 || r.Duration < 0 || r.WarmUp < 0 {
+		return nil, errors.New("the rate, duration and warm-up must not be negative")
+	}
+	dir, err := os.MkdirTemp(r.Dir, "unidose-bench-")
+	if err != nil {
+		return nil, err
+	}
+	r.logf("--seed %d, %.0f orders/s for %v, in %s", r.Seed, r.Rate, r.Duration, dir)
+	result, err := r.in(ctx, dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w\nthe run is kept in %s", err, dir)
+	}
+	if !r.Keep {
+		err = errors.Join(os.RemoveAll(dir), os.RemoveAll(r.replicaFolder(dir)))
+	}
+	return result, err
+}
+
+func (r *run) in(ctx context.Context, dir string) (*Result, error) {
+	port, release, err := cluster.ReservePorts(1)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := r.deploy(ctx, dir, port); err != nil {
+		return nil, err
+	}
+	// The nodes end first, so that the logs hold every action when they are read.
+	if err := errors.Join(r.live(ctx), r.tearDown()); err != nil {
+		return nil, err
+	}
+	audited, err := r.audit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result, err := r.result(audited)
+	if err != nil {
+		return nil, err
+	}
+	if r.judge != nil {
+		if err := r.judge(r, result); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+func (r *run) live(ctx context.Context) (err error) {
+	if r.rival != nil {
+		return r.liveWithRival(ctx)
+	}
+	if err := r.cluster.StartAll(); err != nil {
+		return err
+	}
+	if err := r.waitServing(ctx); err != nil {
+		return err
+	}
+	if r.player.Client, err = load.Connect(r.deployment, r.Connections); err != nil {
+		return err
+	}
+	defer r.player.Client.Close()
+	if r.watcher, err = load.Connect(r.deployment, 1); err != nil {
+		return err
+	}
+	defer r.watcher.Close()
+	return r.script(r, ctx)
+}
+
+func (r *run) logf(format string, args ...any) {
+	fmt.Fprintf(r.Log, "%s %s: %s\n", time.Now().Format(time.TimeOnly), r.name, fmt.Sprintf(format, args...))
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/lab/audit"
+	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func shortRun(t *testing.T) Options {
+	binary := filepath.Join(t.TempDir(), "unidose")
+	if output, err := exec.Command("go", "build", "-o", binary, "larchfield.example/unidose/cmd/unidose").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return Options{
+		Self: binary, Binary: binary, Dir: t.TempDir(), Log: t.Output(),
+		Seed: 7, Rate: 100, Duration: 2 * time.Second, WarmUp: 500 * time.Millisecond,
+	}
+}
+
+func TestARowAndTheFloorPlayOneTrace(t *testing.T) {
+	options := shortRun(t)
+	killed, err := Run(t.Context(), "kill-leader", options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	floor, err := Run(t.Context(), "floor", options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A fault row plays on until its fault has struck, which a slow machine may delay.
+	if floor.Waits.Orders == 0 || killed.Waits.Orders < floor.Waits.Orders {
+		t.Errorf("the row measured %d orders, and the floor %d", killed.Waits.Orders, floor.Waits.Orders)
+	}
+	if killed.Audit.Counts.Orders <= killed.Waits.Orders {
+		t.Error("the warm-up should be audited, and not measured")
+	}
+	if killed.Usage.Service.CPUPerThousand <= 0 || killed.Usage.Service.PeakMiB <= 0 || len(killed.Stages) != 4 {
+		t.Errorf("figures are missing:\n%v", killed)
+	}
+	if _, err := json.Marshal(killed); err != nil {
+		t.Error(err)
+	}
+	if err := xml.Unmarshal(Plot([]*Result{killed, floor}), new(struct{})); err != nil {
+		t.Error(err)
+	}
+	if left, _ := os.ReadDir(options.Dir); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
+
+func TestTheAuditInPartsAgreesWithTheWhole(t *testing.T) {
+	options := shortRun(t)
+	options.Keep = true
+	result, err := Run(t.Context(), "peak", options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept, _ := filepath.Glob(filepath.Join(options.Dir, "*"))
+	deployment, err := config.Load(kept[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	history, logs := filepath.Join(kept[0], "history-1.jsonl"), load.ActionLogs(deployment)
+	inParts := func() audit.Report {
+		const partBytes = 10_000
+		report, err := auditFiles(t.Context(), []string{history}, logs, partBytes, audit.Evidence{Stock: stock})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return report
+	}
+	if report := inParts(); !report.OK() || report.Counts != result.Audit.Counts {
+		t.Fatalf("in parts:\n%v\nwhole:\n%v", report, result.Audit)
+	}
+
+	repeatFirstLine(t, logs["cabinet"])
+	if report := inParts(); !strings.Contains(report.String(), "duplicate_call") {
+		t.Errorf("a second dose was missed:\n%v", report)
+	}
+}
+
+func TestARunThatFailsItsAuditHasNoResult(t *testing.T) {
+	doubled := row{name: "doubled", script: func(r *run, ctx context.Context) error {
+		err := r.steady(ctx)
+		repeatFirstLine(t, load.ActionLogs(r.deployment)["cabinet"])
+		return err
+	}}
+	result, err := runRow(t.Context(), doubled, shortRun(t))
+	if result != nil || !strings.Contains(fmt.Sprint(err), "duplicate_call") {
+		t.Fatalf("got %v and %v", result, err)
+	}
+}
+
+func repeatFirstLine(t *testing.T, path string) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, append(text, text[:bytes.IndexByte(text, '\n')+1]...), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

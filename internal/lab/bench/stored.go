@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+const (
+	wiped = "wiped"
+	// preloadBatch is how many orders are sent before all are waited for, so that
+	// a cell slower than the preload's rate still gets every one.
+	preloadBatch = 150_000
+	// returnLimit is three times the target for a wiped replica.
+	returnLimit     = 15 * time.Minute
+	replicaLimitMiB = 1024
+)
+
+// A round is the peak on a full store, and then the wiping of a replica.
+type round struct {
+	// suffix ends the names of its phases. The last round has none, and is the headline.
+	suffix string
+	// peak and wipe are its histories.
+	peak, wipe string
+}
+
+func (r *run) stored(ctx context.Context) error {
+	if r.PreloadRate <= 0 {
+		return errors.New("the preload's rate must be above 0")
+	}
+	err := r.inTurn(ctx, shared, func() error { return r.preload(ctx) })
+	for number := 1; number < r.Rounds && err == nil; number++ {
+		err = r.inTurn(ctx, alone, func() error { return r.playRound(ctx, round{suffix: fmt.Sprint(number)}) })
+	}
+	if err == nil {
+		err = r.inTurn(ctx, alone, func() error { return r.playRound(ctx, round{}) })
+	}
+	// The audit must not disturb another run's last round.
+	return cmp.Or(err, r.inTurn(ctx, shared, func() error { return nil }))
+}
+
+func (r *run) preload(ctx context.Context) error {
+	for sent := 0; sent < r.Orders; sent += preloadBatch {
+		seconds := float64(min(preloadBatch, r.Orders-sent)) / r.PreloadRate
+		batch := phase{name: fmt.Sprint("pre", sent/preloadBatch), rate: r.PreloadRate, duration: time.Duration(seconds * float64(time.Second))}
+		if _, err := r.play(ctx, batch); err != nil {
+			return err
+		}
+		r.logf("preloaded about %d orders", min(sent+preloadBatch, r.Orders))
+	}
+	return nil
+}
+
+func (r *run) playRound(ctx context.Context, this round) (err error) {
+	this.peak, err = r.play(ctx,
+		phase{name: warmUp + this.suffix, rate: r.Rate, duration: r.WarmUp},
+		phase{name: measured + this.suffix, rate: r.Rate, duration: r.Duration, metered: true})
+	if err != nil {
+		return err
+	}
+	atPeak := r.usage
+	r.figures = append(r.figures, atMost("replica MiB", r.peakMiB(config.RoleReplica), replicaLimitMiB))
+	this.wipe, err = r.play(ctx, phase{name: wiped + this.suffix, rate: r.Rate, metered: true, during: r.wipeFollower})
+	r.figures = append(r.figures, atMost("replica MiB around the wipe", r.peakMiB(config.RoleReplica), replicaLimitMiB))
+	r.usage, r.measured, r.rounds = atPeak, this.peak, append(r.rounds, this)
+	return err
+}
+
+func (r *run) wipeFollower(ctx context.Context) error {
+	follower, err := r.follower(ctx)
+	if err := errors.Join(err, sleep(ctx, time.Second)); err != nil {
+		return err
+	}
+	r.logf("wiping %s", follower.Name)
+	if err := errors.Join(r.cluster.Kill(follower.Name), os.RemoveAll(follower.Data), os.Mkdir(follower.Data, 0o700)); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := r.cluster.Start(follower.Name); err != nil {
+		return err
+	}
+	if err := r.waitBack(ctx, follower, returnLimit); err != nil {
+		return err
+	}
+	r.figures = append(r.figures, atMost("wiped replica back s", time.Since(start).Seconds(), 300))
+	return sleep(ctx, time.Second)
+}
+
+func judgeStored(r *run, result *Result) error {
+	result.add(figure("orders stored", result.Audit.Counts.Dispensed+result.Audit.Counts.Rejected))
+	err := judgePeak(r, result)
+	for _, round := range r.rounds {
+		if round.suffix != "" {
+			err = errors.Join(err, r.addGroup(result, "round "+round.suffix, round.peak, inPhase(measured+round.suffix)))
+		}
+		err = errors.Join(err, r.addGroup(result, "while the wiped replica returned", round.wipe, inPhase(wiped+round.suffix)))
+	}
+	return err
+}
+
+// peakMiB is the most memory that any node of the role had.
+func (r *run) peakMiB(role config.Role) (most float64) {
+	for _, use := range r.usage.Nodes {
+		if len(r.nodes(func(n config.Node) bool { return n.Name == use.Name && n.Role == role })) > 0 {
+			most = max(most, use.PeakMiB)
+		}
+	}
+	return most
+}

@@ -1,0 +1,195 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/lab/flood"
+	"larchfield.example/unidose/internal/lab/usage"
+	"larchfield.example/unidose/internal/ops/survey"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
+)
+
+const (
+	// floodedReplicas is a majority, with the leader in it. There are not enough file
+	// descriptors for all five.
+	floodedReplicas = 3
+	// warmUp gives the exports some records to scan.
+	warmUp        = 3 * time.Second
+	maxReplicaMiB = 1024
+	restartedShim = "shim-cabinet"
+	// hostileHospital is none that honest traffic uses.
+	hostileHospital = "hostile"
+)
+
+// hostileTokens are valid, and belong to hostileHospital.
+type hostileTokens struct{ reading, ordering string }
+
+func (r *rig) issueHostileTokens() (err error) {
+	issue := func(role access.Role) (string, error) {
+		return access.Issue(r.deployment.Dir, "hostile-"+string(role), []string{hostileHospital}, []access.Role{role})
+	}
+	if r.hostile.reading, err = issue(access.Reading); err == nil {
+		r.hostile.ordering, err = issue(access.Ordering)
+	}
+	return err
+}
+
+// FloodReport is how honest clients and the replicas fared beside the floods.
+type FloodReport struct {
+	Doors     map[string]DoorReport `json:"doors"`
+	Elections uint64                `json:"elections"`
+	// PeakMiB is the most resident memory that any replica had.
+	PeakMiB float64 `json:"peak_mib"`
+}
+
+func (f *FloodReport) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%-22s %8s %8s %8s %10s %10s\n", "beside the floods", "honest", "failed", "resends", "median ms", "slowest ms")
+	for _, name := range slices.Sorted(maps.Keys(f.Doors)) {
+		d := f.Doors[name]
+		fmt.Fprintf(&text, "%-22s %8d %8d %8d %10d %10d\n", name, d.Requests, d.Failed, d.Resends, d.Median.Milliseconds(), d.Slowest.Milliseconds())
+	}
+	fmt.Fprintf(&text, "%d elections, and at most %.0f MiB in a replica\n", f.Elections, f.PeakMiB)
+	return text.String()
+}
+
+func (f *FloodReport) check() (err error) {
+	for name, door := range f.Doors {
+		if door.Failed > 0 || door.Requests == 0 {
+			err = errors.Join(err, fmt.Errorf("%s: %d of %d honest requests were not served within %v", name, door.Failed, door.Requests, honestLimit))
+		}
+	}
+	if f.Elections > 0 {
+		err = errors.Join(err, fmt.Errorf("there were %d elections", f.Elections))
+	}
+	if f.PeakMiB >= maxReplicaMiB {
+		err = errors.Join(err, fmt.Errorf("a replica reached %.0f MiB", f.PeakMiB))
+	}
+	return err
+}
+
+// floodPorts runs every flood at once, beside honest clients at every door.
+func (r *rig) floodPorts(ctx context.Context, traffic *traffic) error {
+	sleep.For(ctx, warmUp)
+	targets, termBefore, err := r.floodTargets(ctx)
+	if err != nil {
+		return err
+	}
+	report := &FloodReport{}
+	r.report.Floods = report
+	meter := r.meterReplicas()
+	report.Doors, err = r.endureFloods(ctx, targets)
+	for _, use := range meter.Stop().Nodes {
+		report.PeakMiB = max(report.PeakMiB, use.PeakMiB)
+	}
+	if err != nil {
+		return err
+	}
+	if err := r.awaitServing(ctx); err != nil {
+		return err
+	}
+	_, termAfter, err := r.floodTargets(ctx)
+	if err != nil {
+		return err
+	}
+	report.Elections = termAfter - termBefore
+	if err := r.checkOrdersEnd(ctx, traffic); err != nil {
+		return err
+	}
+	if report.Doors["JSON order"], err = r.judgeTraffic(); err != nil {
+		return err
+	}
+	return report.check()
+}
+
+func (r *rig) endureFloods(ctx context.Context, targets []config.Replica) (map[string]DoorReport, error) {
+	_, shim, err := r.deployment.Shim(restartedShim)
+	if err != nil {
+		return nil, err
+	}
+	clients, err := r.newHonestClients(targets, shim)
+	if err != nil {
+		return nil, err
+	}
+	flooding, stop := context.WithCancel(ctx)
+	for _, f := range r.floods(targets, shim) {
+		wait, err := f.Start(flooding)
+		if err != nil {
+			stop()
+			return nil, err
+		}
+		defer wait()
+	}
+	defer stop()
+
+	r.logf("the floods have begun")
+	restarted := make(chan error, 1)
+	time.AfterFunc(r.Floods/3, func() {
+		r.logf("restarting %s", shim.Name)
+		restarted <- errors.Join(r.cluster.Kill(shim.Name), r.cluster.Start(shim.Name))
+	})
+	doors := clients.run(ctx, r.Floods)
+	stop()
+	r.logf("the floods are over")
+	return doors, errors.Join(<-restarted, clients.writeHistory(ctx, r.newHistory("doors.jsonl")))
+}
+
+// floods are each more than its port has room for.
+func (r *rig) floods(targets []config.Replica, shim *config.Shim) (floods []flood.Flood) {
+	add := func(address string, connections int, behave flood.Behaviour) {
+		floods = append(floods, flood.Flood{Address: address, Connections: connections, Behave: behave})
+	}
+	const hospital = "/v1/hospitals/" + hostileHospital
+	leader, reading := targets[0], r.hostile.reading
+	add(shim.Monitor, 640, flood.Silent)
+	add(leader.Peer, 320, flood.HalfHello)
+	add(leader.MLLP, 64, flood.HalfMessage())
+	add(leader.API, 3200, flood.Silent)
+	add(leader.API, 256, flood.SwollenHeader())
+	add(leader.API, 1, flood.Streams{Count: 1000, Path: "/v1/status", Token: reading}.Behave)
+	add(leader.API, 1, flood.Streams{Count: 1000, Path: hospital + "/patients/p/doses", Token: reading}.Behave)
+	add(leader.API, 1, flood.Streams{Count: 1000, Path: "/v1/export", Token: reading, Stalled: true}.Behave)
+	add(leader.API, 4, flood.Streams{Count: 8000, Path: hospital + "/orders/o", Token: r.hostile.ordering, Unfinished: true}.Behave)
+	for _, target := range targets {
+		add(target.Peer, 1280, flood.Silent)
+		add(target.MLLP, 1280, flood.Silent)
+		add(target.API, 4, flood.Streams{Count: 8000, Path: "/v1/status", Stalled: true}.Behave)
+		add(target.API, 1, flood.Streams{Count: 1000, Path: "/readyz"}.Behave)
+		add(target.API, 1, flood.Streams{Count: 5000, Path: "/v1/export", Token: reading}.Behave)
+	}
+	return floods
+}
+
+// floodTargets returns the first cell's leader and some of its peers, and the leader's term.
+func (r *rig) floodTargets(ctx context.Context) (targets []config.Replica, term uint64, err error) {
+	cell := r.deployment.Cells[0]
+	err = eventually(ctx, recoveryLimit, func(ctx context.Context) error {
+		reports, err := survey.Ask(ctx, r.deployment.Dir, r.cluster.Nodes())
+		leader := slices.IndexFunc(reports, func(report survey.Report) bool {
+			return report.Node.Cell == cell.Name && report.Status.Role == "leader"
+		})
+		if leader < 0 {
+			return errors.Join(err, errors.New("the cell has no leader"))
+		}
+		targets = slices.Concat(cell.Replicas[leader:], cell.Replicas[:leader])[:floodedReplicas]
+		return json.Unmarshal(reports[leader].Body, &struct{ Term *uint64 }{&term})
+	})
+	return targets, term, err
+}
+
+func (r *rig) meterReplicas() *usage.Meter {
+	var subjects []usage.Subject
+	for _, member := range r.deployment.Cells[0].Replicas {
+		subjects = append(subjects, usage.Subject{Name: member.Name, PID: func() int { return r.cluster.PID(member.Name) }})
+	}
+	return usage.Start(subjects)
+}

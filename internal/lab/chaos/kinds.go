@@ -1,0 +1,136 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
+)
+
+// A kind is a fault that can be drawn.
+type kind struct {
+	name   string
+	weight int
+	aim    func(*strike) []*node
+	// inflict returns once it has undone the fault, as far as that can be done.
+	inflict func(*strike) error
+	// minority says that it harms nothing but one or two replicas.
+	minority bool
+	// network says that it leaves processes alone, and so overlaps with any other.
+	network   bool
+	losesDisk bool
+	// operator says that it is a person's work where there is no settle.
+	operator bool
+	// cells says that it needs more than one.
+	cells bool
+}
+
+var kinds = []kind{
+	{name: "kill replicas", weight: 4, aim: aMinority, inflict: kill, minority: true},
+	{name: "pause replicas", weight: 3, aim: aMinority, inflict: pause, minority: true},
+	{name: "stop replicas", weight: 2, aim: aMinority, inflict: stop, minority: true},
+	{name: "cut replicas' power", weight: 2, aim: aMinority, inflict: cutPower, minority: true},
+	{name: "cut a zone's power", weight: 2, aim: aZone, inflict: cutPower, minority: true},
+	{name: "cut a cell's power", weight: 2, aim: aCell, inflict: cutPower},
+	{name: "kill a majority", weight: 1, aim: aMajority, inflict: kill},
+	{name: "wipe replicas", weight: 2, aim: aMinority, inflict: wipe, minority: true, losesDisk: true},
+	{name: "roll back replicas", weight: 3, aim: aMinority, inflict: rollBack, minority: true, losesDisk: true},
+	{name: "corrupt a replica", weight: 2, aim: aReplica, inflict: corrupt, minority: true, losesDisk: true},
+
+	{name: "isolate replicas", weight: 2, aim: aMinority, inflict: isolate, minority: true, network: true},
+	{name: "isolate replicas one way", weight: 3, aim: aMinority, inflict: isolateOneWay, minority: true, network: true},
+	{name: "cut some routes of replicas", weight: 2, aim: aMinority, inflict: cutSomeRoutes, minority: true, network: true},
+	{name: "cut some routes of a cell", weight: 1, aim: aCell, inflict: cutSomeRoutes, network: true},
+	{name: "isolate a shim", weight: 1, aim: aShim, inflict: isolate, network: true},
+	{name: "cut some routes of a shim", weight: 2, aim: aShim, inflict: cutSomeRoutes, network: true},
+	{name: "isolate a system", weight: 1, aim: aSystem, inflict: isolate, network: true},
+	{name: "isolate a system one way", weight: 2, aim: aSystem, inflict: isolateOneWay, network: true},
+
+	{name: "kill a shim", weight: 3, aim: aShim, inflict: kill},
+	{name: "pause a shim", weight: 3, aim: aShim, inflict: pause},
+	{name: "stop a shim", weight: 1, aim: aShim, inflict: stop},
+	{name: "wipe a shim", weight: 1, aim: aShim, inflict: wipe},
+	{name: "roll back a shim", weight: 1, aim: aShim, inflict: rollBack},
+
+	{name: "hang a system", weight: 2, aim: aSystem, inflict: pause},
+	{name: "kill a system", weight: 1, aim: aSystem, inflict: kill},
+	{name: "reset a system's connections", weight: 2, aim: aSystem, inflict: reset, network: true},
+	{name: "lose a system's replies", weight: 2, aim: aSystem, inflict: loseReplies},
+	{name: "restart a system and reconcile", weight: 3, aim: aSystem, inflict: reconcileAmidFaults, operator: true},
+
+	{name: "move a hospital", weight: 15, aim: twoCells, inflict: move, minority: true, cells: true},
+}
+
+func (k *kind) suits(o Options) bool {
+	return (k.minority || !o.Minority) && (!k.operator || !o.Settle) && (!k.cells || o.Cells > 1)
+}
+
+// A strike is one fault.
+type strike struct {
+	*rig
+	kind           *kind
+	nodes, targets []*node
+	random         *rand.Rand
+	lasts          time.Duration
+	// ctx ends with the run, and raging when it is time to heal.
+	ctx, raging context.Context
+}
+
+func (s *strike) String() string {
+	var names []string
+	for _, n := range s.targets {
+		names = append(names, n.Name)
+	}
+	return fmt.Sprintf("%s %v for %v", s.kind.name, names, s.lasts)
+}
+
+func (s *strike) exclusive() bool { return !s.kind.network || s.Minority }
+
+func (s *strike) hold() { sleep.For(s.raging, s.lasts) }
+
+// each acts on every target, by name.
+func (s *strike) each(act func(name string) error) error {
+	var errs []error
+	for _, n := range s.targets {
+		errs = append(errs, act(n.Name))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *strike) where(keep func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !keep(n) })
+}
+
+// aCell is in random order, but half the time the leader comes first.
+func aCell(s *strike) []*node {
+	cell := oneOf(s.random, s.deployment.Cells...).Name
+	members := s.where(func(n *node) bool { return n.Cell == cell })
+	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	if i := slices.IndexFunc(members, func(n *node) bool { return n.leading }); s.random.IntN(2) == 0 && i > 0 {
+		members[0], members[i] = members[i], members[0]
+	}
+	return members
+}
+
+func aReplica(s *strike) []*node  { return aCell(s)[:1] }
+func aMinority(s *strike) []*node { return aCell(s)[:oneOf(s.random, 1, 1, 2)] }
+func aMajority(s *strike) []*node { return aCell(s)[:oneOf(s.random, 3, 4, 5)] }
+
+func aZone(s *strike) []*node {
+	zone := aReplica(s)[0].Zone
+	return s.where(func(n *node) bool { return n.Zone == zone })
+}
+
+func aShim(s *strike) []*node   { return s.atASystem(config.RoleShim) }
+func aSystem(s *strike) []*node { return s.atASystem(config.RoleStandin) }
+
+// atASystem favours the cabinet, where a mistake matters most.
+func (s *strike) atASystem(role config.Role) []*node {
+	system := oneOf(s.random, append(config.SystemNames(), "cabinet", "cabinet")...)
+	return []*node{oneOf(s.random, s.where(func(n *node) bool { return n.Role == role && n.System == system })...)}
+}

@@ -1,0 +1,98 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"time"
+
+	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/internal/sys/sleep"
+)
+
+// movedHospitals are the busiest, and few enough that they move back and forth.
+var movedHospitals = []string{"h001", "h002", "h003"}
+
+// twoCells is a replica of each of two cells.
+func twoCells(s *strike) []*node {
+	for first := aReplica(s)[0]; ; {
+		if second := aReplica(s)[0]; second.Cell != first.Cell {
+			return []*node{first, second}
+		}
+	}
+}
+
+// move runs `unidose move` toward one target's cell. At some point it kills the
+// mover, the targets, or both. Then it does what an operator would.
+func move(s *strike) error {
+	hospital, to := oneOf(s.random, movedHospitals...), s.targets[0].Cell
+	_ = s.client.LearnPlacement(s.raging) // Without it, the hospital may be there already.
+	if s.client.CellOf(hospital) == to {
+		to = s.targets[1].Cell
+	}
+	running, killMover := context.WithCancel(s.raging)
+	defer killMover()
+	command := exec.CommandContext(running, s.Binary, "move", s.deployment.Dir, hospital, to)
+	if err := command.Start(); err != nil && running.Err() == nil {
+		return err
+	}
+	sleep.For(s.raging, time.Duration(s.random.IntN(1000))*time.Millisecond)
+	if s.random.IntN(2) == 0 {
+		killMover()
+	}
+	var err error
+	if s.random.IntN(3) > 0 {
+		err = kill(s)
+	}
+	if command.Wait() == nil {
+		s.countMove(hospital, to, "done at the first try")
+		return err
+	}
+	return errors.Join(err, s.resumeMove(hospital, to))
+}
+
+// resumeMove finishes or undoes a move that was interrupted. It outlasts the other
+// faults, because the hospital may be between two cells.
+func (s *strike) resumeMove(hospital, to string) error {
+	untold := false
+	m := mover.Mover{
+		Cells: mover.Remote{Deployment: s.deployment, Client: s.client, Patience: operatorPatience}, Hospital: hospital,
+		Say: func(string, ...any) {}, Copied: func(mover.Progress) {}, Untold: func(string, error) { untold = true },
+	}
+	if s.random.IntN(2) == 0 && m.Move(s.raging, to) == nil && !untold {
+		s.countMove(hospital, to, "finished by a second run")
+		return nil
+	}
+	undo := func(ctx context.Context) error {
+		untold = false
+		switch err := m.Undo(ctx, to); {
+		case untold:
+			return errors.New("a cell was not told")
+		case errors.Is(err, mover.ErrHandedOver):
+			s.countMove(hospital, to, "past undoing, and finished")
+		case err != nil:
+			return err
+		default:
+			s.countMove(hospital, to, "undone")
+		}
+		return nil
+	}
+	for s.raging.Err() == nil {
+		if undo(s.raging) == nil {
+			return nil
+		}
+		sleep.For(s.raging, pollGap)
+	}
+	if err := eventually(s.ctx, recoveryLimit, undo); err != nil {
+		return fmt.Errorf("the move of %s to cell %s could not be ended %w", hospital, to, err)
+	}
+	return nil
+}
+
+func (r *rig) countMove(hospital, to, outcome string) {
+	r.logf("the move of %s to cell %s was %s", hospital, to, outcome)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Moves[outcome]++
+}

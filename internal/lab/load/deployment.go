@@ -1,0 +1,44 @@
+package load
+
+import (
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// Connect is operator.Connect with the deployment's own token.
+func Connect(deployment *config.Deployment, connections int) (*client.Client, error) {
+	token, err := access.Token(deployment.Dir)
+	if err != nil {
+		return nil, err
+	}
+	return operator.Connect(deployment, token, connections)
+}
+
+// LogsBySystem returns each system's action logs, one for each region: the file
+// named for it, or else its stand-ins'.
+func LogsBySystem(deployment *config.Deployment, named map[string]string) map[string][]string {
+	logs := map[string][]string{}
+	for _, system := range deployment.Systems {
+		if system.Standin != nil {
+			logs[system.Name] = append(logs[system.Name], system.ActionLog())
+		}
+	}
+	for system, path := range named {
+		logs[system] = []string{path}
+	}
+	return logs
+}
+
+// ActionLogs returns the path of each stand-in's action log, by system, for a
+// deployment of one region.
+func ActionLogs(deployment *config.Deployment) map[string]string {
+	logs := map[string]string{}
+	for _, system := range deployment.Systems {
+		if system.Standin != nil {
+			logs[system.Name] = system.ActionLog()
+		}
+	}
+	return logs
+}

@@ -1,0 +1,144 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+)
+
+func playerFor(t *testing.T, handle http.HandlerFunc) Player {
+	server := httptest.NewUnstartedServer(handle)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	trust := server.Client().Transport.(*http.Transport).TLSClientConfig
+	c, err := client.New(client.Options{Cells: [][]string{{server.URL}}, TLS: trust, Silence: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return Player{Client: c, History: filepath.Join(t.TempDir(), "history.jsonl"), Patience: time.Minute}
+}
+
+func historyOf(t *testing.T, p Player) []history.Attempt {
+	t.Helper()
+	attempts, err := history.Read[history.Attempt](p.History)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return attempts
+}
+
+func orderAt(atMS float64, id string) Event {
+	return Event{AtMS: atMS, Hospital: "h1", OrderID: id, Patient: "p1", Cabinet: "c1", Drug: "d0001", Quantity: 1}
+}
+
+func TestTheHistoryHasEveryAttemptAsItWasSent(t *testing.T) {
+	var refused atomic.Bool
+	var dates sync.Map
+	player := playerFor(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && !refused.Swap(true) {
+			http.Error(w, "not\nJSON", http.StatusServiceUnavailable)
+			return
+		}
+		var sent history.Request
+		json.NewDecoder(r.Body).Decode(&sent)
+		dates.Store(sent.OrderedAt, true)
+		fmt.Fprint(w, "{\n  \"state\": \"dispensed\"\n}\n")
+	})
+	progress, err := player.Play(t.Context(), slices.Values([]Event{
+		orderAt(0, "o1"), {AtMS: 10, Hospital: "h1", ReadPatient: "p1"}, {AtMS: 20, Hospital: "h1", ReadOrder: "o1"}, orderAt(30, "o1"),
+	}))
+	if err != nil || progress.Sent != 2 || progress.Acknowledged != 2 {
+		t.Fatalf("got %v, %v", progress, err)
+	}
+	var got []string
+	orders := map[history.Request]bool{}
+	for _, a := range historyOf(t, player) {
+		got = append(got, fmt.Sprint(a.Op, " ", a.HTTP))
+		if _, sent := dates.Load(a.Request.OrderedAt); !sent || a.StartUS < a.DueUS || a.EndUS < a.StartUS {
+			t.Errorf("recorded %+v", a)
+		}
+		if a.Op == "order" {
+			orders[a.Request] = true
+		}
+	}
+	slices.Sort(got)
+	if strings.Join(got, ", ") != "doses 200, get 200, order 200, order 200, order 503" || len(orders) != 1 {
+		t.Errorf("recorded %v for %v", got, orders)
+	}
+}
+
+func TestNoOrderWaitsForAnEarlierOne(t *testing.T) {
+	var events []Event
+	var allArrived sync.WaitGroup
+	for i := range 50 {
+		events = append(events, orderAt(float64(i), fmt.Sprint("o", i)))
+		allArrived.Add(1)
+	}
+	player := playerFor(t, func(w http.ResponseWriter, _ *http.Request) {
+		allArrived.Done()
+		allArrived.Wait()
+		w.WriteHeader(http.StatusFailedDependency)
+		fmt.Fprint(w, `{"order":{"state":"failed"}}`)
+	})
+	if progress, err := player.Play(t.Context(), slices.Values(events)); err != nil || progress.Failed != 50 {
+		t.Errorf("got %v, %v", progress, err)
+	}
+}
+
+func TestAnUnansweredOrderIsGivenUpOn(t *testing.T) {
+	player := playerFor(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	player.Patience = 50 * time.Millisecond
+	progress, err := player.Play(t.Context(), slices.Values([]Event{orderAt(0, "o1")}))
+	if attempts := historyOf(t, player); err != nil || progress.Abandoned != 1 || len(attempts) != 1 || attempts[0].HTTP != 0 {
+		t.Errorf("got %v, %v, %+v", progress, err, attempts)
+	}
+}
+
+func TestAnInterruptedPlayLeavesAWholeHistory(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	player := playerFor(t, func(_ http.ResponseWriter, r *http.Request) {
+		interrupt()
+		<-r.Context().Done()
+	})
+	_, err := player.Play(ctx, slices.Values([]Event{orderAt(0, "now"), orderAt(3_600_000, "later")}))
+	if attempts := historyOf(t, player); !errors.Is(err, context.Canceled) || len(attempts) != 1 {
+		t.Errorf("got %v, %+v", err, attempts)
+	}
+}
+
+func TestARefusalPolicyTakesOverFromTheClient(t *testing.T) {
+	for want, policy := range map[string]RefusalPolicy{"[429]": Drop, "[429 200]": Pester(0)} {
+		var requests atomic.Int64
+		player := playerFor(t, func(w http.ResponseWriter, _ *http.Request) {
+			if requests.Add(1) <= 5 {
+				w.Header().Set("Retry-After", "3600")
+				w.WriteHeader(http.StatusTooManyRequests)
+			}
+			fmt.Fprint(w, `{"state":"dispensed"}`)
+		})
+		player.OnRefusal = policy
+		_, err := player.Play(t.Context(), slices.Values([]Event{orderAt(0, "o1")}))
+		var got []int
+		for _, a := range historyOf(t, player) {
+			got = append(got, a.HTTP)
+		}
+		if err != nil || fmt.Sprint(got) != want {
+			t.Errorf("recorded %v, want %v (%v)", got, want, err)
+		}
+	}
+}

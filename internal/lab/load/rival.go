@@ -1,0 +1,33 @@
+package load
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/sys/sleep"
+)
+
+// rivalPause is the time between attempts at a rival.
+const rivalPause = 20 * time.Millisecond
+
+func (p *play) placeAtRival(ctx context.Context, e Event) {
+	if !e.isOrder() {
+		return
+	}
+	for {
+		start := time.Now()
+		record, err := p.Rival(ctx, p.order(e))
+		if err == nil {
+			p.record(e, client.Attempt{Start: start, End: time.Now(), HTTP: http.StatusOK, Body: record})
+			p.tally.acknowledged.Add(1)
+			return
+		}
+		p.record(e, client.Attempt{Start: start, End: time.Now(), Body: []byte(err.Error())})
+		if !sleep.For(ctx, rivalPause) {
+			p.tally.abandoned.Add(1)
+			return
+		}
+	}
+}

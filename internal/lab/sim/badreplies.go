@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/connector"
+)
+
+// A flaw is one way to spoil the line that carries a reply. Where it changes what the
+// reply says, it lies, so that the audit catches a cell that acts on it.
+type flaw struct {
+	name string
+	// performed says that the line is still plainly a reply, and named that it names its call.
+	performed, named bool
+	// line is given the call and the members of its true reply.
+	line func(call, members string) string
+}
+
+const lie = `"ref":"lie","listed":false,"released":false`
+
+var padding = strings.Repeat("x", 66_000)
+
+func lineOf(format string) func(call, members string) string {
+	return func(call, members string) string {
+		return strings.NewReplacer("CALL", call, "TRUTH", members, "LIE", lie, "PADDING", padding).Replace(format)
+	}
+}
+
+var flaws = []flaw{
+	{"too long", true, true, lineOf(`{"call":"CALL","reply":{TRUTH,"note":"PADDING"}}`)},
+	{"too long, with its call last", true, true, lineOf(`{"reply":{TRUTH,"note":"PADDING"},"call":"CALL"}`)},
+	{"fields twice", true, true, lineOf(`{"call":"CALL","reply":{TRUTH,LIE}}`)},
+	{"fields in another case", true, true, lineOf(`{"call":"CALL","reply":{"Ref":"lie","Listed":false,"Released":false}}`)},
+	{"wrong types", true, true, lineOf(`{"call":"CALL","reply":{"ref":7,"listed":"no","released":null}}`)},
+	{"negative", true, true, lineOf(`{"call":"CALL","reply":{"listed":true,"controlled":false,"interacts":[],"max_daily":-1,"price_cents":-1,"released":true,"remaining":-1}}`)},
+	{"not UTF-8", true, true, lineOf(`{"call":"CALL","reply":{LIE,"note":"` + "\xff" + `"}}`)},
+	{"too deep", true, true, lineOf(`{"call":"CALL","reply":{LIE,"note":` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}}`)},
+	{"void as well", false, true, lineOf(`{"call":"CALL","void":true,"reply":{LIE}}`)},
+	{"null", false, true, lineOf(`{"call":"CALL","reply":null}`)},
+	{"cut short", false, true, lineOf(`{"call":"CALL","reply":{LIE`)},
+	{"garbage", false, false, lineOf(`<html>`)},
+}
+
+// A spoiled call gets a bad reply, and if the flaw lasts gets it from settle too.
+type spoiled struct {
+	flaw
+	lasts bool
+	// sent counts the bad replies so far, the first of them at since.
+	sent  int
+	since time.Duration
+}
+
+var spoilReplies = fault{name: "system gives bad replies", strike: func(w *world) {
+	s := w.anySystem()
+	s.badReplies = oneOf(w.random, 0.1, 0.5, 1)
+	w.undo(func() { s.badReplies = 0 })
+}}
+
+// drawBadRepliesOnly makes bad replies the only fault of some runs. Nothing else can
+// then excuse an order that is held up.
+func (s *setup) drawBadRepliesOnly(seed uint64) {
+	if rand.New(rand.NewPCG(seed, 70)).IntN(12) == 0 && s.moving.moves == 0 {
+		s.badRepliesOnly, s.minority, s.total, s.faults = true, false, false, []fault{spoilReplies}
+	}
+}
+
+// maybeSpoil decides, as a call is performed, whether its reply will be bad.
+func (s *system) maybeSpoil(call string) {
+	w := s.w
+	if !w.chance(s.badReplies) {
+		return
+	}
+	flaw := oneOf(w.random, flaws...)
+	// A system whose replies are all bad, or name no call, is rightly taken to be away.
+	if w.setup.badRepliesOnly && (!flaw.named || len(s.spoiled) == 8) {
+		return
+	}
+	s.spoiled[call] = &spoiled{flaw: flaw, lasts: w.chance(0.7), since: w.now}
+	w.reached["bad reply: "+flaw.name]++
+}
+
+// badLine returns the line to send in place of the reply, or nil.
+func (s *system) badLine(call string, reply []byte) []byte {
+	spoiled := s.spoiled[call]
+	if spoiled == nil || len(reply) == 0 || spoiled.sent > 0 && !spoiled.lasts {
+		return nil
+	}
+	w := s.w
+	// The reply and the first settle come at once. After that the waits double.
+	if spoiled.sent++; w.setup.badRepliesOnly && spoiled.sent > 2 && w.now-spoiled.since < w.setup.call<<min(spoiled.sent-2, 6)/2 {
+		w.fail("%s was asked for the bad reply to %s %d times in %v", s, call, spoiled.sent, w.now-spoiled.since)
+	}
+	w.logf("%s spoils its reply to %s: %s", s, call, spoiled.name)
+	return []byte(spoiled.line(call, string(reply[1:len(reply)-1])))
+}
+
+// takeLine reads a line as a real shim does.
+func (c *connection) takeLine(line []byte) {
+	reply, err := connector.DecodeLine(line)
+	if bad, isBad := errors.AsType[*connector.BadReply](err); isBad {
+		for _, report := range bad.Reports() {
+			c.shim.core.BadReply(c.number, report)
+		}
+	} else {
+		c.shim.core.FromOutside(c.number, reply)
+	}
+}
+
+// checkBadRepliesHoldUpOnlyTheirOwn runs before any operator has helped. An order may
+// be unfinished only for a bad reply of its own, or because the serial rules make it
+// wait for such an order: by its patient, or by its bin if that order may yet call there.
+func (w *world) checkBadRepliesHoldUpOnlyTheirOwn() {
+	// This is long enough for any backlog, and ends before the first deadline.
+	w.run(w.setup.deadline - w.setup.storm - time.Second)
+	for _, c := range w.cells {
+		e := c.leaderFirst()[0].core.Engine()
+		for _, s := range w.systems {
+			if epoch := e.Epoch(s.name); epoch.Number > uint64(len(s.shims)) {
+				w.fail("bad replies took %s to epoch %d", s, epoch.Number)
+			}
+		}
+		held := map[string]bool{}
+		for _, task := range w.tasksInFlight(c, e) {
+			o := task.order
+			patient, bin := o.Hospital+"/"+o.Patient, fmt.Sprint(o.Hospital, "/", o.Cabinet, "/", o.Drug)
+			own := w.lastingFlaws(task.Task)
+			if len(own) == 0 && !held[patient] && !held[bin] {
+				w.fail("order %s is held up by another's bad reply", o.OrderID)
+			}
+			w.reached["order held up by a bad reply"]++
+			held[patient] = held[patient] || task.HoldsClaims
+			for _, system := range []int{cabinetIndex, registerIndex} {
+				flaw, isOwn := own[system]
+				held[bin] = held[bin] || unfinished(task.Calls[system]) && !(isOwn && flaw.performed)
+			}
+		}
+	}
+}
+
+// lastingFlaws has, by system, the bad replies that the task can't get past unaided.
+func (w *world) lastingFlaws(task *wire.Task) map[int]flaw {
+	own := map[int]flaw{}
+	for i, s := range w.systems {
+		spoiled := s.spoiled[attemptID(task, i, s)]
+		// A lane is settled from its newest call back, so a passing flaw can last too.
+		if spoiled != nil && i != formularyIndex && task.Calls[i].Stage == wire.Call_BOUND {
+			own[i] = spoiled.flaw
+		}
+	}
+	return own
+}
+
+// hasSpoiledDoubts reports whether a person is needed, even if the system can settle.
+func (s *system) hasSpoiledDoubts(c *cell) bool {
+	return len(s.spoiled) > 0 && c.count(func(r *replicaNode) bool {
+		return r.up && slices.ContainsFunc(r.core.Engine().Doubts(), func(doubt engine.Doubt) bool { return s.spoiled[doubt.Call] != nil })
+	}) > 0
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+)
+
+// stopAll stops every replica cleanly, all at once.
+func (s scene) stopAll() {
+	s.t.Helper()
+	for _, r := range s.cell.replicas {
+		r.stopCleanly(r.crash)
+	}
+	s.await("all have stopped", func() bool { return s.cell.count(func(r *replicaNode) bool { return r.up }) == 0 })
+}
+
+func (s scene) startAllOn(b *build) {
+	for _, r := range s.cell.replicas {
+		r.crash()
+		r.build = b
+		r.start()
+	}
+}
+
+// expectStillDispensed sends a finished order again. The audit compares the answers.
+func (s scene) expectStillDispensed(o *order) {
+	s.t.Helper()
+	o.final = false
+	s.place(o)
+	s.awaitDispensed(o)
+}
+
+func TestACellThatCrashedWaitsForItsBuildAndRewritesNoOrder(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		o := s.placed(plainDrug)
+		s.awaitDispensed(o)
+
+		stricter := s.newBuild(true)
+		s.startAllOn(stricter)
+		s.wait(5 * time.Second)
+		s.expectNoService()
+		for _, r := range s.cell.replicas {
+			s.expect(r.refusedBuild || r.status().Halt == replica.HaltBuild, "%s does not say why: %+v", r, r.status())
+			if r.up {
+				s.expectAnswer(o, r, http.StatusServiceUnavailable)
+			}
+		}
+
+		// The operator does as the replicas ask.
+		s.startAllOn(s.builds[0])
+		s.demandRest()
+		s.stopAll()
+		s.startAllOn(stricter)
+		s.demandRest()
+		s.expectStillDispensed(o)
+	})
+}
+
+func TestACellThatIsStoppedCleanlyStartsOnOtherRules(t *testing.T) {
+	for name, stop := range map[string]func(scene){
+		"all at once": scene.stopAll,
+		"one by one": func(s scene) {
+			for _, r := range s.cell.leaderFirst() {
+				r.stopCleanly(r.crash)
+				s.await("it has stopped", func() bool { return !r.up })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				o := s.placed(plainDrug)
+				s.awaitDispensed(o)
+				stop(s)
+
+				s.startAllOn(s.newBuild(true))
+				s.demandRest()
+				s.expectStillDispensed(o)
+				s.awaitDispensed(s.placed(plainDrug))
+			})
+		})
+	}
+}
+
+func TestRulesThatWouldRejectAnOrderWhoseDoseIsOutDoNotStart(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.system("billing").lostReplies = 1
+		o := s.placed(plainDrug)
+		s.await("it has been billed", func() bool { return s.performed("billing", o) == 1 })
+		position := s.cell.leader().core.Engine().LastPosition()
+		s.stopAll()
+
+		stricter := s.newBuild(false)
+		stricter.rejects[o.OrderID] = position
+		s.startAllOn(stricter)
+		for _, r := range s.cell.replicas {
+			s.expect(r.refusedBuild, "%s has started", r)
+		}
+
+		s.system("billing").lostReplies = 0
+		s.startAllOn(s.builds[0])
+		s.awaitDispensed(o)
+	})
+}
+
+func TestAReplicaWithOtherRulesStopsBeforeItAnswersAndKeepsItsDisk(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		upgraded := s.cell.leaderFirst()[1]
+		upgraded.crash()
+		o := s.placed(plainDrug)
+		s.awaitDispensed(o)
+
+		upgraded.build = s.newBuild(true)
+		upgraded.start()
+		s.await("it stops", func() bool { return upgraded.refusedBuild })
+
+		upgraded.build = s.builds[0]
+		upgraded.start()
+		s.demandRest()
+		s.expectAnswer(o, upgraded, http.StatusOK)
+	})
+}
+
+func TestACellIsKilledOntoANewBuildOneReplicaAtATimeAndFailsNoOrder(t *testing.T) {
+	setup := defaultSetup()
+	setup.minority = true
+	play(t, setup, func(s scene) {
+		next := s.newBuild(false)
+		for _, r := range s.cell.leaderFirst() {
+			o := s.placed(controlledDrug)
+			s.wait(s.between(0, 300*ms))
+			r.crash()
+			r.build = next
+			r.start()
+			s.awaitDispensed(o)
+			s.demandRest()
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"fmt"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// maxLostDisks is how many of a cell's disks the contract lets be lost at a time.
+const maxLostDisks = 2
+
+// A cell is five replicas, and what the simulator knows that they must agree on.
+type cell struct {
+	w     *world
+	name  string
+	index int
+	// replicas are in id order, from 1.
+	replicas []*replicaNode
+	// digests has the first digest that any replica computed at each index.
+	digests map[uint64]uint64
+	// applied is the furthest that any replica has got.
+	applied uint64
+	// restored says that it has been given old or blank disks, more than it can survive.
+	restored bool
+	time     timeWatch
+	// liars are the two replicas that may vote for the wrong bytes.
+	liars []*replicaNode
+	// silences are as of checkedTick, the furthest that any replica has counted.
+	silences    map[*system]*silence
+	checkedTick uint64
+}
+
+func newCell(w *world, index int) *cell {
+	c := &cell{w: w, name: string(rune('a' + index)), index: index, digests: map[uint64]uint64{}}
+	c.silences = map[*system]*silence{}
+	for id := uint64(1); id <= replica.Size; id++ {
+		r := &replicaNode{cell: c, id: id, disk: blankDisk(), build: w.builds[0]}
+		r.process = w.newProcess(fmt.Sprint(c.name, id), r)
+		c.replicas = append(c.replicas, r)
+	}
+	c.liars = shuffled(w.random, c.replicas)[:2]
+	c.drawUnsteadyClocks()
+	return c
+}
+
+// leader returns the replica that leads in the highest term, or nil.
+func (c *cell) leader() (leader *replicaNode) {
+	for _, r := range c.replicas {
+		if status := r.status(); status.Leader == r.id && (leader == nil || status.Term > leader.status().Term) {
+			leader = r
+		}
+	}
+	return leader
+}
+
+// leaderFirst lists the replicas in random order, but for the leader.
+func (c *cell) leaderFirst() []*replicaNode {
+	replicas, leader := shuffled(c.w.random, c.replicas), c.leader()
+	for i, r := range replicas {
+		if r == leader {
+			replicas[0], replicas[i] = r, replicas[0]
+		}
+	}
+	return replicas
+}
+
+func (c *cell) count(matches func(*replicaNode) bool) (count int) {
+	for _, r := range c.replicas {
+		if matches(r) {
+			count++
+		}
+	}
+	return count
+}
+
+func processesOf(replicas ...*replicaNode) (processes []*process) {
+	for _, r := range replicas {
+		processes = append(processes, r.process)
+	}
+	return processes
+}
+
+// checkDurable fails unless an entry that was applied is on three synced disks.
+// All that clients and shims are told rests on such entries. A lost disk may have
+// held the entry, so it counts, unless its marker has passed it off as current.
+func (c *cell) checkDurable(index uint64) {
+	c.applied = max(c.applied, index)
+	for _, witness := range c.replicas {
+		term := witness.disk.term(index)
+		holders := c.count(func(r *replicaNode) bool {
+			return r.diskLost && !r.passedAsCurrent || r.disk.checkpoint.GetIndex() >= index || term != 0 && r.disk.term(index) == term
+		})
+		if holders > replica.Size/2 {
+			return
+		}
+	}
+	c.w.fail("cell %s acted on entry %d, which is not on three synced disks", c.name, index)
+}
+
+// checkDigest compares every checkpoint of every incarnation of every replica.
+func (c *cell) checkDigest(r *replicaNode, index, digest uint64) {
+	if r.tampered || r.outlived {
+		return
+	}
+	if first, known := c.digests[index]; known && first != digest {
+		c.w.fail("%s has digest %016x at entry %d, where another had %016x", r, digest, index, first)
+	}
+	c.digests[index] = digest
+}
+
+// checkFence fails unless the cell has forgotten something.
+func (c *cell) checkFence(fence *wire.Fence) {
+	if !c.restored {
+		c.w.fail("cell %s is fenced, though it has met only faults that it must survive: %v", c.name, fence)
+	}
+}

@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/audit"
+)
+
+const (
+	day = 24 * time.Hour
+	// clocksAgree is how far apart the product lets two clocks be that agree.
+	clocksAgree = 10 * time.Second
+)
+
+// timeWatch holds a cell's time against the true one, which only the simulator knows.
+type timeWatch struct {
+	// unsteady are the replicas whose clocks may go wrong, and wrong and fast those that have.
+	unsteady    []*replicaNode
+	wrong, fast map[*replicaNode]bool
+	anySlow     bool
+	// byUnsteadiness has all five, the unsteady ones first.
+	byUnsteadiness []*replicaNode
+	// misfounded says that three clocks were wrong before every replica had the time.
+	misfounded bool
+	// longOff says that the cell was off for so long that it may need its operator.
+	longOff bool
+	// confirmed says that the operator has tried to set the time.
+	confirmed bool
+
+	// applied is the furthest entry that was checked, and lead is how far the cell's time
+	// was ahead of the true one then.
+	applied uint64
+	lead    time.Duration
+	// tickMS is the cell's time at that tick, the last that was checked.
+	tick   uint64
+	tickMS int64
+	// worstError is the most that it was off, either way, while the cell was not halted.
+	worstError time.Duration
+	// leastLead is the least by which an order's admitted_at followed its first sending.
+	leastLead *time.Duration
+}
+
+func (c *cell) drawUnsteadyClocks() {
+	count := oneOf(c.w.random, 1, 2, 2, 3, 3, 4, 5)
+	if c.w.setup.minority {
+		count = min(count, 2)
+	}
+	replicas := shuffled(c.w.random, c.replicas)
+	c.time = timeWatch{byUnsteadiness: replicas, unsteady: replicas[:count], wrong: map[*replicaNode]bool{}, fast: map[*replicaNode]bool{}}
+}
+
+var clocksJump = fault{name: "clocks jump", strike: func(w *world) { w.anyCell().jumpClocks() }}
+
+// jumpClocks is often one bad time server, which puts several clocks wrong alike.
+func (c *cell) jumpClocks() {
+	w, unsteady := c.w, c.time.unsteady
+	draw := func() time.Duration {
+		return oneOf[time.Duration](w.random, -1, 1) * oneOf(w.random, w.spread(100*ms, 365*day), w.spread(time.Minute, 10*day))
+	}
+	alike, shared := w.chance(0.7), draw()
+	for _, r := range shuffled(w.random, unsteady)[:oneOf(w.random, 1, len(unsteady), len(unsteady))] {
+		if r.setClock(shared); !alike {
+			shared = draw()
+		}
+		if w.chance(0.5) {
+			w.undo(func() { r.setClock(0) })
+		}
+	}
+}
+
+// clocksJumpUnseen strikes while there is no leader, so that the next one can't tell the
+// jump from time that has passed. If the whole cell was down, those with the unsteady
+// clocks come back first, and two others much later.
+var clocksJumpUnseen = fault{name: "ambush: clocks jump between two leaders", strike: func(w *world) {
+	c := w.anyCell()
+	c.jumpClocks()
+	if leader := c.leader(); leader != nil && w.chance(0.5) {
+		leader.crash()
+		w.undo(leader.start)
+		return
+	}
+	for _, r := range c.replicas {
+		r.crash()
+		w.later(w.between(time.Second, maxFault), r.start)
+	}
+	for _, r := range c.time.byUnsteadiness[:3] {
+		w.later(w.spread(ms, 100*ms), r.start)
+	}
+}}
+
+func (r *replicaNode) setClock(clockError time.Duration) {
+	c, t := r.cell, &r.cell.time
+	if r.clockError = clockError; clockError == 0 {
+		return
+	}
+	r.w.logf("the clock of %s is off by %v", r, clockError)
+	if t.wrong[r] = true; clockError > 0 {
+		t.fast[r] = true
+	} else {
+		t.anySlow = true
+	}
+	t.misfounded = t.misfounded || len(t.wrong) > 2 && c.count(func(r *replicaNode) bool { return !r.hasServed }) > 0
+}
+
+// cellIsOff needs a world of one cell, since no other would have lived through the time.
+var cellIsOff = fault{name: "cell is off for minutes or days", strike: func(w *world) {
+	if len(w.cells) == 1 {
+		w.cells[0].switchOff(w.spread(time.Minute, 10*day))
+		for _, r := range w.cells[0].replicas {
+			w.later(w.spread(ms, time.Second), r.start)
+		}
+	}
+}}
+
+// switchOff kills every replica, and lets that much true time pass at once.
+func (c *cell) switchOff(duration time.Duration) {
+	for _, r := range c.replicas {
+		r.crash()
+	}
+	c.w.logf("%v pass", duration)
+	c.w.skipped += duration
+	c.time.longOff = c.w.skipped > 59*time.Minute
+}
+
+// hadGap reports whether a leader may have had to ask the wall clocks for the time, which
+// takes three replicas that have restarted or never had it.
+func (c *cell) hadGap() bool {
+	return c.count(func(r *replicaNode) bool { return r.incarnation > 0 || !r.hasServed }) > 2
+}
+
+// misled reports whether the cell had no way to know that its time was running ahead.
+func (c *cell) misled() bool { return c.time.misfounded || len(c.time.fast) > 2 && c.hadGap() }
+
+// checkTime follows each entry that a replica is the first to apply.
+func (c *cell) checkTime(r *replicaNode) {
+	w, t, e := c.w, &c.time, r.core.Engine()
+	if r.last.Applied <= t.applied || r.tampered || e.Ticks() == 0 {
+		return
+	}
+	t.applied, t.lead = r.last.Applied, time.UnixMilli(e.NowMS()).Sub(w.clock())
+	c.checkDeadlines(e)
+	if e.Halt() == engine.HaltClock {
+		w.reached["entries applied while halted for the clock"]++
+		// A new cell must wait for three clocks that agree.
+		if founded := e.NowMS() > day.Milliseconds(); founded && len(t.wrong) <= 2 && !t.longOff {
+			w.fail("cell %s is halted, though only %d of its clocks were ever wrong", c.name, len(t.wrong))
+		}
+		return
+	}
+
+	t.worstError = max(t.worstError, t.lead.Abs())
+
+	// The slew allows a thousandth, and an admission is dated by the tick before it.
+	slack := w.now/1000 + 500*ms
+	if len(t.wrong) > 0 && c.hadGap() {
+		slack += clocksAgree
+	}
+	if c.misled() || t.confirmed {
+		return
+	}
+	if len(t.wrong) > 2 && c.hadGap() {
+		// It may date orders by a wrong clock, but only three fast ones can age a dose.
+		hidden := time.UnixMilli(e.WindowStartMS(e.NowMS())).Sub(w.clock().Add(-w.setup.window))
+		if hidden > slack+clocksAgree && w.setup.window > time.Hour && !t.longOff {
+			w.fail("cell %s stops counting doses %v early", c.name, hidden)
+		}
+		return
+	}
+	if t.lead > slack+clocksAgree {
+		w.fail("the time of cell %s is %v ahead, so all that it holds expires early", c.name, t.lead)
+	}
+	if t.leastLead != nil && t.lead-*t.leastLead > slack {
+		w.fail("cell %s takes an order to be %v older than it is", c.name, t.lead-*t.leastLead)
+	}
+}
+
+// checkDeadlines fails if, between the last two ticks, an order past its deadline called the cabinet.
+func (c *cell) checkDeadlines(e *engine.Engine) {
+	t := &c.time
+	if e.Ticks() == t.tick {
+		return
+	}
+	for _, task := range c.w.tasksInFlight(c, e) {
+		late := t.tickMS >= task.AdmittedMs+e.Settings().DeadlineMs
+		if b := task.Calls[cabinetIndex].Binding; b != nil && b.Tick == t.tick && late && !t.confirmed {
+			c.w.fail("order %s called the cabinet after its deadline", task.Id)
+		}
+	}
+	t.tick, t.tickMS = e.Ticks(), e.NowMS()
+}
+
+// noteAdmission is told of every record that a client gets.
+func (w *world) noteAdmission(o *order) {
+	t, lead := &w.cell(o.record.Cell).time, o.record.AdmittedAt.Sub(o.sentAt)
+	if t.leastLead == nil || lead < *t.leastLead {
+		t.leastLead = &lead
+	}
+}
+
+// checkRefusedDate fails if an order got a final refusal for a date that was right.
+// A majority of wrong clocks is an excuse only if it set the cell's time.
+func (w *world) checkRefusedDate(o *order, r *replicaNode, refusal engine.Refusal, sentAt time.Time) {
+	orderedAt, _ := time.Parse(time.RFC3339, o.OrderedAt)
+	t := &r.cell.time
+	if t.wrong[r] || len(t.wrong) > 2 && (t.misfounded || r.cell.hadGap()) {
+		return
+	}
+	if refusal == engine.TooNew && orderedAt.Before(sentAt.Add(w.setup.ahead)) {
+		w.fail("%s refused order %s as too new, and it is not", r, o.OrderID)
+	}
+	if refusal == engine.TooOld && w.clock().Sub(orderedAt) < w.setup.window-clocksAgree && w.setup.retention > day {
+		w.fail("%s refused order %s as too old, and it is not", r, o.OrderID)
+	}
+}
+
+// mayBeWrong reports whether the cell can have been left with a time that is not the true one.
+func (c *cell) mayBeWrong() bool {
+	return c.time.misfounded || len(c.time.wrong) > 0 && c.hadGap()
+}
+
+// attendToClocks plays an operator who, from now on, confirms the true time to a cell that
+// has lost it. Any other cell must recover by itself.
+func (w *world) attendToClocks() {
+	for _, c := range w.cells {
+		if c.time.lead.Abs() > clocksAgree && (c.time.longOff || c.mayBeWrong()) {
+			w.confirmTime(c, w.clock(), func(*replica.Answer) {})
+		}
+	}
+	w.after(time.Second, w.attendToClocks)
+}
+
+func (w *world) confirmTime(c *cell, stated time.Time, done func(*replica.Answer)) {
+	c.time.confirmed = c.time.confirmed || c.mayBeWrong()
+	confirm := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: stated.UnixMilli()}}
+	act := &wire.Act{Id: w.random.Uint64(), By: "operator", Why: "the clock on the wall", Kind: confirm}
+	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}}
+	w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(answer *replica.Answer) {
+		if answer != nil && !answer.Unavailable && answer.Refusal == engine.Accepted {
+			w.logf("the operator has confirmed the time of cell %s", c.name)
+			w.reached["time confirmed"]++
+		}
+		done(answer)
+	})
+}
+
+// allowForWrongTime relaxes the audit only for the cells that had an excuse, and only by
+// as much as their time was seen to be off.
+func (w *world) allowForWrongTime(evidence *audit.Evidence) {
+	var worst, unproven time.Duration
+	for _, c := range w.cells {
+		if c.mayBeWrong() {
+			worst = max(worst, c.time.worstError)
+		}
+		if c.time.anySlow && c.hadGap() {
+			unproven = w.skipped + w.now // An outage that three clocks do not bear out ages no dose.
+		}
+	}
+	evidence.ClockSlack, evidence.Longer = audit.DefaultClockSlack+worst, unproven+2*worst
+	if w.setup.moving.moves > 0 || w.timeWasCorrected() {
+		// A dose may have been judged by another time than the one that admitted it.
+		evidence.Shorter = 2 * worst
+	}
+}
+
+func (w *world) timeWasCorrected() bool {
+	return slices.ContainsFunc(w.cells, func(c *cell) bool { return c.time.confirmed })
+}

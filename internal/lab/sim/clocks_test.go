@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/pharmacy"
+)
+
+func setClocks(replicas []*replicaNode, clockError time.Duration) {
+	for _, r := range replicas {
+		r.setClock(clockError)
+	}
+}
+
+// wholeDay is an order that takes all of its patient's daily limit.
+func (s scene) wholeDay() *order {
+	o := s.newOrder(0, "ann", "c0", plainDrug)
+	o.Quantity = 20
+	return o
+}
+
+// expectStillCounts checks that an order for a whole day is remembered, and its dose too.
+func (s scene) expectStillCounts(o *order, r *replicaNode) {
+	s.t.Helper()
+	s.expectAnswer(o, r, http.StatusOK)
+	s.expectReleases(o, 1)
+	next := s.wholeDay()
+	s.expectAnswer(next, r, http.StatusOK)
+	s.expect(next.record.State == pharmacy.Rejected, "a second day's worth was %s", next.record.State)
+}
+
+func (s scene) expectHalted() {
+	s.t.Helper()
+	s.await("the cell halts", func() bool {
+		return s.cell.count(func(r *replicaNode) bool { return r.up && r.status().Halt != engine.HaltClock }) == 0
+	})
+	s.expectNoService()
+	o := s.order(plainDrug)
+	s.expectAnswer(o, s.cell.leader(), http.StatusServiceUnavailable)
+	s.expectReleases(o, 0)
+	s.place(o)
+}
+
+func (s scene) expectTrueTime() {
+	s.t.Helper()
+	s.await("the cell serves", func() bool { return s.cell.leader() != nil && s.cell.leader().status().Serving })
+	s.wait(time.Second)
+	s.expect(s.cell.time.lead.Abs() < 300*ms, "the cell's time is off by %v", s.cell.time.lead)
+}
+
+func (s scene) expectConfirmed(stated time.Time, want engine.Refusal) {
+	s.t.Helper()
+	var answer *replica.Answer
+	s.confirmTime(s.cell, stated, func(a *replica.Answer) { answer = a })
+	s.await("the operator is answered", func() bool { return answer != nil })
+	s.expect(!answer.Unavailable && answer.Refusal == want, "the operator was told %+v", answer)
+}
+
+func TestTwoClocksEightDaysFastChangeNothingWhileTwoOtherReplicasArePaused(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		o := s.wholeDay()
+		s.expectAnswer(o, s.cell.leader(), http.StatusOK)
+		replicas := s.cell.leaderFirst()
+		setClocks(replicas[:2], 8*day)
+		replicas[3].pause()
+		replicas[4].pause()
+		s.wait(1500 * ms)
+		for _, r := range replicas[:3] {
+			s.expectStillCounts(o, r)
+			s.expectAnswer(s.order(controlledDrug), r, http.StatusOK)
+		}
+		for _, r := range replicas {
+			s.expect(replicas[2].status().WrongClocks[r.id-1] == (r.clockError != 0), "it is wrong about the clock of %s", r)
+		}
+		s.expectTrueTime()
+	})
+}
+
+func TestThreeClocksTenHoursOffHaltTheCellUntilTheyAreMended(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		o := s.wholeDay()
+		s.expectAnswer(o, s.cell.leader(), http.StatusOK)
+		s.cell.switchOff(50 * time.Minute)
+		s.start()
+		s.expectTrueTime()
+		for _, wrong := range []time.Duration{10 * time.Hour, -10 * time.Hour, 30 * day} {
+			three := shuffled(s.random, s.cell.replicas)[:3]
+			setClocks(three, wrong)
+			s.expectHalted()
+			three[0].setClock(0)
+			s.expectTrueTime()
+			s.expectStillCounts(o, three[1])
+			setClocks(three, 0)
+		}
+	})
+}
+
+func TestTheTimeOutlivesEveryProcessOfARollingRestartUnderWrongClocks(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		setClocks(s.cell.replicas, 50*time.Minute)
+		for _, r := range s.cell.leaderFirst() {
+			r.crash()
+			setClocks(s.cell.replicas, r.clockError+time.Minute)
+			r.start()
+			s.demandRest()
+			s.expectTrueTime()
+			s.expectAnswer(s.order(plainDrug), r, http.StatusOK)
+		}
+	})
+}
+
+func TestAnOutageIsMadeUpForThoughTwoOfTheOnlyThreeClocksAreWrong(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		three := s.cell.leaderFirst()[:3]
+		for _, wrong := range [][2]time.Duration{{8 * day, 8 * day}, {-day, -day}, {20 * time.Minute, -day}} {
+			s.cell.switchOff(10 * time.Minute)
+			three[0].setClock(wrong[0])
+			three[1].setClock(wrong[1])
+			for _, r := range three {
+				r.start()
+			}
+			s.expectTrueTime()
+			s.awaitDispensed(s.placed(plainDrug))
+		}
+	})
+}
+
+func TestAfterDaysOffACellWaitsForItsOperatorAndReleasesNothingThatWasInFlight(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.expectAnswer(s.wholeDay(), s.cell.leader(), http.StatusOK)
+		s.system("formulary").pause()
+		waiting := s.placed(plainDrug)
+		s.wait(200 * ms)
+		s.cell.switchOff(3 * day)
+		s.system("formulary").resume()
+		s.start()
+		s.expectHalted()
+
+		s.expectConfirmed(s.clock().Add(365*day), engine.Declined)
+		s.expectConfirmed(s.clock().Add(-time.Minute), engine.Accepted)
+		s.expectTrueTime()
+		s.await("the old order ends", func() bool { return waiting.final })
+		s.expect(waiting.record.State == engine.Failed, "it ended as %+v", waiting.record)
+		s.expectReleases(waiting, 0)
+		next := s.wholeDay()
+		s.place(next)
+		s.awaitDispensed(next)
+	})
+}
+
+func TestACellThatWasLeftBehindAdmitsOrdersDatedByTheTrueTimeAndNeverJumps(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		// The clocks stand still through an outage, and are mended after it.
+		s.cell.switchOff(50 * time.Minute)
+		setClocks(s.cell.replicas, -50*time.Minute)
+		s.start()
+		s.await("there is a leader", func() bool { return s.cell.leader() != nil })
+		s.wait(2 * time.Second)
+		setClocks(s.cell.replicas, 0)
+		s.wait(time.Second)
+		s.awaitDispensed(s.placed(plainDrug))
+
+		s.cell.switchOff(5 * time.Minute)
+		s.start()
+		s.awaitDispensed(s.placed(plainDrug))
+		s.expect((s.cell.time.lead+50*time.Minute).Abs() < time.Second, "the cell's time is off by %v", s.cell.time.lead)
+	})
+}

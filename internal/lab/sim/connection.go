@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A connection joins a shim to its system. Like TCP it keeps the order of lines,
+// and what was written can still be read after the writer is gone.
+type connection struct {
+	system          *system
+	shim            *shimNode
+	shimIncarnation int
+	number          uint64
+
+	unread       []*wire.Vote
+	stalledUntil time.Duration
+	// closed says that the shim has let go of it, and dead that the system has.
+	closed, dead bool
+}
+
+func (c *connection) write(line *wire.Vote) {
+	if c.closed || c.dead {
+		return
+	}
+	c.unread = append(c.unread, line)
+	c.system.after(c.system.w.hop(), c.readOne)
+}
+
+func (c *connection) readOne() {
+	if wait := c.stalledUntil - c.system.w.now; wait > 0 {
+		c.system.after(wait+c.system.w.hop(), c.readOne)
+	} else if len(c.unread) > 0 {
+		c.read()
+	}
+}
+
+func (c *connection) readAll() {
+	for len(c.unread) > 0 {
+		c.read()
+	}
+}
+
+func (c *connection) read() {
+	line := c.unread[0]
+	c.unread = c.unread[1:]
+	if c.closed {
+		c.system.w.reached["line arrived after its sender had gone"]++
+	}
+	c.system.receive(c, line)
+}
+
+func (c *connection) stall(duration time.Duration) {
+	c.system.w.logf("connection %d of %s stalls for %v", c.number, c.shim, duration)
+	c.stalledUntil = max(c.stalledUntil, c.system.w.now+duration)
+}
+
+// reply with no body says that the call is void.
+func (c *connection) reply(call string, body []byte) {
+	s := c.system
+	if len(body) > 0 {
+		s.replies++
+		s.repliedTo[call] = true
+	}
+	badLine := s.badLine(call, body)
+	c.tellShim(func() {
+		switch {
+		case c.closed:
+		case badLine != nil:
+			c.takeLine(badLine)
+		default:
+			if c.shim.core.FromOutside(c.number, &wire.Reply{Call: call, Body: body}) && s.w.setup.guessing {
+				s.w.hearings[call] = append(s.w.hearings[call], hearing{c.shim, c.shim.incarnation})
+			}
+		}
+	})
+}
+
+func (c *connection) tellShim(input func()) {
+	if c.shim.incarnation == c.shimIncarnation {
+		c.shim.after(c.system.w.hop(), input)
+	}
+}
+
+func (c *connection) hangUp() { c.closed = true }
+
+// sever closes it so that only some first part of what is unread ever arrives,
+// and that perhaps much later.
+func (c *connection) sever() {
+	if c.closed {
+		return
+	}
+	w := c.system.w
+	c.closed = true
+	if w.chance(0.3) {
+		c.unread = c.unread[:w.random.IntN(len(c.unread)+1)]
+	}
+	if len(c.unread) > 0 && !w.healed && w.chance(0.7) {
+		c.stall(w.spread(10*ms, 3*time.Second))
+	}
+}
+
+// reset breaks the connection, and lets the shim know.
+func (c *connection) reset() {
+	if !c.closed {
+		c.sever()
+		c.tellShim(func() { c.shim.core.Disconnected(c.number) })
+	}
+}

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A disk holds what a replica has synced, and nothing else.
+type disk struct {
+	head       *wire.LogHead
+	entries    []*raftpb.Entry
+	checkpoint *wire.Checkpoint
+	stored     map[string][]byte
+	// beganBlank lasts until its replica writes to it as a trusted one.
+	beganBlank bool
+}
+
+func blankDisk() *disk { return &disk{stored: map[string][]byte{}, beganBlank: true} }
+
+func (d *disk) clone() *disk {
+	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored), d.beganBlank}
+}
+
+// Get implements engine.Disk.
+func (d *disk) Get(key string) ([]byte, error) { return d.stored[key], nil }
+
+func (d *disk) writeLog(write *replica.LogWrite) {
+	d.beganBlank = d.beganBlank && write.Marker == nil
+	keepThrough := write.Head.LastIndex
+	if len(write.Entries) > 0 {
+		keepThrough = write.Entries[0].GetIndex() - 1
+	}
+	for len(d.entries) > 0 && d.entries[0].GetIndex() <= write.Head.BaseIndex {
+		d.entries = d.entries[1:]
+	}
+	for len(d.entries) > 0 && d.entries[len(d.entries)-1].GetIndex() > keepThrough {
+		d.entries = d.entries[:len(d.entries)-1]
+	}
+	d.head, d.entries = write.Head, append(d.entries, write.Entries...)
+}
+
+func (d *disk) writeCheckpoint(write replica.CheckpointWrite) {
+	d.checkpoint = write.Checkpoint
+	for _, w := range write.Writes {
+		if w.Value == nil {
+			delete(d.stored, w.Key)
+		} else {
+			d.stored[w.Key] = w.Value
+		}
+	}
+}
+
+// term returns that of the log's entry at the index, or zero.
+func (d *disk) term(index uint64) uint64 {
+	base := d.head.GetBaseIndex()
+	if index <= base || index-base > uint64(len(d.entries)) {
+		return 0
+	}
+	return d.entries[index-base-1].GetTerm()
+}
+
+// newest returns the highest index that the disk knows of.
+func (d *disk) newest() uint64 { return max(d.head.GetLastIndex(), d.checkpoint.GetIndex()) }

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/replica"
+)
+
+// healAll undoes every fault.
+func (w *world) healAll() {
+	w.heal(w.processes)
+	for _, c := range w.cells {
+		for _, r := range c.replicas {
+			r.setClock(0)
+		}
+	}
+}
+
+// healThree heals all but two replicas of each cell, whose faults stay as they are
+// for good. The contract says that three trusted replicas are enough, so it does
+// nothing unless each cell has three, or three whose markers will make them so.
+// It returns those that it has left.
+func (w *world) healThree() (left []*replicaNode) {
+	for _, c := range w.cells {
+		fit := slices.DeleteFunc(shuffled(w.random, c.replicas), func(r *replicaNode) bool { return r.marker == nil || r.diskLost })
+		if len(fit) <= replica.Size/2 {
+			return nil
+		}
+		three := fit[:replica.Size/2+1]
+		if len(c.time.wrong) > 2 || c.time.longOff || c.count(func(r *replicaNode) bool { return r.hasServed }) == 0 || c.mayBeWrong() {
+			// Two wrong clocks stay wrong, unless three must agree on the time.
+			for _, r := range three {
+				r.setClock(0)
+			}
+		}
+		left = append(left, slices.DeleteFunc(slices.Clone(c.replicas), func(r *replicaNode) bool { return slices.Contains(three, r) })...)
+	}
+	healing := w.allBut(processesOf(left...)...)
+	for _, p := range healing {
+		// All three votes are needed now, and a wrong one stands until a restart.
+		if r, ok := p.program.(*replicaNode); ok && r.wrongVoteStands {
+			r.crash()
+		}
+	}
+	w.heal(healing)
+	return left
+}
+
+// heal undoes the faults of the processes, and of the links among them.
+func (w *world) heal(processes []*process) {
+	w.logf("HEAL %v", processes)
+	w.healed, w.network.weather = true, weather{}
+	for _, p := range processes {
+		for _, to := range processes {
+			w.network.link(p, to).cuts = 0
+		}
+		p.program.mend()
+		p.resume()
+		p.start()
+	}
+}
+
+func (r *replicaNode) mend() {
+	if r.leaving {
+		r.crash()
+	}
+	r.slowDisk, r.lying = 0, false
+}
+
+func (s *shimNode) mend() {
+	if s.leaving {
+		s.crash()
+	}
+}
+
+func (s *system) mend() { s.lostReplies, s.lateReplies, s.badReplies = 0, 0, 0 }

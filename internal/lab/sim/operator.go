@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/history"
+)
+
+// reconcile is the operator's routine for a system that can't settle. The order
+// of its steps is the contract's: list the doubts, restart the system, read its
+// log. Without the restart, it can only confirm what was performed.
+func (w *world) reconcile(c *cell, s *system, restart bool) {
+	var doubts []engine.Doubt
+	list := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
+		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return doubt.System != s.name || doubt.Stranded })
+		return true
+	}}
+	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(answer *replica.Answer) {
+		if answer == nil || len(doubts) == 0 {
+			return
+		}
+		w.logf("the operator reconciles %d doubts at %s, restart %v", len(doubts), s, restart)
+		if restart {
+			s.crash()
+			s.start()
+		}
+		for _, doubt := range doubts {
+			if reply := s.loggedReply(doubt.Call); reply != nil || restart {
+				w.after(w.spread(ms, 300*ms), func() { w.resolve(c, doubt.Call, reply) })
+			}
+		}
+	})
+}
+
+func (s *system) loggedReply(call string) []byte {
+	if i := slices.IndexFunc(s.log, func(action history.Action) bool { return action.Call == call }); i >= 0 {
+		return s.log[i].Reply
+	}
+	return nil
+}
+
+// resolve with no reply says that the call never happened.
+func (w *world) resolve(c *cell, call string, reply []byte) {
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: call, Body: reply}, By: "operator", Why: "reconcile"}
+	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}}
+	w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(answer *replica.Answer) {
+		w.logf("the operator resolves %s as %q", call, reply)
+		switch {
+		case answer == nil || answer.Unavailable || answer.Refusal != engine.Accepted:
+		case reply == nil:
+			w.reached["reconciled as void"]++
+		default:
+			w.reached["reconciled as performed"]++
+		}
+	})
+}
+
+// attendToDoubts reconciles, from now on, wherever there are doubts that settle can't clear.
+func (w *world) attendToDoubts() {
+	for _, c := range w.cells {
+		doubting := c.count(func(r *replicaNode) bool { return r.up && r.core.Engine().InDoubt() > 0 })
+		for _, s := range w.systems {
+			if !s.spec.Settle && doubting > 0 {
+				w.reconcile(c, s, true)
+			} else if s.hasSpoiledDoubts(c) {
+				w.reconcile(c, s, false)
+			}
+		}
+	}
+	w.after(time.Second, w.attendToDoubts)
+}

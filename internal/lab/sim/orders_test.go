@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/pharmacy"
+)
+
+func TestAResendAfterItsRecordHasExpiredIsRefused(t *testing.T) {
+	setup := defaultSetup()
+	setup.shortenMemory(2 * time.Second)
+	play(t, setup, func(s scene) {
+		o, leader := s.order(plainDrug), s.cell.leader()
+		s.expectAnswer(o, leader, http.StatusOK)
+		s.wait(setup.retention - time.Second)
+		s.expectAnswer(o, leader, http.StatusOK)
+
+		s.wait(2 * time.Second)
+		for _, r := range s.cell.replicas {
+			s.expect(len(r.disk.stored) == 0, "%s still stores %d keys", r, len(r.disk.stored))
+			s.expectAnswer(o, r, http.StatusUnprocessableEntity)
+		}
+		s.expectReleases(o, 1)
+	})
+}
+
+// flood places orders for one bin of the first hospital, until some are refused.
+func (s scene) flood(orders int) {
+	s.t.Helper()
+	var flood []*order
+	for range orders {
+		flood = append(flood, s.placed(plainDrug))
+	}
+	s.await("some of the flood is refused", func() bool {
+		return slices.ContainsFunc(flood, func(o *order) bool { return o.status == http.StatusTooManyRequests })
+	})
+}
+
+func TestOneHospitalsFloodDoesNotStarveAnother(t *testing.T) {
+	setup := defaultSetup()
+	setup.maxInFlight = 64
+	play(t, setup, func(s scene) {
+		s.flood(400)
+		for i, r := range s.cell.replicas {
+			s.expect(s.cell.leader().core.Engine().InFlight() > 16, "the flood is over too soon to show anything")
+			s.expectAnswer(s.newOrder(1, fmt.Sprint("p", i), "c0", freeDrug), r, http.StatusOK)
+		}
+	})
+}
+
+func TestOneHotUnorderedBinDoesNotStarveAnother(t *testing.T) {
+	setup := defaultSetup()
+	for i := range setup.systems {
+		setup.systems[i].ordered = false
+	}
+	play(t, setup, func(s scene) {
+		s.flood(100)
+		for i, r := range s.cell.replicas {
+			s.expect(s.cell.leader().core.Engine().InFlight() > 16, "the flood is over too soon to show anything")
+			s.expectAnswer(s.newOrder(0, fmt.Sprint("q", i), "c1", plainDrug), r, http.StatusOK)
+		}
+	})
+}
+
+func TestWithBillingDownFreeDosesFlowAndNoOtherIsReleased(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.system("billing").crash()
+		s.wait(100 * ms)
+		early := s.placed(plainDrug)
+		s.wait(s.setup.deadline / 2)
+		late := s.placed(controlledDrug)
+		s.expectAnswer(s.order(freeDrug), s.cell.leader(), http.StatusOK)
+
+		s.await("the early order ends", func() bool { return early.final })
+		s.expect(early.record.State == engine.Failed && early.record.Reason == "billing_unavailable", "it ended as %+v", early.record)
+		s.expectReleases(early, 0)
+		s.expectReleases(late, 0)
+
+		s.system("billing").start()
+		s.awaitDispensed(late)
+	})
+}
+
+// crashShimAfterRelease places an order, and kills the cabinet's shim once the
+// dose is out and before the reply is in.
+func (s scene) crashShimAfterRelease() (*order, *shimNode) {
+	s.t.Helper()
+	o, leader := s.placed(plainDrug), s.cell.leader()
+	s.await("its dose is released", func() bool { return s.performed("cabinet", o) > 0 })
+	shim := s.shim(leader.core.Engine().Epoch("cabinet").Shim)
+	shim.crash()
+	return o, shim
+}
+
+func TestAStandbyShimTakesOverAndSettlesTheDoubt(t *testing.T) {
+	setup := defaultSetup()
+	setup.systems[1].shims = 2
+	play(t, setup, func(s scene) {
+		o, _ := s.crashShimAfterRelease()
+		s.awaitDispensed(o)
+		s.expect(s.reached["settled as performed"] == 1, "the reply did not come from settle")
+	})
+}
+
+func TestWithoutSettleADoubtWaitsForTheOperatorAndIsNeverResent(t *testing.T) {
+	setup := defaultSetup()
+	setup.systems[1].settle = false
+	play(t, setup, func(s scene) {
+		o, shim := s.crashShimAfterRelease()
+		shim.start()
+		s.await("its next epoch opens", func() bool { return s.cell.leader().core.Engine().Epoch("cabinet").Number == 2 })
+		behind := s.placed(plainDrug)
+		s.awaitDispensed(s.placed(freeDrug))
+
+		s.wait(setup.deadline + 2*time.Second)
+		s.expect(o.record.State == pharmacy.InDoubt, "the order is %s", o.record.State)
+		s.expect(behind.record.Reason == "blocked", "the next in its bin is %+v", behind.record)
+		s.expectReleases(o, 1)
+		s.expectReleases(behind, 0)
+
+		s.reconcile(s.cell, s.system("cabinet"), false)
+		s.awaitDispensed(o)
+	})
+}

@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build each planted bug, and see the simulator catch it")
+
+const (
+	moduleRoot = "../../.."
+	// plantedSeeds is how many seeds the simulator gets to catch a bug.
+	plantedSeeds = 10_000
+)
+
+// A plantedBug is a mistake that someone could make in a core, as an edit to its
+// source. The product has no switch for it.
+type plantedBug struct{ name, file, old, new string }
+
+var plantedBugs = []plantedBug{
+	{"a shim's quorum is two", "internal/core/shim/tally.go",
+		"if matching >= quorum {", "if matching >= 2 {"},
+	{"a call is resent after its shim crashes", "internal/core/engine/epoch.go",
+		"call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })", "call.void()"},
+	{"a call is resent when its time is up", "internal/core/engine/tick.go",
+		"call.change(func() { b.InDoubt, b.DoubtTick = true, e.state.Ticks })", "call.void()"},
+	{"a closing shim forgets its last forward", "internal/core/shim/cell.go",
+		"new(c.epoch.next - 1)", "new(max(c.epoch.next, 2) - 2)"},
+	{"a call is issued from an uncommitted entry", "internal/core/replica/apply.go",
+		"a.index < r.status.GetCommit() &&", "a.index < r.log.last().index &&"},
+	{"a reply is used before it is committed", "internal/core/replica/shims.go",
+		"p.reports[report.Id] = true", `p.reports[report.Id] = true
+			if report.Commands[0].GetReply() != nil {
+				r.engine.Apply(report.Commands[0])
+			}`},
+	{"an entry is acknowledged before its sync", "internal/core/replica/raft.go",
+		"l.held = append(l.held, response)", `if response.GetTo() != r.ID {
+				r.sendRaft(response)
+				continue
+			}
+			l.held = append(l.held, response)`},
+	{"an old disk votes", "internal/core/replica/raft.go",
+		"if !r.trust.mayVoteFor(m) {", "if false {"},
+	{"a suspect's acknowledgments count", "internal/core/replica/trust.go",
+		"m.Index = new(min(m.GetIndex(), status.GetCommit()))", ""},
+	{"a floor does not bind the log", "internal/core/replica/trust.go",
+		"t.floor != nil && !last.before(t.floor.log)", "t.floor != nil"},
+	{"any marker proves a disk current", "internal/core/replica/loss.go",
+		" && onDisk.Syncs >= marker.Syncs", ""},
+	{"a blank disk can be vouched for", "internal/core/replica/loss.go",
+		`if r.trust.loss != "" {`, "if false {"},
+	{"a cell that has started serves before it has heard its shims", "internal/core/replica/witness.go",
+		"entry.RollCall = r.Witnesses", ""},
+	{"a shim takes any next stretch for a sequel", "internal/core/shim/witness.go",
+		" && seen.index <= replica.parentEnd", ""},
+	{"a stretch's last entry passes for lost", "internal/core/engine/lineage.go",
+		"return index <= e.getIndex(stretchKey(stretch))", "return index < e.getIndex(stretchKey(stretch))"},
+	{"a lifted fence lets the orders in flight go on", "internal/core/engine/fence.go",
+		"task.strand()", "_ = task"},
+	{"a lifted fence is raised again", "internal/core/engine/fence.go",
+		"e.setIndex(key, max(e.getIndex(key), point.Index))", "_ = key"},
+	{"a replica that remembers a lost history is heeded", "internal/core/replica/peers.go",
+		"if r.hasForked(peer, message) {", "if false {"},
+	{"an inherited disk is relied on before a new marker", "internal/core/replica/replica.go",
+		"r.log.dirty = r.log.dirty || r.trust.trusted", ""},
+	{"any build may decide an entry", "internal/core/replica/build.go",
+		"build == r.Build || len(next.Data) == 0 {", "true {"},
+	{"another build's digest is not compared", "internal/core/replica/build.go",
+		"r.engine.Digest() != decided.Value {", "false {"},
+	{"a badly placed leader holds on", "internal/core/replica/peers.go",
+		"r.giveWay()", ""},
+	{"the leader's clock alone tells the time", "internal/core/replica/clock.go",
+		"max(1, peer.heartbeat.ClockMs+(r.now-peer.heartbeatAt).Milliseconds())", "clocks[r.ID-1]"},
+	{"the cell's time jumps with three clocks", "internal/core/engine/clock.go",
+		"min(max(majorityOffsetMS(k), -maxSlewMS), maxSlewMS)", "max(majorityOffsetMS(k), -maxSlewMS)"},
+	{"two wrong clocks halt the cell", "internal/core/engine/clock.go",
+		"return against >= majority", "return against >= 2"},
+	{"a halt for the clock never ends by itself", "internal/core/engine/clock.go",
+		"e.setHalt(HaltClock, halted)", ""},
+	{"the middle one of three clocks measures an outage", "internal/core/engine/gap.go",
+		"lengths[len(lengths)-majority]", "lengths[len(lengths)/2]"},
+	{"one clock's word for an outage ages doses", "internal/core/engine/gap.go",
+		"return lengths[0], 0, true", "return lengths[0], lengths[0], true"},
+	{"a restarted cell believes that no time has passed", "internal/core/engine/gap.go",
+		"stepMS, provenMS, known := outageMS(k)", "stepMS, provenMS, known := int64(0), int64(0), true"},
+	{"a new leader asks the wall clocks for the time", "internal/core/replica/peers.go",
+		"r.followTimebase(id, heartbeat)", ""},
+	{"a late order tries the cabinet again", "internal/core/engine/pass.go",
+		"if t.engine.late(t, t.engine.state.NowMs) && t.canFail() && t.Result == \"\" {", "if false {"},
+	{"a patient's lane is left early", "internal/core/engine/claims.go",
+		"if c.task != t && hasTag(tags, c.tag) {", "if c.task != t && hasTag(tags, c.tag) && c.task.canFail() {"},
+	{"an order ignores earlier ones that it interacts with", "internal/core/engine/claims.go",
+		"c.task != t && hasTag(tags, c.tag)", "c.task != t && hasTag(tags, c.tag) && c.tag == t.claims[index].tag"},
+	{"a bin's lane is left early at an unordered system", "internal/core/engine/task.go",
+		"call.system.Ordered && ahead.call.Stage", "ahead.call.Stage"},
+	{"a lane is settled oldest first", "internal/core/engine/doubt.go",
+		"if !call.Overtaken && call.canBeOvertaken() {", "if false {"},
+	{"a lane is pipelined across epochs", "internal/core/engine/task.go",
+		"lane != nil && lane.unsure > 0 {", "lane != nil && false {"},
+	{"a cabinet call in doubt fails its order", "internal/core/engine/task.go",
+		"call.Stranded || call.changesOutside()", "call.Stranded || call.changesOutside() && !call.inDoubt()"},
+	{"a dose counts from its order's date", "internal/core/engine/history.go",
+		"AdmittedMS: t.AdmittedMs,", "AdmittedMS: t.plan.DatedNS / 1e6,"},
+	{"a chart is pruned while an order waits to read it", "internal/core/engine/history.go",
+		"e.state.Settings.GetDeadlineMs()))", "e.state.Settings.GetDeadlineMs())) + 1000"},
+	{"a forgotten order is admitted again", "internal/core/engine/admit.go",
+		"return TooOld", "return Accepted"},
+	{"a hospital is handed over before it has drained", "internal/core/engine/move.go",
+		" && e.share.Held(tenant) == 0", ""},
+	{"a frozen hospital still admits orders", "internal/core/engine/admit.go",
+		"if e.stage(admit.Tenant) == wire.Move_FROZEN {", "if false {"},
+	{"a moved hospital's doses are left behind", "internal/core/engine/copy.go",
+		"Key: value.Key}, values[i])", "Key: value.Key}, values[i][:0])"},
+	{"a record that comes back is copied again", "internal/core/engine/copy.go",
+		"if held.EndedMs >= record.EndedMs {", "if held.EndedMs > record.EndedMs {"},
+	{"a cell answers reads for a hospital that has left", "internal/core/replica/clients.go",
+		"if request.OwnedOnly {", "if false {"},
+	{"a late offer restarts a move that was undone", "internal/core/engine/move.go",
+		" || move.GetVersion() != tenant.Home.Version+1", ""},
+	{"a silent system is never found to be away", "internal/core/engine/probation.go",
+		"if silent || closed {", "if silent && false || closed {"},
+	{"a probe that is in doubt makes way for another", "internal/core/engine/probation.go",
+		"call.system == s && call.unfinished()", "call.system == s && call.unfinished() && !probe.inDoubt()"},
+	{"probation holds no dose back while no call is out", "internal/core/engine/probation.go",
+		"return !e.probeIsOut(s)", "return true"},
+	{"a new epoch forgets the probation", "internal/core/engine/epoch.go",
+		"Health: system.Health", "Health: &wire.Health{}"},
+	{"a bad reply ends its connection", "internal/core/shim/outside.go",
+		"if asked && !call.repliedBadly {", "if s.Disconnected(number); asked {"},
+	{"a bad reply is taken for a void", "internal/core/engine/reply.go",
+		"call.takeBadReply(&wire.BadReply{Performed: true})", "call.void()"},
+	{"a bad reply is asked for again and again", "internal/core/engine/doubt.go",
+		"!call.mayAskAgain()", "false"},
+	{"a call that was performed holds its lane", "internal/core/engine/badreply.go",
+		"c.LeftLane || c.mayLeaveLane()", "false"},
+	{"a bad reply from the formulary is waited out", "internal/core/engine/tick.go",
+		"call.beyondHope() || ", ""},
+	{"the last of two fields wins", "once/strictjson/strictjson.go",
+		"values[i] != nil || string(name) != wanted", "string(name) != wanted"},
+	{"a late reply is dropped", "internal/core/engine/reply.go",
+		"e.weigh(attempt, e.readable(attempt, reply.Body), witness{shim: reply.Shim})", ""},
+	{"a reply that differs in its ref is an incident", "pharmacy/replies.go",
+		"type receipt struct{}", "type receipt struct{ Ref string `json:\"ref\"` }"},
+	{"an extra dose does not count", "internal/core/engine/amend.go",
+		"range changes {", "range changes[:0] {"},
+	{"a dose counts twice when its proof comes in time", "internal/core/engine/proof.go",
+		"e.amend(incident) //", "//"},
+	{"proof does not stop the next attempt", "internal/core/engine/proof.go",
+		"task.calls[a.spec.index].takeProof()", ""},
+	{"a moved hospital's incidents are left behind", "internal/core/engine/copy.go",
+		"e.adoptIncidents(page.Incidents)", ""},
+	{"proof that comes after a move is not relayed", "internal/core/shim/cell.go",
+		"s.relay(message.Relays)", ""},
+	{"only the latest shim that was asked to settle is believed", "internal/core/engine/doubt.go",
+		"binding.Settlers = append(binding.Settlers, system.Shim)", "binding.Settlers = []string{system.Shim}"},
+	{"a doses read does not wait", "internal/core/engine/reading.go",
+		"set != nil && set.lanes[0].first.task.Position <= position {", "set != nil && false {"},
+}
+
+func (b plantedBug) path() string { return filepath.Join(moduleRoot, b.file) }
+
+func (b plantedBug) edit(t *testing.T) []byte {
+	t.Helper()
+	source, err := os.ReadFile(b.path())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), b.old); count != 1 {
+		t.Fatalf("the edit no longer applies: %s has %q %d times", b.file, b.old, count)
+	}
+	return []byte(strings.Replace(string(source), b.old, b.new, 1))
+}
+
+// build returns the path of a unidose that has the bug.
+func (b plantedBug) build(t *testing.T) string {
+	t.Helper()
+	dir := t.TempDir()
+	edited, overlay, binary := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "unidose")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{b.path(): edited}})
+	if err := errors.Join(err, os.WriteFile(edited, b.edit(t), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "larchfield.example/unidose/cmd/unidose").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return binary
+}
+
+func TestEachPlantedBugStillApplies(t *testing.T) {
+	for _, bug := range plantedBugs {
+		bug.edit(t)
+	}
+}
+
+// firstFailure takes in the lines of an audit, which end where the counts begin.
+var firstFailure = regexp.MustCompile(`(?m)^seed (\d+) failed .*(\n(\d|kept|broken|    [a-z]).*)*`)
+
+func TestEachPlantedBugIsCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("it builds the product once for each bug: ask for it with -plant")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			output, _ := exec.Command(bug.build(t), "sim", "--seed=1", fmt.Sprint("--seeds=", plantedSeeds), "--max-failures=1").CombinedOutput()
+			failure := firstFailure.FindSubmatch(output)
+			if failure == nil {
+				t.Fatalf("it was not caught:\n%s", output)
+			}
+			// Unless the true cores pass that seed, its failure says nothing of the bug.
+			seed, _ := strconv.ParseUint(string(failure[1]), 10, 64)
+			if err := Run(seed, nil).Err; err != nil {
+				t.Fatalf("seed %d fails without the bug too: %v", seed, err)
+			}
+			t.Logf("%s", failure[0])
+		})
+	}
+}

@@ -1,0 +1,227 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A replicaNode is the shell around one replica's core, and its machine.
+type replicaNode struct {
+	*process
+	cell *cell
+	id   uint64
+	core *replica.Replica
+	// last is the core's status after the last flush.
+	last replica.Status
+	// stopped is why the core last stopped itself.
+	stopped error
+	// build is what it runs when it starts. refusedBuild says that it is down because
+	// that build would have decided differently.
+	build        *build
+	refusedBuild bool
+
+	disk   *disk
+	marker *wire.Marker
+	// logWrite and checkpoints are not synced yet.
+	logWrite    *replica.LogWrite
+	checkpoints []replica.CheckpointWrite
+	// installs counts snapshots, each of which cancels the checkpoints under way.
+	installs int
+	// backups are older copies of the disk.
+	backups []*disk
+
+	// diskLost lasts from a wipe or a rollback until it is trusted and has synced.
+	diskLost bool
+	// passedAsCurrent says that it started trusted on this disk.
+	passedAsCurrent bool
+	// hurt says that it counts toward a minority of faults, and struck that the
+	// fault is still on.
+	hurt, struck bool
+	slowDisk     time.Duration
+	clockError   time.Duration
+	lying        bool
+	// hasLied excuses its wrong votes.
+	hasLied, hasServed bool
+	// wrongVoteStands says that this incarnation has sent one, which it will never take back.
+	wrongVoteStands bool
+	// tampered says that a scenario has changed its state, so it should diverge.
+	tampered bool
+	// outlived says that its cell was restored without it, so it should stop when it returns.
+	outlived bool
+}
+
+func (r *replicaNode) boot() {
+	w := r.w
+	r.wrongVoteStands, r.refusedBuild = false, false
+	core, err := replica.New(replica.Config{
+		ID: r.id, Cell: r.cell.name, Rules: r.build, Build: r.build.id, Settings: w.setup.settings(), Placement: w.placement(), Incarnation: w.random.Uint64(),
+		Witnesses: w.shimNames(),
+		Election:  w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
+	}, replica.Saved{
+		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker,
+	})
+	if err != nil {
+		r.stop(err)
+		return
+	}
+	r.core, r.last = core, core.Status()
+	if r.passedAsCurrent = r.last.Trusted; r.passedAsCurrent {
+		w.reached["replica trusted by its marker"]++
+		r.cell.checkDurable(r.cell.applied)
+	}
+}
+
+// status is zero while it is down.
+func (r *replicaNode) status() replica.Status {
+	if !r.up {
+		return replica.Status{}
+	}
+	return r.last
+}
+
+func (r *replicaNode) advance() { r.core.Advance(r.w.now-r.startedAt, r.w.clock().Add(r.clockError)) }
+
+func (r *replicaNode) flush() {
+	effects := r.core.Flush()
+	if effects.Stop != nil {
+		r.stop(effects.Stop)
+		return
+	}
+	r.observe(r.core.Status())
+	for _, out := range effects.Peers {
+		peer := r.cell.replicas[out.To-1]
+		send(r.process, peer.process, out.Message, func(m *wire.PeerMessage) { peer.core.FromPeer(r.id, m) })
+	}
+	for _, out := range effects.Shims {
+		shim := r.w.shim(out.To)
+		if r.lying && len(out.Message.Votes) > 0 {
+			out.Message.Votes, r.wrongVoteStands = falsify(out.Message.Votes), true
+		}
+		send(r.process, shim.process, out.Message, func(m *wire.ToShim) { shim.core.FromReplica(r.cell.index, r.id, m) })
+	}
+	// A cell that is restored may have forgotten what it asked of a shim.
+	if len(effects.Refused) > 0 && !r.w.setup.restore {
+		r.w.fail("%s refused an honest shim's report: %+v", r, effects.Refused[0])
+	}
+	for _, answer := range effects.Answers {
+		answer.Request.Owner.(func(replica.Answer))(answer)
+	}
+	if effects.Log != nil {
+		r.writeLog(effects.Log)
+	}
+	for _, write := range effects.Checkpoints {
+		r.writeCheckpoint(write)
+	}
+	for _, snapshot := range effects.Snapshots {
+		r.sendSnapshot(snapshot)
+	}
+	if effects.More {
+		r.after(0, func() {})
+	}
+}
+
+func (r *replicaNode) stop(why error) {
+	r.stopped = why
+	if r.refusedBuild = errors.Is(why, engine.ErrDecidedDifferently) && len(r.build.rejects) > 0; r.refusedBuild {
+		r.w.reached["replica stopped because its rules differ"]++
+	} else if r.outlived && errors.Is(why, replica.ErrOutlived) {
+		r.w.reached["replica stopped because its cell has forgotten"]++
+	} else if !r.tampered {
+		r.w.fail("%s stopped: %v", r, why)
+	}
+	r.crash()
+}
+
+// observe checks and counts what has changed in the core.
+func (r *replicaNode) observe(status replica.Status) {
+	w, was := r.w, r.last
+	r.last, r.hasServed = status, r.hasServed || status.Serving
+	if status.Applied > was.Applied && !r.outlived {
+		r.cell.checkDurable(status.Applied)
+		r.cell.checkTime(r)
+		r.checkProofStopsAttempts()
+		r.cell.checkProbation(r.core.Engine())
+	}
+	if status.Leader == r.id && (was.Leader != r.id || was.Term != status.Term) {
+		w.reached["leader elected"]++
+		if !status.Trusted && r.disk.checkpoint != nil {
+			w.reached["leader elected on a floor, in a cell with a past"]++
+		}
+	}
+	if status.Fence != nil && was.Fence == nil {
+		r.cell.checkFence(status.Fence)
+	}
+	if status.Halt == engine.CallingRoll && was.Halt == "" && status.Leader == r.id {
+		w.reached["roll called"]++
+	}
+	if status.Trusted && !was.Trusted && r.diskLost {
+		w.reached["replica trusted after losing its disk"]++
+	}
+	if was.Applied = status.Applied; w.trace != nil && status != was {
+		w.logf("%s is %+v", r, status)
+	}
+}
+
+// falsify is how a replica goes wrong. Both liars tell the same lie.
+func falsify(votes []*wire.Vote) []*wire.Vote {
+	lies := make([]*wire.Vote, len(votes))
+	for i, vote := range votes {
+		lies[i] = &wire.Vote{Call: vote.Call, Request: bytes.Replace(vote.Request, []byte(`"drug":"d0`), []byte(`"drug":"d1`), 1)}
+	}
+	return lies
+}
+
+// crash kills the process. Writes under way may have reached the disk.
+func (r *replicaNode) crash() {
+	if !r.up {
+		return
+	}
+	r.halt()
+	for _, p := range r.w.processes {
+		if r.w.network.link(r.process, p).cuts == 0 && r.w.chance(0.8) {
+			p.after(r.w.hop(), func() { hintLost(p, r.process) })
+		}
+	}
+}
+
+// losePower takes the marker too, and breaks no connection.
+func (r *replicaNode) losePower() {
+	r.w.logf("%s loses power", r)
+	if r.marker = nil; r.up {
+		r.halt()
+	}
+}
+
+func (r *replicaNode) halt() {
+	if r.logWrite != nil && r.w.chance(0.5) {
+		r.disk.writeLog(r.logWrite)
+		r.w.reached["crash between a sync and its marker"]++
+	}
+	for _, write := range r.checkpoints[:r.w.random.IntN(len(r.checkpoints)+1)] {
+		r.disk.writeCheckpoint(write)
+	}
+	r.logWrite, r.checkpoints = nil, nil
+	r.kill()
+}
+
+// hintLost tells a running process that its connection to another has broken.
+func hintLost(told, lost *process) {
+	switch told := told.program.(type) {
+	case *replicaNode:
+		if peer, ok := lost.program.(*replicaNode); ok && peer != told && peer.cell == told.cell {
+			told.core.PeerLost(peer.id)
+		} else if _, ok := lost.program.(*shimNode); ok {
+			told.core.ShimLost(lost.name)
+		}
+	case *shimNode:
+		if r, ok := lost.program.(*replicaNode); ok {
+			told.core.ReplicaLost(r.cell.index, r.id)
+		}
+	}
+}

@@ -1,0 +1,294 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/history"
+)
+
+// Some runs end with a fault that no cell survives: three to five of its replicas come
+// back on old or blank disks. At least one shim keeps its memory, so the cell must be
+// fenced. Once the operator has lifted the fence it must serve again, and no call may
+// ever have gone out twice.
+
+// drawRestore has its own source of chance, so other runs are not changed by it.
+func (s *setup) drawRestore(seed uint64) {
+	s.restore = rand.New(rand.NewPCG(seed, 50)).IntN(6) == 0 && s.cells == 1 && !s.minority
+}
+
+// A restoration is how a cell loses its past.
+type restoration struct {
+	cell *cell
+	// disks has what each restored replica gets. The others are survivors.
+	disks     map[*replicaNode]*disk
+	survivors []*replicaNode
+	// vouched says that the survivors, who remember everything, stay down while the
+	// operator vouches for the rest. Otherwise they had been cut off, and know too little.
+	vouched bool
+	// late says that the shims come too late for the roll call. The cell can't tell, and
+	// may give wrong answers until they do. They must still forward nothing for it.
+	late bool
+}
+
+// restoreWhole takes the place of finish.
+func (w *world) restoreWhole() {
+	w.attendToDoubts()
+	w.attendToClocks()
+	w.attendToBuilds()
+	w.healAll()
+	r := w.planRestoration()
+	r.makeHistoryToLose()
+	seen := r.strike()
+	r.demandFence()
+	if w.err == nil && !r.late {
+		w.audit()
+	}
+	r.liftFence()
+	r.cell.attendToStranded()
+	first := len(w.orders)
+	w.demandService(w.unrest, nil)
+	w.demandAgreement()
+	for _, probe := range w.orders[first:] {
+		if w.err == nil && probe.record != nil && probe.record.Position <= seen {
+			w.fail("position %d is used again, though a witness saw %d", probe.record.Position, seen)
+		}
+	}
+	r.checkNothingTwice()
+}
+
+func (w *world) planRestoration() *restoration {
+	c := w.cells[0]
+	w.demandNo(func() string {
+		if c.count(func(r *replicaNode) bool { return r.status().Serving && !r.diskLost }) < replica.Size {
+			return "the cell is not whole"
+		}
+		if c.time.lead.Abs() > clocksAgree {
+			return "the cell has the wrong time"
+		}
+		return ""
+	})
+	// The backups catch orders at every stage.
+	w.placeSome()
+	w.run(w.spread(ms, 500*ms))
+	r := &restoration{cell: c, disks: map[*replicaNode]*disk{}, late: w.chance(0.25)}
+	replicas, restored := shuffled(w.random, c.replicas), oneOf(w.random, 3, 4, 5, 5)
+	r.survivors, r.vouched = replicas[restored:], restored < replica.Size && w.chance(0.5)
+	blankShare := oneOf(w.random, 0, 0, 0.5, 1)
+	for _, node := range replicas[:restored] {
+		if r.disks[node] = node.disk.clone(); !r.vouched && w.chance(blankShare) {
+			r.disks[node] = blankDisk()
+		}
+		w.run(w.between(0, 20*ms))
+	}
+	return r
+}
+
+func (w *world) placeSome() {
+	for range 1 + w.random.IntN(10) {
+		w.after(w.between(0, 200*ms), func() { w.place(w.drawOrder()) })
+	}
+}
+
+// makeHistoryToLose goes on until every shim has seen an entry that no disk will have.
+func (r *restoration) makeHistoryToLose() {
+	w, kept := r.cell.w, uint64(0)
+	if !r.vouched {
+		for _, survivor := range r.survivors {
+			survivor.losePower()
+			kept = max(kept, survivor.disk.newest())
+		}
+	}
+	for _, node := range r.cell.replicas {
+		if old := r.disks[node]; old != nil {
+			kept = max(kept, old.newest())
+		}
+	}
+	// The margin is for the few entries that hold nothing, such as a new leader's first.
+	const margin = 5
+	w.placeSome()
+	w.demandNo(func() string {
+		for _, s := range w.shims() {
+			if len(s.memory) == 0 || s.memory[0].Point.Index <= kept+margin {
+				return s.name + " has seen nothing new"
+			}
+		}
+		return ""
+	})
+	w.run(w.between(200*ms, 1500*ms))
+}
+
+// strike restores the disks, and returns the highest position that a witness is sure to remember.
+func (r *restoration) strike() (seen uint64) {
+	c, w := r.cell, r.cell.w
+	w.announce(fault{name: "cell is restored whole"})
+	for _, node := range c.replicas {
+		node.losePower()
+		if old := r.disks[node]; old != nil {
+			node.disk, node.diskLost, node.passedAsCurrent = old, true, false
+		} else {
+			node.outlived = r.vouched
+		}
+	}
+	c.restored, c.digests, c.applied, c.time.applied = true, map[uint64]uint64{}, 0, 0
+	for _, b := range w.builds {
+		clear(b.rejects) // They are only for the past, and a forgotten order may get its old position again.
+	}
+	w.run(w.between(50*ms, 1500*ms)) // The shims close their epochs only if it is long.
+
+	shims := shuffled(w.random, w.shims())
+	seen = shims[0].memory[0].Point.Position
+	for i, s := range shims {
+		if w.chance(0.3) {
+			s.crash()
+			if i > 0 && !r.late && w.chance(0.7) {
+				s.memory = nil
+			}
+			s.start()
+		}
+		if r.late {
+			w.after(w.between(5*time.Second, 8*time.Second), w.isolate(s.process))
+		}
+	}
+	for _, node := range c.replicas {
+		if !node.outlived {
+			node.start()
+		}
+		if !node.outlived && r.vouched {
+			node.do(func() { _ = node.core.Vouch() }) // A refusal shows as a cell that is never fenced.
+		}
+	}
+	return seen
+}
+
+// demandFence has every client send its order again, and read it, until the cell is fenced.
+func (r *restoration) demandFence() {
+	c, w := r.cell, r.cell.w
+	since, forwards := len(w.attempts), len(w.forwarded)
+	restoredUS := w.clock().UnixMicro()
+	fenced := func() string {
+		o := oneOf(w.random, w.orders...)
+		if w.chance(0.5) {
+			w.put(o, oneOf(w.random, c.replicas...), w.patience(), func() {})
+		} else {
+			oneOf(w.random, w.get, w.readDoses)(o, oneOf(w.random, c.replicas...))
+		}
+		if c.count(func(node *replicaNode) bool { return !node.outlived && node.status().Halt != engine.Fenced }) > 0 {
+			return "the cell is not fenced"
+		}
+		return ""
+	}
+	w.demandNo(fenced)
+	for _, survivor := range r.survivors {
+		survivor.start()
+	}
+	// A survivor whose last checkpoint is older than the backups knows of nothing
+	// committed that is lost, and simply follows.
+	w.demandNo(func() string {
+		if c.count(func(node *replicaNode) bool { return node.up && node.status().Halt != engine.Fenced }) > 0 {
+			return "a survivor has neither stopped nor followed"
+		}
+		return fenced()
+	})
+	w.reached["cell fenced"]++
+	w.run(2 * time.Second) // Every request that was under way ends.
+
+	if len(w.forwarded) > forwards {
+		w.fail("%d calls went out for a cell that has forgotten", len(w.forwarded)-forwards)
+	}
+	for _, attempt := range w.attempts[since:] {
+		if !r.late && attempt.StartUS >= restoredUS && !slices.Contains([]int{0, http.StatusServiceUnavailable, http.StatusTooManyRequests}, attempt.HTTP) {
+			w.fail("a cell that has forgotten answered %s %v with %d %s", attempt.Op, attempt.Request, attempt.HTTP, attempt.Body)
+		}
+	}
+}
+
+// liftFence follows the runbook: the senders first drop what they had sent.
+func (r *restoration) liftFence() {
+	c, w := r.cell, r.cell.w
+	for _, o := range w.orders {
+		o.final, o.dropped = true, true
+	}
+	for _, survivor := range r.survivors {
+		if survivor.outlived = false; !survivor.up {
+			survivor.disk, survivor.diskLost = blankDisk(), true
+			survivor.start()
+		}
+	}
+	// By then every request is over, and every late shim has been heard.
+	w.run(10 * time.Second)
+	act := &wire.Act{Id: w.random.Uint64(), By: "operator", Why: "restored", Kind: &wire.Act_Unfence{Unfence: &wire.Fence{}}}
+	w.demandNo(func() string {
+		if c.count(func(node *replicaNode) bool { return node.status().Halt != "" }) == 0 {
+			return ""
+		}
+		request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}}
+		w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(*replica.Answer) {})
+		return "the fence is not lifted"
+	})
+	c.restored = false // The same loss must not fence it again.
+}
+
+// checkNothingTwice goes by the order, whatever id its calls had in either history.
+func (r *restoration) checkNothingTwice() {
+	w := r.cell.w
+	for _, s := range w.systems {
+		performed := map[string]bool{}
+		for _, action := range s.log {
+			if order := orderOf(action.Call); action.Reply != nil && s.name != "formulary" {
+				if performed[order] {
+					w.fail("%s acted twice for order %s", s, order)
+				}
+				performed[order] = true
+			}
+		}
+		if s.name == "cabinet" {
+			r.checkFailures(performed)
+		}
+	}
+}
+
+// checkFailures demands that no order was released which any client was told had failed.
+func (r *restoration) checkFailures(released map[string]bool) {
+	for _, attempt := range r.cell.w.attempts {
+		if order := fmt.Sprint(attempt.Request.Hospital, "/", attempt.Request.OrderID); !r.late && attempt.HTTP == http.StatusFailedDependency && released[order] {
+			r.cell.w.fail("order %s had failed, and was released", order)
+		}
+	}
+}
+
+func orderOf(call string) string {
+	tenant, id, _ := engine.ParseCall(call)
+	return tenant + "/" + id
+}
+
+// attendToStranded looks in the logs, from now on, for any attempt at each stranded call.
+func (c *cell) attendToStranded() {
+	w := c.w
+	var doubts []engine.Doubt
+	list := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
+		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return !doubt.Stranded })
+		return true
+	}}
+	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(*replica.Answer) {
+		for _, doubt := range doubts {
+			w.reached["stranded call resolved"]++
+			w.resolve(c, doubt.Call, w.shim(doubt.System+"-shim1").system.replyForOrder(orderOf(doubt.Call)))
+		}
+	})
+	w.after(time.Second, c.attendToStranded)
+}
+
+// replyForOrder returns nil if the system has done nothing for the order.
+func (s *system) replyForOrder(order string) []byte {
+	if i := slices.IndexFunc(s.log, func(a history.Action) bool { return a.Reply != nil && orderOf(a.Call) == order }); i >= 0 {
+		return s.log[i].Reply
+	}
+	return nil
+}

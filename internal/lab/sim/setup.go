@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// A setup is all that is fixed before a run starts.
+type setup struct {
+	cells   int
+	systems []systemSetup
+	stock   int
+
+	total                              bool
+	window, ahead, deadline, retention time.Duration
+	maxInFlight, keepLogBytes          int
+	election, silence, call            time.Duration
+
+	// The most that a message, a sync and the wait for a Flush take when all is well.
+	hop, sync, busy time.Duration
+	weather         weather
+	traffic         traffic
+	moving          moving
+
+	// For the storm, one of the faults strikes about every faultGap.
+	storm, faultGap time.Duration
+	faults          []fault
+	// minority keeps the faults to two replicas at a time. Then no order may fail.
+	minority bool
+	// badRepliesOnly says that there is no other fault.
+	badRepliesOnly bool
+	// guessing adds a pharmacist who resolves calls in doubt at random.
+	guessing bool
+	// healThreeFirst demands progress of three replicas, while the faults of the
+	// other two go on.
+	healThreeFirst bool
+	// restore ends the run with a cell that is restored whole.
+	restore bool
+}
+
+type systemSetup struct {
+	name                   string
+	ordered, settle        bool
+	shims                  int
+	minLatency, maxLatency time.Duration
+}
+
+// defaultSetup is a deployment as init writes it, with no faults and no traffic.
+func defaultSetup() setup {
+	defaults := config.Defaults()
+	orders, timing, standin := defaults.Orders, defaults.Timing, config.DefaultStandin(0)
+	s := setup{
+		cells: 1, stock: standin.Stock, maxInFlight: orders.MaxInFlight, keepLogBytes: 1 << 20,
+		window: orders.Window.Duration, ahead: orders.Ahead.Duration,
+		deadline: orders.Deadline.Duration, retention: orders.Retention.Duration,
+		election: timing.Election.Duration, silence: timing.Silence.Duration, call: timing.Call.Duration,
+		hop: ms, sync: ms, busy: 100 * us,
+	}
+	for _, name := range config.SystemNames() {
+		s.systems = append(s.systems, systemSetup{
+			name: name, ordered: true, settle: true, shims: 1,
+			minLatency: standin.MinLatency.Duration, maxLatency: standin.MaxLatency.Duration,
+		})
+	}
+	return s
+}
+
+// drawSetup varies what is switched on, and not just when it happens. With every
+// fault on in every run, each would get in the way of the others' rare cases.
+func drawSetup(seed uint64) setup {
+	random := rand.New(rand.NewPCG(seed, 0))
+	oneIn := func(n int) bool { return random.IntN(n) == 0 }
+
+	s := defaultSetup()
+	s.minority, s.total, s.healThreeFirst = oneIn(6), oneIn(5), oneIn(2)
+	if oneIn(16) {
+		s.cells++
+	}
+	s.drawMoves(seed)
+	s.drawRestore(seed)
+	s.stock = oneOf(random, 5, 30, 1000)
+	s.keepLogBytes = oneOf(random, 1, 2<<10, 16<<10, 1<<20)
+	s.hop, s.sync, s.busy = oneOf(random, 200*us, 2*ms, 10*ms), oneOf(random, 200*us, 2*ms, 20*ms), oneOf(random, 0, 200*us, 3*ms)
+	s.storm, s.faultGap = oneOf(random, 3*time.Second, 5*time.Second, 9*time.Second), oneOf(random, 150*ms, 500*ms, 1500*ms)
+	s.traffic = drawTraffic(random)
+	s.faults = drawFaults(random, s.minority)
+
+	maxLatency := oneOf(random, 10*ms, 50*ms, 200*ms)
+	for i := range s.systems {
+		system := &s.systems[i]
+		system.ordered, system.settle = !oneIn(3), !oneIn(3)
+		system.minLatency, system.maxLatency = maxLatency/10, maxLatency
+		if oneIn(4) {
+			system.shims++
+		}
+	}
+	if s.drawBadRepliesOnly(seed); s.minority || s.badRepliesOnly {
+		return s
+	}
+
+	s.maxInFlight = oneOf(random, 4, 16, 64, s.maxInFlight, s.maxInFlight)
+	s.call, s.deadline = oneOf(random, 500*ms, time.Second, s.call), oneOf(random, time.Second, 3*time.Second, s.deadline)
+	if oneIn(4) {
+		s.shortenMemory(oneOf(random, time.Second, 2*time.Second))
+	}
+	if oneIn(2) {
+		s.weather = drawWeather(random)
+	}
+	s.drawMistakes(seed)
+	return s
+}
+
+// shortenMemory makes records expire as soon as the configuration would allow.
+func (s *setup) shortenMemory(window time.Duration) {
+	s.window, s.ahead, s.deadline = window, window/4, window
+	s.retention = s.window + s.ahead + s.deadline
+}
+
+func (s *setup) settings() *wire.Settings {
+	return replica.AllowingForLag(&wire.Settings{
+		Total: s.total, WindowMs: s.window.Milliseconds(), AheadMs: s.ahead.Milliseconds(),
+		DeadlineMs: s.deadline.Milliseconds(), RetentionMs: s.retention.Milliseconds(),
+		MaxInFlight: uint32(s.maxInFlight), CallTicks: uint32(s.call / replica.TickInterval),
+	})
+}

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A shimNode is the shell around one shim's core, and its machine.
+type shimNode struct {
+	*process
+	system      *system
+	core        *shim.Shim
+	connections map[uint64]*connection
+	// journals has every one that it has written, encoded. The last is its disk.
+	journals [][]byte
+	// memory is its other file, and oldMemory one that it held earlier.
+	memory, oldMemory []*wire.Testimony
+}
+
+func (w *world) shim(name string) *shimNode {
+	for _, system := range w.systems {
+		for _, s := range system.shims {
+			if s.name == name {
+				return s
+			}
+		}
+	}
+	panic("no shim is named " + name)
+}
+
+func (w *world) shims() (shims []*shimNode) {
+	for _, system := range w.systems {
+		shims = append(shims, system.shims...)
+	}
+	return shims
+}
+
+func (w *world) shimNames() (names []string) {
+	for _, s := range w.shims() {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+func (s *shimNode) boot() {
+	w := s.w
+	var journal wire.Journal
+	if err := journal.UnmarshalVT(s.journals[len(s.journals)-1]); err != nil {
+		w.fail("%s can't read its journal: %v", s, err)
+	}
+	if len(journal.Cells) > 0 {
+		w.reached["shim started with a journal"]++
+	}
+	config := shim.Config{
+		Name: s.name, System: s.system.name, Ordered: s.system.spec.Ordered, Settle: s.system.spec.Settle,
+		Incarnation: [2]uint64{w.random.Uint64(), w.random.Uint64()}, Silence: w.setup.silence, Call: w.setup.call,
+	}
+	for _, c := range w.cells {
+		config.Cells = append(config.Cells, c.name)
+	}
+	s.core, s.connections = shim.New(config, journal.Cells), map[uint64]*connection{}
+	s.core.Remember(s.memory)
+}
+
+func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
+
+func (s *shimNode) flush() {
+	w, effects := s.w, s.core.Flush()
+	if effects.Dial != 0 {
+		s.dial(effects.Dial)
+	}
+	for _, vote := range effects.Forward {
+		if w.trace != nil {
+			w.logf("%s forwards %s %s on connection %d", s, vote.Call, vote.Request, effects.On)
+		}
+		if len(vote.Request) > 0 {
+			if w.forwarded[vote.Call] {
+				w.fail("%s forwards %s a second time", s, vote.Call)
+			}
+			w.forwarded[vote.Call] = true
+		}
+		s.connections[effects.On].write(vote)
+	}
+	for _, number := range effects.HangUp {
+		s.connections[number].hangUp()
+	}
+	for _, out := range effects.Replicas {
+		r := w.cells[out.Cell].replicas[out.To-1]
+		if w.trace != nil && len(out.Message.Reports) > 0 {
+			w.logf("%s reports to %s %v", s, r, out.Message.Reports)
+		}
+		send(s.process, r.process, out.Message, func(m *wire.FromShim) { r.core.FromShim(s.name, s.system.name, m) })
+	}
+	if effects.Journal != nil {
+		journal := wire.Marshal(&wire.Journal{Cells: effects.Journal})
+		s.whileAlive(w.setup.sync, func() { s.journals = append(s.journals, journal) })
+	}
+	if effects.Memory != nil {
+		s.memory = effects.Memory
+	}
+	for _, dissent := range effects.Dissent {
+		s.checkDissent(dissent)
+	}
+	if effects.More {
+		s.after(0, func() {})
+	}
+}
+
+// checkDissent fails if an honest replica was outvoted.
+func (s *shimNode) checkDissent(dissent shim.Dissent) {
+	c := s.w.cells[dissent.Cell]
+	r := c.replicas[dissent.Replica-1]
+	s.w.reached["wrong vote outvoted"]++
+	if !r.tampered && !r.hasLied {
+		s.w.fail("%s outvoted %s on number %d of epoch %d", s, r, dissent.Number, dissent.Epoch)
+	}
+}
+
+func (s *shimNode) dial(number uint64) {
+	s.whileAlive(s.w.hop(), func() {
+		if !s.system.up {
+			s.after(s.w.hop(), func() { s.core.Disconnected(number) })
+			return
+		}
+		s.connections[number] = s.system.accept(s, number)
+		s.after(0, func() { s.core.Connected(number) })
+	})
+}
+
+// crash leaves what the shim had written to arrive late, or never.
+func (s *shimNode) crash() {
+	if !s.up {
+		return
+	}
+	s.kill()
+	for _, c := range s.system.connections {
+		if c.shim == s {
+			c.sever()
+		}
+	}
+	if s.w.chance(0.5) {
+		for _, p := range s.w.processes {
+			p.after(s.w.hop(), func() { hintLost(p, s.process) })
+		}
+	}
+}
+
+// leave is a planned stop, which waits for the shim to drain.
+func (s *shimNode) leave(then func()) {
+	var poll func()
+	poll = func() {
+		if !s.core.Drained() {
+			s.whileAlive(idleFlush, poll)
+			return
+		}
+		s.w.reached["shim drained"]++
+		s.crash()
+		then()
+	}
+	s.leaving = s.up
+	s.do(func() {
+		s.core.Leave()
+		s.whileAlive(0, poll)
+	})
+}

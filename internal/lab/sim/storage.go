@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+)
+
+const maxBackups = 4
+
+func (r *replicaNode) syncTime() time.Duration {
+	return r.w.between(r.w.setup.sync/4, r.w.setup.sync+r.slowDisk)
+}
+
+func (r *replicaNode) writeLog(write *replica.LogWrite) {
+	if r.logWrite != nil {
+		r.w.fail("%s began a log write during another", r)
+	}
+	r.logWrite = write
+	r.whileAlive(r.syncTime(), func() {
+		r.disk.writeLog(write)
+		r.logWrite = nil
+		r.do(func() {
+			if r.marker = write.Marker; r.marker != nil {
+				r.diskLost = false
+			}
+			r.core.LogWritten()
+		})
+	})
+}
+
+func (r *replicaNode) writeCheckpoint(write replica.CheckpointWrite) {
+	r.cell.checkDigest(r, write.Checkpoint.Index, write.Checkpoint.Digest)
+	if slices.ContainsFunc(write.Writes, func(write engine.Write) bool { return write.Value == nil }) {
+		r.w.reached["checkpoint with expiries"]++
+	}
+	r.checkpoints = append(r.checkpoints, write)
+	installs := r.installs
+	r.whileAlive(4*r.syncTime(), func() {
+		if r.installs != installs {
+			return
+		}
+		r.disk.writeCheckpoint(r.checkpoints[0])
+		r.checkpoints = r.checkpoints[1:]
+		r.do(func() {
+			if r.installs == installs {
+				r.core.CheckpointWritten()
+			}
+		})
+	})
+}
+
+// sendSnapshot can fail on the way there, and its receipt on the way back.
+func (r *replicaNode) sendSnapshot(send replica.SnapshotSend) {
+	w, peer, copied := r.w, r.cell.replicas[send.To-1], r.disk.clone()
+	passes := func(from, to *replicaNode) bool {
+		return to.up && w.network.link(from.process, to.process).cuts == 0 && !w.chance(w.network.weather.lost)
+	}
+	ended, incarnation := false, r.incarnation
+	end := func(delivered bool) {
+		if !ended && r.incarnation == incarnation {
+			ended = true
+			r.after(w.hop(), func() { r.core.SnapshotSent(send.To, delivered) })
+		}
+	}
+	w.after(time.Second, func() { end(false) })
+	w.after(w.spread(ms, 500*ms), func() {
+		if !passes(r, peer) || copied.checkpoint == nil {
+			end(false)
+			return
+		}
+		peer.do(func() {
+			peer.core.SnapshotReceived(r.id, send.Offer, copied.checkpoint, func() error { return peer.install(copied) })
+			end(passes(peer, r))
+		})
+	})
+}
+
+func (r *replicaNode) install(snapshot *disk) error {
+	w := r.w
+	w.logf("%s installs a snapshot at %d", r, snapshot.checkpoint.Index)
+	w.reached["snapshot installed"]++
+	r.disk.checkpoint, r.disk.stored = snapshot.checkpoint, snapshot.stored
+	r.checkpoints = nil
+	r.installs++
+	if len(w.setup.faults) > 0 && !w.setup.minority && w.chance(0.2) {
+		w.later(0, func() {
+			w.reached["crash between a snapshot and the log write"]++
+			r.crash()
+			w.undo(r.start)
+		})
+	}
+	return nil
+}
+
+func (r *replicaNode) backUp() {
+	r.backups = append(r.backups, r.disk.clone())
+	if len(r.backups) > maxBackups {
+		i := r.w.random.IntN(maxBackups)
+		r.backups = slices.Delete(r.backups, i, i+1)
+	}
+}
+
+// swapDisk crashes the replica and gives it another disk, unless the cell has
+// lost as many as it may. The marker stays as it was.
+func (r *replicaNode) swapDisk(other *disk) {
+	r.crash()
+	if r.cell.count(func(peer *replicaNode) bool { return peer.diskLost && peer != r }) < maxLostDisks {
+		r.w.logf("%s gets a disk with head {%v}", r, other.head)
+		r.disk, r.diskLost, r.passedAsCurrent = other.clone(), true, false
+	}
+}
+
+// vouch is an honest operator's, but a careless one's: it is never given for an old
+// disk, and always for one that the replica itself should know to be blank.
+func (r *replicaNode) vouch() {
+	r.do(func() {
+		switch {
+		case r.core.Status().Trusted, r.diskLost && !r.disk.beganBlank:
+		case r.core.Vouch() != nil:
+			r.w.reached["vouch refused"]++
+		case r.diskLost:
+			r.w.fail("%s took an operator's word for a disk that has not caught up", r)
+		default:
+			r.w.logf("%s is vouched for", r)
+			r.w.reached["replica trusted by a vouch"]++
+		}
+	})
+}

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/standin"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// A system is the shell around a stand-in's model. Its pause is a hang.
+type system struct {
+	*process
+	spec  *config.System
+	shims []*shimNode
+	model *standin.Model
+	log   standin.MemoryLog
+
+	connections []*connection
+	// settlers wait for the reply to a call that is under way.
+	settlers map[string][]*connection
+	// These are shares of all replies.
+	lostReplies, lateReplies, badReplies float64
+	spoiled                              map[string]*spoiled
+	// replies counts those that it has sent, good or bad, and repliedTo has their calls.
+	replies   int
+	repliedTo map[string]bool
+}
+
+func newSystem(w *world, described systemSetup) *system {
+	s := &system{spec: &config.System{
+		Name: described.name, Ordered: described.ordered, Settle: described.settle,
+		Standin: &config.Standin{
+			Seed: w.random.Uint64(), Stock: w.setup.stock,
+			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
+		},
+	}}
+	s.spoiled, s.repliedTo = map[string]*spoiled{}, map[string]bool{}
+	s.process = w.newProcess(described.name, s)
+	for i := range described.shims {
+		shim := &shimNode{system: s, journals: [][]byte{nil}}
+		shim.process = w.newProcess(fmt.Sprintf("%s-shim%d", s.name, i+1), shim)
+		s.shims = append(s.shims, shim)
+	}
+	return s
+}
+
+func (s *system) boot() {
+	model, err := standin.NewModel(s.spec, &s.log, func() string { return strconv.FormatUint(s.w.random.Uint64(), 36) })
+	for i := 0; err == nil && i < len(s.log); i++ {
+		err = model.Restore(s.log[i], int64(i))
+	}
+	if err != nil {
+		s.w.fail("%s can't start: %v", s, err)
+	}
+	s.model, s.settlers = model, map[string][]*connection{}
+}
+
+// A model keeps no time and asks for nothing.
+func (*system) advance() {}
+func (*system) flush()   {}
+
+// crash loses the calls under way, and all that is still in a connection.
+func (s *system) crash() {
+	if !s.up {
+		return
+	}
+	s.kill()
+	for _, c := range s.connections {
+		c.dead, c.unread = true, nil
+		c.reset()
+	}
+	s.connections = nil
+}
+
+func (s *system) accept(shim *shimNode, number uint64) *connection {
+	s.connections = slices.DeleteFunc(s.connections, func(c *connection) bool { return c.closed && len(c.unread) == 0 })
+	c := &connection{system: s, shim: shim, shimIncarnation: shim.incarnation, number: number}
+	s.connections = append(s.connections, c)
+	return c
+}
+
+func (s *system) receive(from *connection, line *wire.Vote) {
+	if len(line.Request) == 0 {
+		s.settle(from, line.Call)
+		return
+	}
+	w := s.w
+	call, err := standin.ParseCall(line.Call, line.Request)
+	if err != nil {
+		w.fail("%s got a bad call: %v", s, err)
+		return
+	}
+	plan, accepted := s.model.Arrive(call)
+	if !accepted {
+		w.logf("%s ignores %s", s, line.Call)
+		w.reached["voided call arrived and was ignored"]++
+		return
+	}
+	if plan.PerformAfter == 0 {
+		s.perform(from, call, plan)
+	} else {
+		s.after(plan.PerformAfter, func() { s.perform(from, call, plan) })
+	}
+}
+
+func (s *system) perform(from *connection, call standin.Call, plan standin.Plan) {
+	w := s.w
+	reply := s.model.Perform(call, plan, w.clock().UnixMicro()).Reply
+	w.logf("%s performs %s: %s", s, call.ID, reply)
+	s.maybeSpoil(call.ID)
+	for _, settler := range s.settlers[call.ID] {
+		settler.reply(call.ID, reply)
+	}
+	delete(s.settlers, call.ID)
+
+	wait := plan.Latency - plan.PerformAfter
+	if w.chance(s.lateReplies) {
+		wait += w.between(0, w.setup.call+time.Second)
+	}
+	if w.setup.guessing && !w.healed && s.name == "cabinet" && w.chance(0.05) {
+		w.withheld = append(w.withheld, func() { from.reply(call.ID, reply) })
+	} else if !w.chance(s.lostReplies) {
+		s.after(wait, func() { from.reply(call.ID, reply) })
+	}
+}
+
+func (s *system) settle(from *connection, call string) {
+	w := s.w
+	answer, underway, err := s.model.Settle(call)
+	w.logf("%s settles %s: void %v, under way %v", s, call, answer.Void, underway)
+	switch {
+	case err != nil:
+		w.fail("%s was asked to settle %s: %v", s, call, err)
+	case underway:
+		w.reached["settled while under way"]++
+		s.settlers[call] = append(s.settlers[call], from)
+	case answer.Void:
+		w.reached["settled as void"]++
+		from.reply(call, nil)
+		// This is the worst moment for a dead sender's bytes to turn up.
+		for _, c := range s.connections {
+			if c.closed && w.chance(0.3) {
+				c.readAll()
+			}
+		}
+	default:
+		w.reached["settled as performed"]++
+		from.reply(call, answer.Reply)
+	}
+}

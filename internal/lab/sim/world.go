@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/lab/history"
+)
+
+const (
+	us = time.Microsecond
+	ms = time.Millisecond
+)
+
+// dawn is the true time at which every run starts.
+var dawn = time.Date(2027, time.January, 4, 8, 0, 0, 0, time.UTC)
+
+// A world is one run. It has a single thread and a single source of chance.
+type world struct {
+	setup  setup
+	random *rand.Rand
+	now    time.Duration
+	// skipped is the true time that passed at once, while a cell was off.
+	skipped time.Duration
+	events  events
+	planned uint64
+
+	processes []*process
+	network   network
+	cells     []*cell
+	systems   []*system
+	builds    []*build
+
+	orders   []*order
+	attempts []history.Attempt
+	// forwarded has the id of every call that a shim has sent.
+	forwarded map[string]bool
+	// unanswered counts the attempts under way.
+	unanswered int
+	// withheld sends the replies that are kept back until every hospital has moved.
+	withheld []func()
+	// hearings are by call. counted has the incidents that are already in reached.
+	hearings map[string][]hearing
+	counted  map[string]bool
+	movers   []*moverRun
+	// interruptedMoves are still to be run again.
+	interruptedMoves int
+	// healed says that no fault will begin or end, except by healing.
+	healed bool
+
+	err         error
+	reached     Counts
+	fingerprint *xxhash.Digest
+	trace       io.Writer
+}
+
+func newWorld(seed uint64, setup setup, trace io.Writer) *world {
+	w := &world{
+		setup: setup, random: rand.New(rand.NewPCG(seed, 1)),
+		forwarded: map[string]bool{}, hearings: map[string][]hearing{}, counted: map[string]bool{},
+		reached: Counts{}, fingerprint: xxhash.New(), trace: trace,
+	}
+	w.newBuild(false)
+	for i := range setup.cells {
+		w.cells = append(w.cells, newCell(w, i))
+	}
+	for _, described := range setup.systems {
+		w.systems = append(w.systems, newSystem(w, described))
+	}
+	w.network = newNetwork(len(w.processes), setup.weather)
+	return w
+}
+
+// start starts every process that is down.
+func (w *world) start() {
+	for _, p := range w.processes {
+		p.start()
+	}
+}
+
+func (w *world) clock() time.Time { return dawn.Add(w.skipped + w.now) }
+
+func (w *world) after(delay time.Duration, happen func()) {
+	w.planned++
+	w.events.push(event{w.now + delay, w.planned, happen})
+}
+
+// run lets time pass, unless a check has failed.
+func (w *world) run(duration time.Duration) {
+	end := w.now + duration
+	for w.err == nil && len(w.events) > 0 && w.events[0].at <= end {
+		next := w.events.pop()
+		w.now = next.at
+		next.happen()
+	}
+	if w.err == nil {
+		w.now = end
+	}
+}
+
+// until lets time pass until the condition holds, and reports whether it did
+// within the limit.
+func (w *world) until(limit time.Duration, condition func() bool) bool {
+	for end := w.now + limit; w.err == nil && w.now < end; w.run(10 * ms) {
+		if condition() {
+			return true
+		}
+	}
+	return false
+}
+
+// fail ends the run.
+func (w *world) fail(format string, args ...any) {
+	if w.err == nil {
+		w.err = fmt.Errorf("at %v: %s", w.now, fmt.Sprintf(format, args...))
+		w.logf("FAILED %v", w.err)
+	}
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// witness adds bytes, and the time, to the run's fingerprint.
+func (w *world) witness(bytes []byte) {
+	var now [8]byte
+	binary.BigEndian.PutUint64(now[:], uint64(w.now))
+	_, _ = w.fingerprint.Write(now[:])
+	_, _ = w.fingerprint.Write(bytes)
+}
+
+func (w *world) chance(share float64) bool { return share > 0 && w.random.Float64() < share }
+
+// between draws evenly from least up to most.
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
+
+// spread draws so that every order of magnitude from least to most is as likely.
+func (w *world) spread(least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), w.random.Float64()))
+}
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func shuffled[T any](random *rand.Rand, items []T) []T {
+	mixed := make([]T, len(items))
+	for i, j := range random.Perm(len(items)) {
+		mixed[i] = items[j]
+	}
+	return mixed
+}

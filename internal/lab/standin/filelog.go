@@ -1,0 +1,99 @@
+package standin
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+// fileLog is a Log whose offsets are bytes of a file. Append only buffers; the
+// server writes and syncs the buffer in groups.
+type fileLog struct {
+	file   *os.File
+	synced int64  // the length of the file that is known to be on disk
+	tail   []byte // the lines after it
+}
+
+func openFileLog(path string) (*fileLog, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.SyncFolder(filepath.Dir(path)); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &fileLog{file: file}, nil
+}
+
+// replay passes every whole line to restore and cuts off a torn last one, for
+// which no reply can have left.
+func (l *fileLog) replay(restore func(history.Action, int64) error) error {
+	reader := bufio.NewReaderSize(l.file, 1<<20)
+	for number := 1; ; number++ {
+		line, err := reader.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return errors.Join(l.file.Truncate(l.synced), l.file.Sync())
+		}
+		var action history.Action
+		if err == nil {
+			err = json.Unmarshal(line, &action)
+		}
+		if err == nil {
+			err = restore(action, l.synced)
+		}
+		if err != nil {
+			return fmt.Errorf("%s, line %d: %w", l.file.Name(), number, err)
+		}
+		l.synced += int64(len(line))
+	}
+}
+
+func (l *fileLog) end() int64 { return l.synced + int64(len(l.tail)) }
+
+// Append implements Log.
+func (l *fileLog) Append(action history.Action) int64 {
+	offset := l.end()
+	l.tail = append(append(l.tail, encode(&action)...), '\n')
+	return offset
+}
+
+// At implements Log.
+func (l *fileLog) At(offset int64) (action history.Action, err error) {
+	var from io.Reader = io.NewSectionReader(l.file, offset, l.synced-offset)
+	if offset >= l.synced {
+		from = bytes.NewReader(l.tail[offset-l.synced:])
+	}
+	line, err := bufio.NewReader(from).ReadBytes('\n')
+	if err == nil {
+		err = json.Unmarshal(line, &action)
+	}
+	return action, err
+}
+
+// store puts a prefix of the tail on disk. Unlike the other methods, it may run
+// beside them.
+func (l *fileLog) store(lines []byte) error {
+	if _, err := l.file.Write(lines); err != nil {
+		return err
+	}
+	return l.file.Sync()
+}
+
+// stored records that store has finished with that many bytes.
+func (l *fileLog) stored(length int) {
+	l.synced += int64(length)
+	l.tail = l.tail[:copy(l.tail, l.tail[length:])]
+}

@@ -1,0 +1,58 @@
+package standin
+
+import (
+	"context"
+
+	"larchfield.example/unidose/internal/node/zcall"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/once/mllp"
+)
+
+// hl7Asker is the sender of one HL7 message.
+type hl7Asker struct {
+	*connection
+	header er7.Segment
+}
+
+func (c hl7Asker) answer(a Answer) {
+	ack, err := zcall.EncodeAnswer(c.header, a.Call, a.Reply)
+	if err != nil {
+		panic(err) // Every system's reply is a flat object.
+	}
+	c.send(mllp.Append(nil, ack))
+}
+
+func (s *server) readHL7(ctx context.Context, from *connection) error {
+	reader := mllp.NewReader(from.socket, maxMessageBytes)
+	for {
+		frame, err := reader.Next()
+		if err != nil {
+			return err
+		}
+		header, message, err := parseHL7(frame)
+		if err == nil {
+			err = s.receive(ctx, hl7Asker{from, header}, message)
+		}
+		if err != nil {
+			from.send(mllp.Append(nil, er7.Acknowledge(header, er7.AE, err.Error())))
+		}
+	}
+}
+
+func parseHL7(frame []byte) (header er7.Segment, m Message, err error) {
+	segments, err := er7.Parse(frame)
+	if err != nil {
+		return segments.Header(), m, err
+	}
+	question, err := zcall.DecodeQuestion(segments)
+	switch {
+	case err != nil:
+	case question.Call == "":
+		err = errNoCall
+	case question.Request == nil:
+		m.Settle = question.Call
+	default:
+		m.Call, m.Request = question.Call, question.Request
+	}
+	return segments.Header(), m, err
+}

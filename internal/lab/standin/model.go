@@ -1,0 +1,118 @@
+// Package standin simulates the four outside systems.
+//
+// Model is the system itself, with no I/O, clock or goroutine. Server puts one
+// on a TCP port, with its action log in a file. Neither ever drops a duplicate:
+// a call that arrives twice is performed twice, where an audit will see it.
+package standin
+
+import (
+	"errors"
+	"time"
+
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// ErrCannotSettle is the outcome of asking a system without that ability.
+var ErrCannotSettle = errors.New("this system does not have the settle ability")
+
+// Model is one outside system. Its caller keeps time: it passes each call to
+// Arrive, and to Perform when the plan says so. A crash is modelled by making a
+// new Model and passing it the surviving log through Restore.
+type Model struct {
+	name            string
+	ordered, settle bool
+	settings        config.Standin
+	system          system
+	log             Log
+	newRef          func() string
+
+	underway  map[string]int // calls that arrived and are not yet performed
+	voided    map[string]bool
+	performed index // kept only for settling
+}
+
+// NewModel returns the system that spec describes, before its first action.
+// spec.Standin must be set.
+func NewModel(spec *config.System, log Log, newRef func() string) (*Model, error) {
+	system, err := newSystem(spec.Name, spec.Standin.Stock)
+	if err != nil {
+		return nil, err
+	}
+	return &Model{
+		name: spec.Name, ordered: spec.Ordered, settle: spec.Settle, settings: *spec.Standin,
+		system: system, log: log, newRef: newRef,
+		underway: map[string]int{}, voided: map[string]bool{}, performed: newIndex(),
+	}, nil
+}
+
+// Restore repeats the effect of the action that the log holds at offset.
+// Actions must be restored in log order, before any call arrives.
+func (m *Model) Restore(action history.Action, offset int64) error {
+	if action.Void {
+		m.voided[action.Call] = true
+	}
+	if action.Void || action.Ignored {
+		return nil
+	}
+	call, err := ParseCall(action.Call, action.Request)
+	if err != nil {
+		return err
+	}
+	if m.settle {
+		m.performed.add(call.ID, offset)
+	}
+	return m.system.restore(call.request, action.Reply)
+}
+
+// Arrive accepts a call, or logs that it was ignored because it is void.
+func (m *Model) Arrive(call Call) (plan Plan, accepted bool) {
+	if m.voided[call.ID] {
+		m.log.Append(history.Action{Call: call.ID, Ignored: true})
+		return Plan{}, false
+	}
+	m.underway[call.ID]++
+	return m.plan(call.request), true
+}
+
+// Perform acts on a call that Arrive accepted, and logs the action.
+func (m *Model) Perform(call Call, plan Plan, atUS int64) history.Action {
+	if m.underway[call.ID]--; m.underway[call.ID] <= 0 {
+		delete(m.underway, call.ID)
+	}
+	action := history.Action{
+		Call:      call.ID,
+		Request:   call.text,
+		Reply:     encode(m.system.perform(call.request, m.newRef())),
+		AtUS:      atUS,
+		LatencyMS: float64(plan.Latency) / float64(time.Millisecond),
+	}
+	offset := m.log.Append(action)
+	if m.settle {
+		m.performed.add(call.ID, offset)
+	}
+	return action
+}
+
+// Settle answers with the call's reply if it was performed, and voids it if it
+// never arrived. If the call is under way there is no answer yet: its caller
+// owes the reply that Perform will give.
+func (m *Model) Settle(id string) (answer Answer, underway bool, err error) {
+	if !m.settle {
+		return Answer{}, false, ErrCannotSettle
+	}
+	action, found, err := m.performed.find(id, m.log)
+	switch {
+	case err != nil:
+		return Answer{}, false, err
+	case found:
+		return Answer{Call: id, Reply: action.Reply}, false, nil
+	case m.underway[id] > 0:
+		return Answer{}, true, nil
+	}
+	if !m.voided[id] {
+		m.voided[id] = true
+		m.log.Append(history.Action{Call: id, Void: true})
+	}
+	return Answer{Call: id, Void: true}, false, nil
+}

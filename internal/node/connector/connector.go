@@ -1,0 +1,77 @@
+// Package connector speaks to outside systems. Nothing in it ever retries.
+//
+// Nor does anything redial: a Connection opens all of its sockets before it is
+// given a call. An operator who has restarted a system relies on that, to know
+// that no call from before the restart can still reach it.
+package connector
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// maxMessageBytes is how much of a reply that is too long is kept, to learn whose
+	// it is and whether its call was performed.
+	maxMessageBytes = 4 << 20
+	// maxSkippedBytes is how much more is read in search of its end.
+	maxSkippedBytes = 256 << 20
+)
+
+// ErrWorn says that a Connection is losing its sockets, and that new calls should
+// go to another. It goes on with those that it has.
+var ErrWorn = errors.New("the connection should be replaced")
+
+// Connection is one connection to an outside system.
+type Connection interface {
+	// Send queues calls, to be written in order and at most once. It never waits.
+	Send(votes []*wire.Vote)
+	// Receive waits for the next reply. After any error but ErrWorn or a *BadReply,
+	// there are no more.
+	Receive() (*wire.Reply, error)
+	// Close never waits.
+	Close()
+}
+
+// Dial connects to a system in its protocol. A call is expected to take less
+// than callTime.
+func Dial(ctx context.Context, system *config.System, callTime time.Duration) (Connection, error) {
+	dial, err := newDialer(system)
+	if err != nil {
+		return nil, err
+	}
+	if system.Protocol == config.ProtocolHTTP {
+		return dialHTTP(ctx, dial, system, callTime)
+	}
+	socket, err := dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if system.Protocol == config.ProtocolMLLP {
+		return newHL7(socket, system.Name), nil
+	}
+	return newLines(socket), nil
+}
+
+// A dialer opens one socket, and finishes its handshake if it has one.
+type dialer func(ctx context.Context) (net.Conn, error)
+
+func newDialer(system *config.System) (dialer, error) {
+	plain := &net.Dialer{Timeout: dialTimeout}
+	dial := plain.DialContext
+	if system.TLS != nil {
+		settings, err := loadTLS(system.TLS)
+		if err != nil {
+			return nil, err
+		}
+		dial = (&tls.Dialer{NetDialer: plain, Config: settings}).DialContext
+	}
+	return func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", system.Address) }, nil
+}

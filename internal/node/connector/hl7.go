@@ -1,0 +1,116 @@
+package connector
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"regexp"
+	"sync"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/zcall"
+	"larchfield.example/unidose/internal/sys/spool"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/once/mllp"
+)
+
+// maxUnanswered bounds the calls that a Connection holds. The cells' windows are
+// far smaller, so only a system that has left that many unanswered meets it.
+const maxUnanswered = 1 << 17
+
+// hl7 sends HL7 v2 messages down one MLLP socket, without waiting for their ACKs.
+// Each has a control id of its own, and only MSA-2 says whose an ACK is.
+type hl7 struct {
+	*spool.Spool
+	reader *mllp.Reader
+	// limited lets an endless frame be given up on, which sets ended.
+	limited *io.LimitedReader
+	ended   bool
+	system  string
+
+	mu         sync.Mutex
+	unanswered map[string]zcall.Question // by control id
+}
+
+func newHL7(socket net.Conn, system string) *hl7 {
+	limited := &io.LimitedReader{R: socket}
+	return &hl7{
+		Spool: spool.New(socket), reader: mllp.NewReader(limited, maxMessageBytes), limited: limited,
+		system: system, unanswered: map[string]zcall.Question{},
+	}
+}
+
+func (h *hl7) Send(votes []*wire.Vote) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var frames []byte
+	for _, vote := range votes {
+		question, controlID := zcall.Question{Call: vote.Call, Request: vote.Request}, er7.NewControlID()
+		message, err := question.Encode(h.system, controlID)
+		if err != nil || len(h.unanswered) == maxUnanswered {
+			// To skip it would let later calls pass it.
+			slog.Error("hanging up on a call that cannot be sent", "unanswered", len(h.unanswered), "error", err)
+			h.Close()
+			return
+		}
+		h.unanswered[controlID] = question
+		frames = mllp.Append(frames, message)
+	}
+	h.Add(func(buffer []byte) []byte { return append(buffer, frames...) })
+}
+
+func (h *hl7) Receive() (*wire.Reply, error) {
+	if h.ended {
+		return nil, errEndless
+	}
+	h.limited.N = maxSkippedBytes
+	frame, err := h.reader.Next()
+	if h.ended = h.limited.N <= 0; h.ended || errors.Is(err, mllp.ErrTooLong) {
+		return nil, &BadReply{Calls: h.callsNamedIn(frame), Endless: true, Why: errEndless}
+	}
+	if err != nil {
+		return nil, err
+	}
+	ack, err := er7.Parse(frame)
+	if err != nil || len(ack.All("MSA")) == 0 {
+		return nil, &BadReply{Calls: h.callsNamedIn(frame), Why: errors.New("it is not an HL7 message with an MSA")}
+	}
+	return h.match(ack)
+}
+
+func (h *hl7) match(ack er7.Message) (*wire.Reply, error) {
+	controlID := ack.All("MSA")[0].Field(2)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	question, asked := h.unanswered[controlID]
+	if !asked {
+		return nil, &BadReply{NoAnswer: true, Why: errors.New("MSA-2 is not that of an unanswered call")}
+	}
+	// After an error the call stays, because its reply may still follow.
+	body, err := question.DecodeAnswer(ack)
+	if err != nil {
+		return nil, &BadReply{
+			Calls: []string{question.Call}, Why: err,
+			Performed: errors.Is(err, zcall.ErrUnreadable), NoAnswer: errors.Is(err, zcall.ErrNoAnswer),
+		}
+	}
+	delete(h.unanswered, controlID)
+	return newReply(question.Call, body)
+}
+
+var acknowledgedID = regexp.MustCompile(`MSA\|\w*\|([^|\r\n]+)`)
+
+// callsNamedIn finds the call that a frame which can't be parsed seems to be about.
+func (h *hl7) callsNamedIn(frame []byte) []string {
+	match := acknowledgedID.FindSubmatch(frame)
+	if match == nil {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if question, asked := h.unanswered[string(match[1])]; asked {
+		return []string{question.Call}
+	}
+	return nil
+}

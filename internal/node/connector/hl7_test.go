@@ -1,0 +1,92 @@
+package connector
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/once/mllp"
+)
+
+func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
+	listener := listenAnywhere(t)
+	connection := connect(t, config.System{Protocol: config.ProtocolMLLP, Address: listener.Addr().String()}, time.Minute)
+	system, err := listener.Accept()
+	must(t, err)
+	defer system.Close()
+
+	reader := mllp.NewReader(system, wire.MaxReplyBytes)
+	var controlIDs []string
+	for _, vote := range []*wire.Vote{callVote("slow"), callVote("next"), {Call: "settled"}} {
+		connection.Send([]*wire.Vote{vote})
+		frame, err := reader.Next()
+		must(t, err)
+		message, err := er7.Parse(frame)
+		must(t, err)
+		controlIDs = append(controlIDs, "<"+vote.Call+">", message.Header().Field(10))
+	}
+	for _, ack := range []string{
+		"MSA|AA|<slow>\rZCL|slow|PERFORMED\rOBX|1|ST|ref||late",
+		// None of these is a reply or a void.
+		"MSA|AA|<slow>\rZCL|slow|PERFORMED\rOBX|1|ST|ref||again",
+		"MSA|AA|<slow>\rZCL|next|PERFORMED",
+		"MSA|AA|\rZCL|next|PERFORMED",
+		"MSA|AA|<next>\rZCL|slow|PERFORMED",
+		"MSA|AA|<next>",
+		"MSA|AE|<next>\rZCL|next|PERFORMED",
+		"MSA|AR|<next>\rZCL|next|PERFORMED",
+		"MSA|CA|<next>\rZCL|next|PERFORMED",
+		"MSA|AA|<next>\rZCL|next|VOID",
+		"MSA|AE|<settled>\rZCL|settled|VOID",
+		"MSA|AA|<settled>",
+		"ZCL|next|PERFORMED",
+
+		"MSA|AA|<next>\rZCL|next|PERFORMED\rOBX|1|ST|ref||own",
+		"MSA|AA|<settled>\rZCL|settled|VOID",
+	} {
+		_, err := system.Write(mllp.Append(nil, append(er7.Header{}.Start(), strings.NewReplacer(controlIDs...).Replace(ack)...)))
+		must(t, err)
+	}
+	for _, want := range []string{`slow{"ref":"late"}`, `next{"ref":"own"}`, `settled`} {
+		if reply := nextReply(t, connection); reply.Call+string(reply.Body) != want {
+			t.Fatalf("got %v, want %s", reply, want)
+		}
+	}
+	connection.Close()
+	if frame, err := reader.Next(); err == nil {
+		t.Errorf("sent again: %q", frame)
+	}
+}
+
+func TestABadACKIsBlamedOnItsCallAndDoesNotEndTheConnection(t *testing.T) {
+	listener := listenAnywhere(t)
+	connection := connect(t, config.System{Protocol: config.ProtocolMLLP, Address: listener.Addr().String()}, time.Minute)
+	system, err := listener.Accept()
+	must(t, err)
+	defer system.Close()
+
+	const performed = "MSH|^~\\&|\rMSA|AA|CONTROL\rZCL|c|PERFORMED\rOBX|1|ST|ref||"
+	reader := mllp.NewReader(system, wire.MaxReplyBytes)
+	for _, c := range []struct{ ack, want string }{
+		{performed + tooLong, "performed [c]"},
+		{performed + "\xff", "performed [c]"},
+		{performed + "r\rOBX|2|ST|ref||twice", "performed [c]"},
+		{performed + pastKeeping, "endless [c]"},
+		{"no header\rMSA|AA|CONTROL", "garbled [c]"},
+		{"garbage", "garbled []"},
+		{"MSH|^~\\&|\rMSA|AA|CONTROL\rZCL|c|VOID", "garbled [c]"},
+		{"MSH|^~\\&|\rMSA|AE|CONTROL", "no answer [c]"},
+		{performed + "r", `c {"ref":"r"}`},
+	} {
+		connection.Send([]*wire.Vote{callVote("c")})
+		frame, err := reader.Next()
+		must(t, err)
+		message, err := er7.Parse(frame)
+		must(t, err)
+		go system.Write(mllp.Append(nil, []byte(strings.Replace(c.ack, "CONTROL", message.Header().Field(10), 1))))
+		wantReceived(t, connection, c.want)
+	}
+}

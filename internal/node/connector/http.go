@@ -1,0 +1,212 @@
+package connector
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+const (
+	// maxDialing keeps a pool's handshakes from overflowing the system's backlog.
+	maxDialing = 32
+	// lingerTime is how long a worn pool's idle socket waits for the calls that
+	// were given to the pool before its owner heard.
+	lingerTime = time.Second
+	// maxResponseBytes leaves room for headers around a reply.
+	maxResponseBytes = maxMessageBytes + 64<<10
+)
+
+var errNoSockets = errors.New("every socket has closed")
+
+// pool posts each call over HTTP/1.1, one at a time on each of a fixed set of
+// sockets. It does without http.Transport, whose job is to redial and retry.
+type pool struct {
+	url      string
+	callTime time.Duration
+	queue    chan *wire.Vote
+	// received is closed when the last socket is.
+	received chan received
+
+	closed, worn context.Context
+	close, wear  context.CancelFunc
+}
+
+type received struct {
+	reply *wire.Reply
+	err   error
+}
+
+func dialHTTP(ctx context.Context, dial dialer, system *config.System, callTime time.Duration) (Connection, error) {
+	p := &pool{
+		url: "http://" + system.Address + system.Path, callTime: callTime,
+		queue: make(chan *wire.Vote, maxUnanswered), received: make(chan received, system.Sockets),
+	}
+	p.closed, p.close = context.WithCancel(context.Background())
+	p.worn, p.wear = context.WithCancel(p.closed)
+
+	var serving sync.WaitGroup
+	dialing, ctx := errgroup.WithContext(ctx)
+	dialing.SetLimit(maxDialing)
+	for range system.Sockets {
+		dialing.Go(func() error {
+			if p.worn.Err() != nil { // as when a proxy accepts for a system that is down
+				return errors.New("a socket closed before the rest were open")
+			}
+			socket, err := dial(ctx)
+			if err == nil {
+				serving.Go(func() { p.serve(socket) })
+			}
+			return err
+		})
+	}
+	if err := dialing.Wait(); err != nil {
+		p.Close()
+		return nil, err
+	}
+	go func() {
+		<-p.worn.Done()
+		p.deliver(received{err: ErrWorn})
+		serving.Wait()
+		close(p.received)
+	}()
+	return p, nil
+}
+
+func (p *pool) Send(votes []*wire.Vote) {
+	for _, vote := range votes {
+		select {
+		case p.queue <- vote:
+		default:
+			p.Close()
+			return
+		}
+	}
+}
+
+func (p *pool) Receive() (*wire.Reply, error) {
+	if r, open := <-p.received; open {
+		return r.reply, r.err
+	}
+	return nil, errNoSockets
+}
+
+func (p *pool) Close() { p.close() }
+
+func (p *pool) deliver(r received) {
+	select {
+	case p.received <- r:
+	case <-p.closed.Done():
+	}
+}
+
+// serve gives a socket calls until it ends. A call that was taken from the queue
+// never goes back, whatever became of it.
+func (p *pool) serve(socket net.Conn) {
+	defer p.wear()
+	defer socket.Close()
+	defer context.AfterFunc(p.closed, func() { socket.Close() })()
+	limited := &io.LimitedReader{R: socket}
+	responses := bufio.NewReader(limited)
+	for {
+		limited.N = maxResponseBytes
+		// Reading while idle shows a socket that was closed before it costs a call.
+		stirred := make(chan struct{})
+		go func() {
+			_, _ = responses.Peek(1) // The next read meets the error again.
+			close(stirred)
+		}()
+		vote := p.next(stirred)
+		if vote == nil {
+			return
+		}
+		// A call that hangs keeps its socket, in case the reply is merely late.
+		overdue := time.AfterFunc(p.callTime, p.wear)
+		reusable := p.post(socket, vote) == nil
+		if reusable {
+			<-stirred
+			reusable = p.readAnswer(responses, limited, vote)
+		}
+		overdue.Stop()
+		if !reusable {
+			return
+		}
+	}
+}
+
+// next waits for a call, and returns nil if the socket should be closed instead.
+func (p *pool) next(stirred <-chan struct{}) *wire.Vote {
+	var lingered <-chan time.Time
+	for worn := p.worn.Done(); ; {
+		select {
+		case vote := <-p.queue:
+			return vote
+		case <-worn:
+			worn, lingered = nil, time.After(lingerTime)
+		case <-lingered:
+			return nil
+		case <-stirred:
+			return nil
+		}
+	}
+}
+
+// post sends no Idempotency-Key, which a proxy could take as leave to retry.
+func (p *pool) post(socket net.Conn, vote *wire.Vote) error {
+	request, err := http.NewRequest(http.MethodPost, p.url, bytes.NewReader(appendLine(nil, vote)))
+	if err != nil {
+		return err
+	}
+	request.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"unidose"}}
+	return request.Write(socket)
+}
+
+// readAnswer needs nothing in a bad response to know whose it is: a socket has one call out.
+func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vote *wire.Vote) (reusable bool) {
+	response, err := http.ReadResponse(responses, nil)
+	for err == nil && response.StatusCode < http.StatusOK {
+		response, err = http.ReadResponse(responses, nil)
+	}
+	var body []byte
+	if err == nil {
+		body, err = io.ReadAll(response.Body)
+	}
+	calls := []string{vote.Call}
+	switch {
+	case limited.N <= 0:
+		p.deliver(received{err: &BadReply{Calls: calls, Endless: true, Why: errEndless}})
+		return false
+	case err != nil:
+		p.deliver(received{err: &BadReply{Calls: calls, NoAnswer: true, Why: errors.New("no whole HTTP response came")}})
+		return false
+	case response.StatusCode != http.StatusOK && response.StatusCode != http.StatusCreated:
+		p.deliver(received{err: &BadReply{Calls: calls, NoAnswer: true, Why: fmt.Errorf("its status is %d", response.StatusCode)}})
+	default:
+		reply, err := decodeBody(body, vote)
+		p.deliver(received{reply, err})
+	}
+	return !response.Close
+}
+
+func decodeBody(body []byte, vote *wire.Vote) (*wire.Reply, error) {
+	calls := []string{vote.Call}
+	reply, err := DecodeLine(body)
+	if bad, isBad := errors.AsType[*BadReply](err); isBad {
+		return nil, &BadReply{Calls: calls, Performed: bad.Performed && bad.Calls[0] == vote.Call, Why: bad.Why}
+	}
+	if reply.Call != vote.Call || len(reply.Body) == 0 && len(vote.Request) > 0 {
+		return nil, &BadReply{Calls: calls, Why: errors.New("it does not answer what was asked")}
+	}
+	return reply, nil
+}

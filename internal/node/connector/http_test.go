@@ -1,0 +1,159 @@
+package connector
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// A webSystem answers the call "good" properly, and any other with its handler.
+type webSystem struct {
+	*httptest.Server
+	sockets, others atomic.Int64
+}
+
+func startWebSystem(t *testing.T, other http.HandlerFunc) *webSystem {
+	s := &webSystem{}
+	s.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var body struct{ Call string }
+		if json.NewDecoder(r.Body).Decode(&body); body.Call == "good" {
+			fmt.Fprint(w, `{"call":"good","reply":{}}`)
+			return
+		}
+		s.others.Add(1)
+		other(w, r)
+	}))
+	s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			s.sockets.Add(1)
+		}
+	}
+	s.Start()
+	t.Cleanup(s.Close)
+	return s
+}
+
+func (s *webSystem) connect(t *testing.T, sockets int, callTime time.Duration) Connection {
+	return connect(t, config.System{Protocol: config.ProtocolHTTP, Address: s.Listener.Addr().String(), Sockets: sockets}, callTime)
+}
+
+// drain reads a connection to its end, and fails if it gives a reply.
+func drain(t *testing.T, connection Connection) {
+	t.Helper()
+	for {
+		if reply, err := connection.Receive(); err == nil {
+			t.Errorf("got %v", reply)
+		} else if !errors.Is(err, ErrWorn) && !isBad(err) {
+			return
+		}
+	}
+}
+
+// A socket that has been used before is the one on which Go's client would retry.
+func TestASocketDroppedMidCallYieldsExactlyOneRequest(t *testing.T) {
+	system := startWebSystem(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	connection := system.connect(t, 2, time.Minute)
+	for range 4 {
+		connection.Send([]*wire.Vote{callVote("good")})
+		nextReply(t, connection)
+	}
+	connection.Send([]*wire.Vote{callVote("dropped")})
+	drain(t, connection)
+	if requests, sockets := system.others.Load(), system.sockets.Load(); requests != 1 || sockets != 2 {
+		t.Errorf("%d requests on %d sockets, want 1 on 2", requests, sockets)
+	}
+}
+
+func TestCallsHeldAcrossARestartNeverReachTheSystem(t *testing.T) {
+	arrived, restarted := make(chan struct{}, 3), make(chan struct{})
+	system := startWebSystem(t, func(http.ResponseWriter, *http.Request) { arrived <- struct{}{}; <-restarted })
+	connection := system.connect(t, 1, time.Minute)
+	connection.Send([]*wire.Vote{callVote("out"), callVote("queued")})
+	<-arrived
+	system.CloseClientConnections()
+	close(restarted)
+	connection.Send([]*wire.Vote{callVote("from a shim that was paused")})
+	drain(t, connection)
+	if requests, sockets := system.others.Load(), system.sockets.Load(); requests != 1 || sockets != 1 {
+		t.Errorf("%d requests on %d sockets, want 1 on 1", requests, sockets)
+	}
+}
+
+func TestOnlyASuccessThatNamesTheCallIsAReply(t *testing.T) {
+	const reply = `{"call":"c","reply":{}}`
+	for _, c := range []struct {
+		status int
+		body   string
+	}{
+		{307, reply}, {308, reply}, {302, reply}, {202, reply}, {429, reply}, {500, reply}, {503, reply},
+		{404, `{"call":"c","void":true}`}, {200, `{"call":"c","void":true}`}, {200, `{"call":"d","reply":{}}`}, {200, "OK"},
+	} {
+		system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Location", "/elsewhere")
+			w.WriteHeader(c.status)
+			fmt.Fprint(w, c.body)
+		})
+		connection := system.connect(t, 1, time.Minute)
+		connection.Send([]*wire.Vote{callVote("c"), callVote("good")})
+		if got := nextReply(t, connection); got.Call != "good" || system.others.Load() != 1 {
+			t.Errorf("%v gave %v after %d requests", c, got, system.others.Load())
+		}
+	}
+}
+
+func TestABadResponseIsBlamedOnItsCallAndKeepsItsSocket(t *testing.T) {
+	for body, want := range map[string]string{
+		`{"reply":{"ref":"` + tooLong + `"},"call":"c"}`: "performed [c]",
+		`{"reply":{"ref":"` + tooLong + `"},"call":"d"}`: "garbled [c]",
+		`{"call":"c","void":true}`:                       "garbled [c]",
+		`<html>`:                                         "garbled [c]",
+	} {
+		system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) })
+		connection := system.connect(t, 1, time.Minute)
+		connection.Send([]*wire.Vote{callVote("c"), callVote("good")})
+		wantReceived(t, connection, want, "good {}")
+	}
+}
+
+func TestAnErrorStatusIsNoAnswerAndAnEndlessBodyIsGivenUp(t *testing.T) {
+	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	connection := system.connect(t, 1, time.Minute)
+	connection.Send([]*wire.Vote{callVote("c")})
+	wantReceived(t, connection, "no answer [c]")
+
+	system = startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) {
+		for err := error(nil); err == nil; {
+			_, err = fmt.Fprint(w, tooLong)
+		}
+	})
+	connection = system.connect(t, 1, time.Minute)
+	connection.Send([]*wire.Vote{callVote("c")})
+	wantReceived(t, connection, "endless [c]")
+}
+
+func TestAnOverdueCallWearsTheConnectionAndStillGetsItsReply(t *testing.T) {
+	release := make(chan struct{})
+	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) {
+		<-release
+		fmt.Fprint(w, `{"call":"late","reply":{}}`)
+	})
+	connection := system.connect(t, 1, time.Millisecond)
+	connection.Send([]*wire.Vote{callVote("late")})
+	_, err := connection.Receive()
+	close(release)
+	if !errors.Is(err, ErrWorn) {
+		t.Fatalf("got %v", err)
+	}
+	if reply := nextReply(t, connection); reply.Call != "late" {
+		t.Errorf("got %v", reply)
+	}
+}

@@ -1,0 +1,185 @@
+package gate_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchfield.example/unidose/internal/node/gate"
+)
+
+const mib = 1 << 20
+
+var limits = gate.Limits{Strangers: 10, StrangerBytes: mib, Grace: time.Second, Patience: time.Hour, MemberBytes: 16 * mib}
+
+// A port is a gate in front of connections in memory.
+type port struct {
+	net.Listener // only for the methods that are never called
+	t            *testing.T
+	gate         *gate.Listener
+	queue        chan net.Conn
+}
+
+func (p *port) Accept() (net.Conn, error) { return <-p.queue, nil }
+func (p *port) Addr() net.Addr            { return &net.TCPAddr{} }
+
+func withPort(t *testing.T, test func(*testing.T, *port)) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &port{t: t, queue: make(chan net.Conn, 1)}
+		p.gate = gate.Guard(p, limits)
+		test(t, p)
+	})
+}
+
+// A visitor is both ends of a connection. The server's end reads all that it is sent.
+type visitor struct {
+	*gate.Conn
+	client net.Conn
+	cutOff atomic.Bool
+}
+
+func (p *port) connect() *visitor {
+	client, server := net.Pipe()
+	p.queue <- server
+	accepted, _ := p.gate.Accept()
+	v := &visitor{Conn: gate.Of(accepted), client: client}
+	p.t.Cleanup(func() { v.Close() })
+	go func() {
+		_, _ = io.Copy(io.Discard, accepted)
+		v.cutOff.Store(true)
+	}()
+	return v
+}
+
+func (p *port) member(name string) *visitor {
+	v := p.connect()
+	v.Admit(name)
+	return v
+}
+
+func (v *visitor) send(bytes int) *visitor {
+	_, _ = v.client.Write(make([]byte, bytes))
+	synctest.Wait()
+	return v
+}
+
+func (v *visitor) gone() bool {
+	synctest.Wait()
+	return v.cutOff.Load()
+}
+
+func TestASilentFloodCostsOnlyItsOwnOldestConnections(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		member, handshaking, oldest := p.member("ehr"), p.connect().send(100), p.connect()
+		var newest *visitor
+		for range 100 {
+			newest = p.connect()
+		}
+		if !oldest.gone() || newest.gone() || member.gone() || handshaking.gone() {
+			t.Errorf("gone: oldest %t, newest %t, member %t, handshaking %t", oldest.gone(), newest.gone(), member.gone(), handshaking.gone())
+		}
+	})
+}
+
+func TestNewcomersWaitRatherThanPushOutAStrangerWithinItsGrace(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		honest := p.connect()
+		time.AfterFunc(limits.Grace*9/10, func() { honest.Admit("ehr") })
+		for range 100 {
+			p.connect()
+		}
+		if honest.gone() {
+			t.Error("it was evicted before it could authenticate")
+		}
+	})
+}
+
+func TestAStrangerIsCutOffWhenPatienceEndsAndAMemberIsNot(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		stranger, member := p.connect(), p.member("ehr")
+		ctx := gate.WithConn(context.Background(), stranger.Conn)
+		time.Sleep(2 * limits.Patience)
+		if !stranger.gone() || ctx.Err() == nil || member.gone() {
+			t.Errorf("stranger gone: %t, its work ended: %v, member gone: %t", stranger.gone(), ctx.Err(), member.gone())
+		}
+	})
+}
+
+func TestStrangersWhoSendMuchAreEvictedBeforeOneWhoSendsLittle(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		light := p.connect().send(3 << 10)
+		heavy := []*visitor{p.connect(), p.connect(), p.connect()}
+		for _, v := range heavy {
+			time.Sleep(time.Second)
+			v.send(30 << 10)
+		}
+		if time.Sleep(time.Second); light.gone() || !heavy[0].gone() || heavy[2].gone() {
+			t.Errorf("gone: light %t, first heavy %t, last heavy %t", light.gone(), heavy[0].gone(), heavy[2].gone())
+		}
+	})
+}
+
+func TestOneTokensConnectionsCannotPushOutAnothers(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		quiet, idle, busy := p.member("quiet"), p.member("loud"), p.member("loud")
+		for range 1000 {
+			p.member("loud")
+			busy.Hold(100)
+			busy.Release(100)
+		}
+		if quiet.Hold(mib / 2); quiet.gone() || quiet.Crowded() || busy.gone() || !idle.gone() {
+			t.Errorf("quiet: gone %t, crowded %t; loud's gone: busy %t, idle %t", quiet.gone(), quiet.Crowded(), busy.gone(), idle.gone())
+		}
+	})
+}
+
+func TestATokenIsRefusedMoreAtHalfOfThePortAndEvictedAtAllOfIt(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		quiet, loud := p.member("quiet"), p.member("loud")
+		if loud.Hold(7 * mib); loud.Crowded() {
+			t.Error("it is crowded below half")
+		}
+		if loud.Hold(2 * mib); !loud.Crowded() || loud.gone() || quiet.Crowded() {
+			t.Errorf("above half: crowded %t, gone %t, the other crowded %t", loud.Crowded(), loud.gone(), quiet.Crowded())
+		}
+		if loud.Hold(8 * mib); !loud.gone() || quiet.gone() {
+			t.Errorf("above all: gone %t, the other gone %t", loud.gone(), quiet.gone())
+		}
+		loud.Release(17 * mib) // Its handlers end only now, and must not be credited twice.
+		if quiet.Hold(9 * mib); !quiet.Crowded() {
+			t.Error("the books are out")
+		}
+	})
+}
+
+func TestAFloodOfReadsOrMistakesSlowsNeitherOrdersNorAnotherToken(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		timeOf := func(v *visitor, requests int, method string, status int) time.Duration {
+			door := gate.Meter(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+			request, began := httptest.NewRequestWithContext(gate.WithConn(t.Context(), v.Conn), method, "/", nil), time.Now()
+			for range requests {
+				door.ServeHTTP(httptest.NewRecorder(), request)
+			}
+			return time.Since(began)
+		}
+		loud, quiet, stranger := p.member("loud"), p.member("quiet"), p.connect()
+		for name, took := range map[string]time.Duration{
+			"reads":                 timeOf(loud, 5000, http.MethodGet, http.StatusOK),
+			"mistakes":              timeOf(loud, 5000, http.MethodPut, http.StatusForbidden),
+			"a stranger's requests": timeOf(stranger, 5000, http.MethodGet, http.StatusOK),
+		} {
+			if took < time.Second {
+				t.Errorf("5,000 %s took only %v", name, took)
+			}
+		}
+		if took := timeOf(loud, 5000, http.MethodPut, http.StatusOK) + timeOf(quiet, 100, http.MethodGet, http.StatusOK); took != 0 {
+			t.Errorf("orders, and another token's reads, waited %v", took)
+		}
+	})
+}

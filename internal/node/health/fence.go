@@ -1,0 +1,35 @@
+package health
+
+import (
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Fence is the evidence that a cell has forgotten something.
+type Fence struct {
+	// Position is that of the newest order that the cell had when it was fenced.
+	Position  uint64    `json:"position"`
+	Witnesses []Witness `json:"witnesses"`
+}
+
+// Witness is the last that somebody saw of the history which the cell lacks.
+type Witness struct {
+	Name     string    `json:"name"`
+	Entry    uint64    `json:"entry"`
+	Position uint64    `json:"position"`
+	At       time.Time `json:"at"`
+}
+
+// DescribeFence returns nil for a cell that is not fenced.
+func DescribeFence(fence *wire.Fence) *Fence {
+	if fence == nil {
+		return nil
+	}
+	described := &Fence{Position: fence.Position}
+	for _, testimony := range fence.Testimonies {
+		point := testimony.Point
+		described.Witnesses = append(described.Witnesses, Witness{testimony.Witness, point.Index, point.Position, time.UnixMilli(point.AtMs).UTC()})
+	}
+	return described
+}

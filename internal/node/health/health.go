@@ -1,0 +1,118 @@
+// Package health reads how a replica is doing, for the metrics, the health checks
+// and the console. It reads only when asked, so it costs an order nothing, and it
+// holds no patient's data.
+package health
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// Silent is the role of a peer that the replica does not hear.
+const Silent = "silent"
+
+// Report is one replica's own view of its cell. Unless Serving, it may be stale.
+type Report struct {
+	Name    string `json:"name"`
+	Cell    string `json:"cell"`
+	Role    string `json:"role"`
+	Serving bool   `json:"serving"`
+	Trusted bool   `json:"trusted"`
+	Term    uint64 `json:"term"`
+	Applied uint64 `json:"applied"`
+	// Halt, unless empty, says why the whole cell serves nobody.
+	Halt string `json:"halt"`
+	// Fence is nil unless the cell is fenced.
+	Fence *Fence `json:"fence,omitempty"`
+	// DiskLoss, unless empty, says how it lost its disk. It has not caught up since.
+	DiskLoss string `json:"disk_loss"`
+	// Crawling says that it is not serving because its disk is far slower than its peers'.
+	Crawling bool `json:"crawling"`
+	// Total says that every order waits for all those before it.
+	Total bool `json:"total"`
+	// Position is that of the newest order, and so counts the cell's orders.
+	Position    uint64    `json:"position"`
+	InFlight    int       `json:"in_flight"`
+	MaxInFlight int       `json:"max_in_flight"`
+	InDoubt     int       `json:"in_doubt"`
+	Replicas    []Replica `json:"replicas"`
+	Systems     []System  `json:"systems"`
+	// Incidents counts the open ones.
+	Incidents int `json:"incidents"`
+	// RefusedReports counts those that shims had no right to make, since the replica started.
+	RefusedReports uint64 `json:"refused_reports"`
+	// Wait runs from admission to the last reply.
+	Wait Waits `json:"wait"`
+	// AtMS is when all this was read, in Unix milliseconds.
+	AtMS int64 `json:"at_ms"`
+}
+
+// Replica is a member of the cell.
+type Replica struct {
+	Name string `json:"name"`
+	Zone string `json:"zone"`
+	URL  string `json:"url"`
+	Role string `json:"role"`
+	// ClockOffsetMS is how far its wall clock is ahead of the cell's time, as last heard.
+	ClockOffsetMS int64 `json:"clock_offset_ms"`
+	ClockWrong    bool  `json:"clock_wrong"`
+}
+
+// System is an outside system, with its latest epoch and its unfinished calls.
+type System struct {
+	Name  string `json:"name"`
+	Epoch uint64 `json:"epoch"`
+	Open  bool   `json:"open"`
+	// Probation says that it was found to be away, and that a probe is waiting for its reply.
+	Probation bool   `json:"probation"`
+	Settle    bool   `json:"settle"`
+	Shims     []Shim `json:"shims"`
+	Unsent    int    `json:"unsent"`
+	Awaited   int    `json:"awaited"`
+	InDoubt   int    `json:"in_doubt"`
+	// Wait runs from a call's entry in the log to its reply's.
+	Wait Waits `json:"wait"`
+}
+
+// Shim is one of a system's shims.
+type Shim struct {
+	Name  string `json:"name"`
+	Heard bool   `json:"heard"`
+	// Holds says that the open epoch is this shim's.
+	Holds bool `json:"holds"`
+}
+
+func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Report {
+	status, contacts, engine := core.Status(), core.Contacts(), core.Engine()
+	v := &Report{
+		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
+		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status.Fence), Crawling: status.Crawling,
+		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
+		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
+		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(),
+		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),
+	}
+	contacts.Peers[core.ID] = status.Role
+	for i, member := range cell.Replicas {
+		role := contacts.Peers[i+1]
+		if role == "" {
+			role = Silent
+		}
+		offsetMS, wrong := engine.ClockOffset(uint64(i + 1))
+		v.Replicas = append(v.Replicas, Replica{member.Name, member.Zone, member.URL(), role, offsetMS, wrong})
+	}
+	for _, s := range systems {
+		epoch, calls := engine.Epoch(s.Name), engine.CallCounts(s.Name)
+		system := System{
+			Name: s.Name, Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && engine.Probing(s.Name), Settle: s.Settle,
+			Unsent: calls.Unsent, Awaited: calls.Awaited, InDoubt: calls.InDoubt,
+		}
+		for _, shim := range s.Shims {
+			system.Shims = append(system.Shims, Shim{shim.Name, slices.Contains(contacts.Shims, shim.Name), epoch.Open && epoch.Shim == shim.Name})
+		}
+		v.Systems = append(v.Systems, system)
+	}
+	return v
+}

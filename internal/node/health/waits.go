@@ -1,0 +1,57 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/pharmacy"
+)
+
+const (
+	// Waits come from the cell's latest records, whichever replicas took the orders.
+	sampledRecords = 200
+	// sampledAge keeps a cell that has stalled from showing the waits of better times.
+	sampledAge = time.Minute
+)
+
+// Waits describes a sample. With no Count, the rest means nothing.
+type Waits struct {
+	Count int   `json:"count"`
+	P50US int64 `json:"p50_us"`
+	P99US int64 `json:"p99_us"`
+}
+
+func summarize(waitsUS []int64) Waits {
+	n := len(waitsUS)
+	if n == 0 {
+		return Waits{}
+	}
+	slices.Sort(waitsUS)
+	return Waits{n, waitsUS[n/2], waitsUS[n*99/100]}
+}
+
+func (v *Report) measure(records [][]byte, now time.Time) {
+	var orders []int64
+	calls := map[string][]int64{}
+	for _, record := range records {
+		timeline, err := pharmacy.DecodeTimeline(record)
+		if err != nil || len(timeline.Steps) == 0 {
+			continue
+		}
+		var lastUS int64
+		for _, step := range timeline.Steps {
+			lastUS = max(lastUS, step.AnsweredAfterUS)
+		}
+		if now.Sub(timeline.AdmittedAt) > sampledAge+time.Duration(lastUS)*time.Microsecond {
+			continue
+		}
+		orders = append(orders, lastUS)
+		for _, step := range timeline.Steps {
+			calls[step.System] = append(calls[step.System], step.AnsweredAfterUS-step.SentAfterUS)
+		}
+	}
+	v.Wait = summarize(orders)
+	for i := range v.Systems {
+		v.Systems[i].Wait = summarize(calls[v.Systems[i].Name])
+	}
+}

@@ -1,0 +1,92 @@
+package metrics
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// The outcomes of an attempt to place an order, beside the results of a record.
+const (
+	unfinished  = "unfinished"
+	overloaded  = "overloaded"
+	unavailable = "unavailable"
+	refused     = "refused"
+)
+
+// Answers counts what a replica answers to orders, at whichever front door. It is
+// the only metric that an order pays for, and it allocates nothing.
+type Answers struct {
+	counts    *prometheus.CounterVec
+	byOutcome map[string]prometheus.Counter
+	waits     prometheus.Histogram
+}
+
+// NewAnswers starts every count at zero, so that the first of a kind shows as a rise.
+func NewAnswers() *Answers {
+	a := &Answers{
+		counts: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "unidose_order_answers_total", Help: "This replica's answers to well-formed orders, resends included.",
+		}, []string{"outcome"}),
+		byOutcome: map[string]prometheus.Counter{},
+		waits: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "unidose_order_wait_seconds", Help: "How long this replica's clients waited for an order's record.",
+			Buckets: []float64{.01, .05, .1, .2, .3, .4, .5, .6, .7, .85, 1, 1.5, 2.5, 5, 10, 30},
+		}),
+	}
+	for _, outcome := range []string{"dispensed", "rejected", engine.Failed, unfinished, overloaded, unavailable, refused} {
+		a.byOutcome[outcome] = a.counts.WithLabelValues(outcome)
+	}
+	return a
+}
+
+// Count takes the answer to an admission. It is safe for concurrent use.
+func (a *Answers) Count(answer replica.Answer, waited time.Duration) {
+	switch {
+	case answer.Unavailable:
+		a.byOutcome[unavailable].Inc()
+	case answer.Refusal == engine.Overloaded:
+		a.byOutcome[overloaded].Inc()
+	case answer.Record == nil:
+		a.byOutcome[refused].Inc()
+	default:
+		counter, ended := a.byOutcome[string(result(answer.Record))]
+		if !ended {
+			counter = a.byOutcome[unfinished]
+		}
+		counter.Inc()
+		a.waits.Observe(waited.Seconds())
+	}
+}
+
+var (
+	taskFields  = new(wire.Task).ProtoReflect().Descriptor().Fields()
+	endedField  = taskFields.ByName("ended_ms").Number()
+	resultField = taskFields.ByName("result").Number()
+)
+
+// result picks one field out of an encoded wire.Task, which spares each order a
+// second decoding. It returns nil unless the task has ended.
+func result(record []byte) (value []byte) {
+	ended := false
+	for len(record) > 0 {
+		number, _, length := protowire.ConsumeField(record)
+		if length < 0 {
+			return nil
+		}
+		ended = ended || number == endedField
+		if number == resultField {
+			value, _ = protowire.ConsumeBytes(record[protowire.SizeTag(number):])
+		}
+		record = record[length:]
+	}
+	if !ended {
+		return nil
+	}
+	return value
+}

@@ -1,0 +1,84 @@
+package replicad
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/store"
+)
+
+const (
+	// lockPatience outlasts a `vouch` that has found this replica not yet listening,
+	// and so has opened its disk.
+	lockPatience = 10 * time.Second
+	lockRetryGap = 20 * time.Millisecond
+)
+
+// openStore returns even if the disk fails meanwhile, though store.Open may not.
+func (n *Node) openStore() (replica.Saved, error) {
+	var saved replica.Saved
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		for began := time.Now(); ; time.Sleep(lockRetryGap) {
+			n.store, saved, err = store.Open(StoreOptions(n.deployment, n.member(n.id), n.stop))
+			if !errors.Is(err, syscall.EWOULDBLOCK) || time.Since(began) > lockPatience {
+				break
+			}
+		}
+		opened <- err
+	}()
+	for failed := n.ctx.Done(); ; failed = nil {
+		select {
+		case err := <-opened:
+			return saved, err
+		case <-failed:
+			// Open sets damage aside by itself, and must be let to finish that.
+			if why := context.Cause(n.ctx); !errors.Is(why, replica.ErrDamaged) {
+				return replica.Saved{}, why
+			}
+		}
+	}
+}
+
+type checkpointWrite struct {
+	generation uint64
+	replica.CheckpointWrite
+}
+
+func (n *Node) writeLog() {
+	for {
+		select {
+		case write := <-n.logWrites:
+			if err := n.store.WriteLog(write); err != nil {
+				n.stop(err)
+				return
+			}
+			n.loop.Do(n.core.LogWritten)
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) writeCheckpoints() {
+	for {
+		select {
+		case write := <-n.checkpointWrites:
+			if err := n.store.WriteCheckpoint(write.generation, write.CheckpointWrite); err != nil {
+				n.stop(err)
+				return
+			}
+			n.loop.Post(func() {
+				if write.generation == n.store.Generation() {
+					n.core.CheckpointWritten()
+				}
+			})
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}

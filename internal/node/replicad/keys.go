@@ -1,0 +1,51 @@
+package replicad
+
+import (
+	"log/slog"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/keys"
+)
+
+// readRevocations puts into force those that the cell has recorded since the last call,
+// whether they came in an entry, in a snapshot or from this replica's own disk.
+func (n *Node) readRevocations() {
+	engine := n.core.Engine()
+	count := engine.ActCount()
+	if count <= n.actsRead {
+		return
+	}
+	// The newest come first, so that those which they supersede need not be verified.
+	for _, encoded := range slices.Backward(engine.Acts(count - n.actsRead)) {
+		act := &wire.Act{}
+		err := act.UnmarshalVT(encoded)
+		if err == nil {
+			err = n.identity.Learn(act.GetRevokeKeys().GetList())
+		}
+		if err != nil {
+			slog.Error("an act in the log has no effect on any key", "by", act.By, "error", err)
+		}
+	}
+	n.actsRead = count
+}
+
+// Identity returns the replica's own keys.
+func (n *Node) Identity() *keys.Identity { return n.identity }
+
+// Holdings returns the key that this replica holds, and those that its shims say they do.
+func (n *Node) Holdings() *wire.Holdings {
+	holdings := &wire.Holdings{List: []*wire.Holding{n.identity.View().Holding()}}
+	n.loop.Call(func() {
+		holdings.List[0].Recovering = n.core.Status().Role == replica.Recovering
+		for _, system := range n.deployment.Systems {
+			for _, shim := range system.Shims {
+				if holding := n.links.Holding(shim.Name); holding != nil {
+					holdings.List = append(holdings.List, holding)
+				}
+			}
+		}
+	})
+	return holdings
+}

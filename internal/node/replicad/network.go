@@ -1,0 +1,48 @@
+package replicad
+
+import (
+	"log/slog"
+	"net"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/transport"
+)
+
+// connect dials the peers with higher ids. The others, and the shims, dial us.
+func (n *Node) connect(listener net.Listener) {
+	go transport.Serve(n.ctx, listener, n.identity, n.attend)
+	for _, peer := range n.cell.Replicas[n.id:] {
+		go transport.Keep(n.ctx, n.identity, peer.Name, peer.Peer, n.attend)
+	}
+}
+
+// attend takes a connection for what the name in its certificate is, and for
+// nothing that it says of itself.
+func (n *Node) attend(conn *transport.Conn) {
+	cell, id, err := n.deployment.Replica(conn.Name)
+	isPeer := err == nil && cell.Name == n.cell.Name && id != n.id
+	system, _, err := n.deployment.Shim(conn.Name)
+	isShim := err == nil && system.Serves(n.cell.Name)
+
+	switch {
+	case isPeer && conn.Protocol == transport.Snapshot:
+		var briefed bool
+		if n.loop.Call(func() { briefed = n.briefing.Done() }) && briefed {
+			n.receiveSnapshot(id, conn)
+		}
+	case isPeer:
+		transport.Attend(n.loop, n.links, conn,
+			func(message *wire.PeerMessage) {
+				if n.briefing.Hear(conn) {
+					n.core.FromPeer(id, message)
+				}
+			},
+			func() { n.core.PeerLost(id) })
+	case isShim && conn.Protocol == transport.Messages:
+		transport.Attend(n.loop, n.links, conn,
+			func(message *wire.FromShim) { n.core.FromShim(conn.Name, system.Name, message) },
+			func() { n.core.ShimLost(conn.Name) })
+	default:
+		slog.Warn("refused a node that is neither a peer nor a shim", "name", conn.Name)
+	}
+}

@@ -1,0 +1,251 @@
+// Package replicad is the shell around package replica: it gives the core its
+// sockets, disk and clock, and decides nothing.
+package replicad
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/health"
+	"larchfield.example/unidose/internal/node/loop"
+	"larchfield.example/unidose/internal/node/store"
+	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// Node is a running replica.
+type Node struct {
+	deployment *config.Deployment
+	latest     atomic.Pointer[config.Deployment]
+	cell       *config.Cell
+	id         uint64
+	identity   *keys.Identity
+	store      *store.Store
+
+	// ctx ends, with the reason, when the node stops.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// workers are the goroutines that use the store.
+	workers sync.WaitGroup
+
+	logWrites        chan *replica.LogWrite
+	checkpointWrites chan checkpointWrite
+	// receiving is held for a snapshot, and offered is the newest one's connection.
+	receiving sync.Mutex
+	offered   atomic.Pointer[transport.Conn]
+
+	unseen      unseen
+	scans       *scanQueue
+	askedStatus atomic.Pointer[statusReading]
+	// These are the engine's, as of the last flush.
+	tokens atomic.Pointer[wire.Tokens]
+	nowMS  atomic.Int64
+
+	// The rest belongs to the loop.
+	loop     *loop.Loop
+	core     *replica.Replica
+	links    transport.Links
+	briefing transport.Briefing
+	// actsRead counts the acts that have been searched for revocations.
+	actsRead uint64
+	// logged is the last status that was written to the log.
+	logged          replica.Status
+	refusalLoggedAt time.Time
+}
+
+const (
+	maxHandOver = time.Second
+	maxStop     = 4 * time.Second
+)
+
+var errStopped = errors.New("the replica was stopped")
+
+// StoreOptions says where the named replica's disk is.
+func StoreOptions(deployment *config.Deployment, member config.Replica, fail func(error)) store.Options {
+	return store.Options{
+		Dir: member.Data, MarkerDir: deployment.MarkerDir, Deployment: deployment.ID, Name: member.Name,
+		KeepLogBytes: deployment.KeepLogBytes, Fail: fail,
+	}
+}
+
+// Start starts the named replica. It runs until Close, or until it fails.
+func Start(deployment *config.Deployment, name string, identity *keys.Identity) (*Node, error) {
+	cell, id, err := deployment.Replica(name)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		deployment: deployment, cell: cell, id: id, identity: identity,
+		logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
+		links: transport.Links{}, scans: newScanQueue(),
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	listener, err := net.Listen("tcp", config.ListenAddress(n.member(id).Peer))
+	if err != nil {
+		return nil, err
+	}
+	if err := n.openCore(); err != nil {
+		listener.Close()
+		return nil, err
+	}
+
+	n.readRevocations()
+	go identity.Watch(n.ctx)
+
+	n.publish(false)
+	stopwatch := startStopwatch()
+	n.loop = loop.New(func() { n.core.Advance(stopwatch.read()) }, n.flush)
+	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx)) })
+	n.workers.Go(n.writeLog)
+	n.workers.Go(n.writeCheckpoints)
+	n.latest.Store(deployment)
+	go deployment.Watch(n.ctx, n.latest.Store)
+	n.connect(listener)
+	return n, nil
+}
+
+// Deployment returns the configuration as its file now has it. The node itself
+// goes by the one that it started with.
+func (n *Node) Deployment() *config.Deployment { return n.latest.Load() }
+
+func (n *Node) member(id uint64) config.Replica { return n.cell.Replicas[id-1] }
+
+func (n *Node) openCore() error {
+	founding, err := layout.ReadPlacement(n.deployment)
+	if err != nil {
+		return err
+	}
+	build, err := thisBuild()
+	if err != nil {
+		return err
+	}
+	slog.Info("starting", "build", buildName(build))
+	saved, err := n.openStore()
+	if err != nil {
+		return err
+	}
+	d := n.deployment
+	n.core, err = replica.New(replica.Config{
+		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
+		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
+		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
+	}, saved)
+	if err != nil {
+		return errors.Join(advise(err), n.store.Condemn(err), n.store.Close())
+	}
+	return nil
+}
+
+// witnesses names the shims of the cell, its standbys too.
+func (n *Node) witnesses() (names []string) {
+	for _, system := range n.deployment.Systems {
+		for _, shim := range system.Shims {
+			if system.Serves(n.cell.Name) {
+				names = append(names, shim.Name)
+			}
+		}
+	}
+	return names
+}
+
+// flush carries out the core's effects, and waits for none of them.
+func (n *Node) flush() (more bool, err error) {
+	effects := n.core.Flush()
+	n.readRevocations()
+	if effects.Log != nil {
+		n.logWrites <- effects.Log
+	}
+	for _, out := range effects.Peers {
+		n.links.Send(n.member(out.To).Name, out.Message)
+	}
+	for _, out := range effects.Shims {
+		n.links.Send(out.To, out.Message)
+	}
+	status := n.core.Status()
+	n.publish(status.Serving) // Whoever gets an answer may look.
+	for _, answer := range effects.Answers {
+		answer.Request.Owner.(chan replica.Answer) <- answer
+	}
+	for _, write := range effects.Checkpoints {
+		select {
+		case n.checkpointWrites <- checkpointWrite{n.store.Generation(), write}:
+		case <-n.ctx.Done():
+		}
+	}
+	for _, send := range effects.Snapshots {
+		go n.sendSnapshot(send)
+	}
+	n.logChanges(status)
+	n.logRefusals(effects.Refused)
+	return effects.More, effects.Stop
+}
+
+func (n *Node) logChanges(status replica.Status) {
+	status.Applied = n.logged.Applied
+	if fence := status.Fence; fence != nil && fence != n.logged.Fence {
+		slog.Error("the cell has forgotten something that a witness saw, and is fenced",
+			"position", fence.Position, "witnesses", health.DescribeFence(fence).Witnesses)
+	}
+	if status != n.logged {
+		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "disk_loss", status.DiskLoss, "serving", status.Serving, "halt", status.Halt)
+		if status.Halt == replica.HaltBuild && n.logged.Halt != status.Halt {
+			slog.Error("the log ends in entries that only another build may decide. "+changeOfBuild, "needs_build", buildName(status.AwaitedBuild))
+		}
+		if status.Serving && !n.logged.Serving && !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
+			slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
+		}
+		n.logClocks(n.logged.WrongClocks, status.WrongClocks)
+		n.logged = status
+	}
+}
+
+// Failed is closed if the node stops by itself. Close then says why.
+func (n *Node) Failed() <-chan struct{} { return n.ctx.Done() }
+
+// Leave hands over the lead if the node has it, and waits a moment for that.
+func (n *Node) Leave() {
+	n.loop.Post(n.core.Leave)
+	n.await(maxHandOver, func() bool { return n.core.Status().Role != replica.Leader })
+}
+
+// Stop follows Leave. If the whole cell is stopping, it waits for the last checkpoint.
+func (n *Node) Stop() {
+	n.loop.Post(n.core.Stop)
+	if !n.await(maxStop, n.core.Stopped) {
+		slog.Warn("stopping without the cell's last checkpoint, so the cell must start again on this build")
+	}
+}
+
+// await reports whether a condition, which is tested on the loop, came true in time.
+func (n *Node) await(limit time.Duration, condition func() bool) (met bool) {
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(5 * time.Millisecond) {
+		if !n.loop.Call(func() { met = condition() }) || met {
+			break
+		}
+	}
+	return met
+}
+
+// Close stops the node. If it returns an error, the process must end.
+func (n *Node) Close() error {
+	n.stop(errStopped)
+	if why := context.Cause(n.ctx); why != errStopped {
+		// A worker may be stuck in the disk that failed.
+		return errors.Join(fmt.Errorf("replica %s stopped: %w", n.member(n.id).Name, advise(why)), n.store.Condemn(why))
+	}
+	n.workers.Wait()
+	n.receiving.Lock()
+	return n.store.Close()
+}

@@ -1,0 +1,130 @@
+package replicad
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/fair"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/store"
+)
+
+const (
+	// A scan runs in one of scanTurns, which then rests restFactor times as long as
+	// the scan took. However many are asked for, they get half a core between them.
+	scanTurns  = 2
+	restFactor = 3
+	// A scan that seems to have taken much longer was waiting for a processor.
+	maxRest = 50 * time.Millisecond
+	// maxScans bounds those that run or wait. One reader gets half of it.
+	maxScans = 256
+)
+
+// scan answers a request that has a Scan. It first passes through the log like any
+// read, so whatever it sees afterwards respects real time. Only then does it wait for
+// a turn, so that no turn is spent waiting for other replicas.
+func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
+	answer := replica.Answer{Request: request}
+	line := n.scans.join(request.Reader)
+	if line == nil {
+		answer.Refusal = engine.Overloaded
+		return answer
+	}
+	defer n.scans.leave(request.Reader)
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+
+	barrier := &replica.Request{Reader: request.Reader, EvenHalted: request.EvenHalted, Read: func(*engine.Engine, uint64) bool { return true }}
+	if passed := n.Do(ctx, barrier, wait); passed.Unavailable || passed.Refusal != engine.Accepted {
+		passed.Request = request
+		return passed
+	}
+	look := func(core *replica.Replica) { answer = core.ReadNow(request) }
+	scan := func(view *engine.View) {
+		if !answer.Unavailable && answer.Refusal == engine.Accepted {
+			request.Scan(view)
+		}
+	}
+	var seen bool
+	if n.scans.inTurn(ctx, line, func() { seen = n.View(look, scan) }); !seen {
+		return replica.Answer{Request: request, Unavailable: true}
+	}
+	return answer
+}
+
+// View runs look on the loop, where every order waits for it, so it must be brief and
+// change nothing. It then runs scan on the caller's goroutine, over the stored state
+// of that same moment. If View reports false, nothing that they saw may be used.
+func (n *Node) View(look func(*replica.Replica), scan func(*engine.View)) bool {
+	var disk *store.Frozen
+	var view *engine.View
+	if !n.loop.Call(func() {
+		look(n.core)
+		disk = n.store.Freeze()
+		view = n.core.Engine().View(disk)
+	}) {
+		return false
+	}
+	defer disk.Close()
+	scan(view)
+	if err := view.Err(); err != nil && !errors.Is(err, store.ErrReplaced) {
+		n.stop(err)
+	}
+	return view.Err() == nil
+}
+
+// scanQueue gives readers turns in rotation. Each reader's scans wait in a line of
+// their own, and only the first of each line waits for a turn.
+type scanQueue struct {
+	turns chan struct{}
+
+	mu    sync.Mutex
+	share fair.Share
+	lines map[string]chan struct{}
+}
+
+func newScanQueue() *scanQueue {
+	return &scanQueue{turns: make(chan struct{}, scanTurns), lines: map[string]chan struct{}{}}
+}
+
+// join returns the reader's line, or nil if the reader has used up its share.
+func (q *scanQueue) join(reader string) chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.share.Room(reader, maxScans) {
+		return nil
+	}
+	if q.share.Take(reader); q.lines[reader] == nil {
+		q.lines[reader] = make(chan struct{}, 1)
+	}
+	return q.lines[reader]
+}
+
+func (q *scanQueue) leave(reader string) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.share.Release(reader); q.share.Held(reader) == 0 {
+		delete(q.lines, reader)
+	}
+}
+
+// inTurn runs scan, unless ctx ends first.
+func (q *scanQueue) inTurn(ctx context.Context, line chan struct{}, scan func()) {
+	select {
+	case line <- struct{}{}:
+		defer func() { <-line }()
+	case <-ctx.Done():
+		return
+	}
+	select {
+	case q.turns <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	began := time.Now()
+	scan()
+	time.AfterFunc(min(restFactor*time.Since(began), maxRest), func() { <-q.turns })
+}

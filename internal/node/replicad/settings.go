@@ -1,0 +1,18 @@
+package replicad
+
+import (
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// Settings returns the part of a configuration that changes results, in the form in
+// which a cell keeps it in its log.
+func Settings(d *config.Deployment) *wire.Settings {
+	return replica.AllowingForLag(&wire.Settings{
+		Total:    d.Ordering == config.OrderingTotal,
+		WindowMs: d.Orders.Window.Milliseconds(), AheadMs: d.Orders.Ahead.Milliseconds(),
+		DeadlineMs: d.Orders.Deadline.Milliseconds(), RetentionMs: d.Orders.Retention.Milliseconds(),
+		MaxInFlight: uint32(d.Orders.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
+	})
+}

@@ -1,0 +1,86 @@
+package replicad
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/transport"
+)
+
+const (
+	// snapshotBytesPerSecond leaves the leader's disk and network to the orders.
+	snapshotBytesPerSecond = 64 << 20
+	snapshotBurstBytes     = 256 << 10
+	// snapshotRetryGap keeps a peer that can't take one from being sent them back to back.
+	snapshotRetryGap = 500 * time.Millisecond
+)
+
+func (n *Node) sendSnapshot(send replica.SnapshotSend) {
+	peer, started := n.member(send.To), time.Now()
+	conn, err := transport.Dial(n.ctx, n.identity, peer.Name, peer.Peer, transport.Snapshot)
+	if err == nil {
+		err = n.streamSnapshot(conn, send.Offer)
+		conn.Close()
+	}
+	if err != nil {
+		slog.Warn("could not send a snapshot", "to", peer.Name, "error", err)
+		time.Sleep(snapshotRetryGap)
+	} else {
+		slog.Info("sent a snapshot", "to", peer.Name, "took", time.Since(started))
+	}
+	n.loop.Post(func() { n.core.SnapshotSent(send.To, err == nil) })
+}
+
+func (n *Node) streamSnapshot(conn *transport.Conn, offer *wire.SnapshotOffer) error {
+	conn.Send(offer)
+	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)}); err != nil {
+		return err
+	}
+	// The peer returns the offer once it has dealt with the snapshot.
+	return conn.Receive(&wire.SnapshotOffer{})
+}
+
+type pacedWriter struct {
+	ctx     context.Context
+	to      io.Writer
+	limiter *rate.Limiter
+}
+
+func (w pacedWriter) Write(p []byte) (int, error) {
+	if err := w.limiter.WaitN(w.ctx, min(len(p), snapshotBurstBytes)); err != nil {
+		return 0, err
+	}
+	return w.to.Write(p)
+}
+
+func (n *Node) receiveSnapshot(from uint64, conn *transport.Conn) {
+	// The last sender may be a leader that froze half way, and has been replaced.
+	if last := n.offered.Swap(conn); last != nil {
+		last.Close()
+	}
+	n.receiving.Lock()
+	defer n.receiving.Unlock()
+	offer := &wire.SnapshotOffer{}
+	if conn.Receive(offer) != nil {
+		return
+	}
+	snapshot, err := n.store.ReceiveSnapshot(conn)
+	if err != nil {
+		slog.Warn("could not receive a snapshot", "from", conn.Name, "error", err)
+		return
+	}
+	defer snapshot.Discard()
+	install := func() error {
+		slog.Info("installing a snapshot", "from", conn.Name, "entry", snapshot.Checkpoint.Index)
+		return n.store.Install(snapshot)
+	}
+	if n.loop.Call(func() { n.core.SnapshotReceived(from, offer, snapshot.Checkpoint, install) }) {
+		conn.Send(offer) // If this is lost, the leader finds out by asking.
+	}
+}

@@ -1,0 +1,76 @@
+package shimd
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/cluster/clustertest"
+	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+)
+
+func TestAnOutvotedReplicaShowsInTheMetrics(t *testing.T) {
+	d := clustertest.Deploy(t)
+	system, member, _ := d.Shim("shim-cabinet")
+	listenAt(t, system.Address) // It takes calls, and answers none.
+	for _, replica := range d.Cells[0].Replicas {
+		request := `{"quantity":1}`
+		if replica.Name == "a4" {
+			request = `{"quantity":100}`
+		}
+		keepVoting(t, d, replica, request)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	stopped := make(chan error)
+	go func() { stopped <- Run(ctx, d, member.Name) }()
+	defer func() { stop(); <-stopped }()
+
+	const series = `unidose_shim_dissents_total{node="shim-cabinet",replica=`
+	var text []byte
+	for !strings.Contains(string(text), series+`"a4",system="cabinet"} 1`) {
+		if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
+			t.Fatalf("a4's dissent was never counted:\n%s", text)
+		}
+		if response, err := http.Get("http://" + member.Monitor + "/metrics"); err == nil {
+			text, _ = io.ReadAll(response.Body)
+			response.Body.Close()
+		}
+	}
+	if !strings.Contains(string(text), series+`"a1",system="cabinet"} 0`) {
+		t.Errorf("a1 voted with the rest, and yet:\n%s", text)
+	}
+}
+
+// keepVoting plays a replica that grants the first epoch, and binds one call to it.
+func keepVoting(t *testing.T, d *config.Deployment, replica config.Replica, request string) {
+	identity, err := keys.Load(d.Dir, replica.Name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go transport.Serve(t.Context(), listenAt(t, replica.Peer), identity, func(conn *transport.Conn) {
+		for heard := new(wire.FromShim); conn.Receive(heard) == nil; heard = new(wire.FromShim) {
+			news := &wire.ToShim{}
+			if heard.Owner != 0 {
+				vote := &wire.Vote{Call: "a:1:h:o:cabinet:1", Request: []byte(request)}
+				news = &wire.ToShim{Epoch: 1, Owner: heard.Owner, Shim: conn.Name, Open: true, First: 1, Votes: []*wire.Vote{vote}}
+			}
+			conn.Send(news)
+		}
+	})
+}
+
+func listenAt(t *testing.T, address string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}

@@ -1,0 +1,88 @@
+package shimd
+
+import (
+	"errors"
+	"log/slog"
+	"regexp"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/connector"
+	"larchfield.example/unidose/pharmacy"
+)
+
+var errUnasked = errors.New("it answers nothing that was asked, or was asked and answered already")
+
+// receive gives the core all that comes on a connection, and returns what ended it.
+func (n *node) receive(number uint64, connection connector.Connection) error {
+	for {
+		reply, err := connection.Receive()
+		if err == nil {
+			n.takeReply(number, reply)
+		} else if bad, isBad := errors.AsType[*connector.BadReply](err); isBad {
+			n.takeBadReply(number, bad)
+		} else if errors.Is(err, connector.ErrWorn) {
+			n.loop.Post(func() { n.core.Worn(number) })
+		} else {
+			return err
+		}
+	}
+}
+
+func (n *node) takeReply(number uint64, reply *wire.Reply) {
+	n.loop.Do(func() {
+		if !n.core.FromOutside(number, reply) {
+			n.complaints.add(errUnasked, reply.Call)
+		}
+	})
+	// The cell judges a reply's fields, but its engine has no log. So they are judged
+	// here too, once the reply is on its way.
+	if len(reply.Body) > 0 {
+		if err := pharmacy.CheckReply(n.system.Name, reply.Body); err != nil {
+			n.complaints.add(err, reply.Call)
+		}
+	}
+}
+
+func (n *node) takeBadReply(number uint64, bad *connector.BadReply) {
+	n.complaints.add(bad.Why, bad.Calls...)
+	// To wait for the loop keeps a stream of garbage from filling its queue.
+	n.loop.Call(func() {
+		for _, report := range bad.Reports() {
+			n.core.BadReply(number, report)
+		}
+	})
+}
+
+// complaints counts and logs bad replies. It is safe for concurrent use.
+type complaints struct {
+	count atomic.Uint64
+	// Garbage that names no call has its own limit, so that it can't crowd out what does.
+	named, unnamed *rate.Limiter
+}
+
+func newComplaints() *complaints {
+	return &complaints{named: rate.NewLimiter(10, 1000), unnamed: rate.NewLimiter(1, 10)}
+}
+
+func (c *complaints) add(why error, calls ...string) {
+	c.count.Add(1)
+	var names []string
+	for _, call := range calls {
+		if parts := callID.FindStringSubmatch(call); parts != nil {
+			names = append(names, parts[1]+":*:*:"+parts[2])
+		}
+	}
+	if len(names) > 0 && c.named.Allow() {
+		slog.Warn("ignored a bad reply", "call", strings.Join(names, " "), "because", why)
+	} else if len(names) == 0 && c.unnamed.Allow() {
+		slog.Warn("ignored a bad reply that names no call", "because", why)
+	}
+}
+
+// callID matches CELL:POSITION:HOSPITAL:ORDER:SYSTEM:ATTEMPT. The log must name no
+// order, and has no need to: the other parts are enough to find the call among the doubts.
+var callID = regexp.MustCompile(`^([a-z0-9-]{1,63}:\d{1,20}):[^:]+:[^:]+:([a-z]{1,20}:\d{1,10})$`)

@@ -1,0 +1,173 @@
+// Package shimd is the shell around package shim: it gives the core its sockets,
+// journal and clock, and decides nothing.
+package shimd
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/node/connector"
+	"larchfield.example/unidose/internal/node/loop"
+	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+// maxDrain is how long a shim that is told to stop waits for its last replies.
+const maxDrain = 5 * time.Second
+
+var errDrained = errors.New("drained")
+
+type node struct {
+	ctx        context.Context
+	deployment *config.Deployment
+	system     *config.System
+	journal    *journal
+	memory     *memory
+
+	loop        *loop.Loop
+	core        *shim.Shim
+	cells       []config.Cell
+	links       transport.Links
+	briefing    transport.Briefing
+	connections map[uint64]connector.Connection
+	// unreachable keeps a system that is down from filling the log.
+	unreachable bool
+	// leaveBy is zero until the shim is told to stop.
+	leaveBy time.Time
+	// These are for the metrics. Dissents are counted by the replica's name.
+	forwarded uint64
+	dissents  map[string]uint64
+	// complaints is used outside the loop.
+	complaints *complaints
+}
+
+// Run runs the named shim until ctx ends, and then until its calls are answered.
+func Run(ctx context.Context, deployment *config.Deployment, name string) error {
+	system, member, err := deployment.Shim(name)
+	if err != nil {
+		return err
+	}
+	identity, err := keys.Load(deployment.Dir, name)
+	if err != nil {
+		return err
+	}
+	lock, err := durable.Lock(member.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	journal, saved, err := openJournal(member.Data, deployment.ID)
+	if err != nil {
+		return err
+	}
+	defer journal.close()
+	memory, remembered, err := openMemory(member.Data, deployment.ID)
+	if err != nil {
+		return err
+	}
+	defer memory.close()
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	n := &node{
+		ctx: running, deployment: deployment, system: system, journal: journal, memory: memory,
+		core:  shim.New(coreConfig(deployment, system, name), saved),
+		links: transport.Links{}, connections: map[uint64]connector.Connection{}, dissents: map[string]uint64{},
+		complaints: newComplaints(),
+	}
+	n.core.Remember(remembered)
+	started := time.Now()
+	n.loop = loop.New(func() { n.core.Advance(time.Since(started)) }, n.flush)
+	defer identity.Remember(filepath.Join(member.Data, "revoked.json"))()
+	go identity.Watch(running)
+	n.connect(identity, name)
+	n.serveMonitor(member, identity)
+	defer context.AfterFunc(ctx, func() { n.loop.Post(n.leave) })()
+
+	if err := n.loop.Run(running); err != errDrained {
+		return err
+	}
+	return nil
+}
+
+func coreConfig(deployment *config.Deployment, system *config.System, name string) shim.Config {
+	core := shim.Config{
+		Name: name, System: system.Name, Ordered: system.Ordered, Settle: system.Settle,
+		Incarnation: [2]uint64{rand.Uint64(), rand.Uint64()},
+		Silence:     deployment.Timing.Silence.Duration, Call: deployment.Timing.Call.Duration,
+	}
+	for _, cell := range deployment.CellsOf(system) {
+		core.Cells = append(core.Cells, cell.Name)
+	}
+	return core
+}
+
+func (n *node) leave() {
+	n.core.Leave()
+	n.leaveBy = time.Now().Add(maxDrain)
+}
+
+// flush carries out the core's effects, and waits for none of them.
+func (n *node) flush() (more bool, err error) {
+	effects := n.core.Flush()
+	if len(effects.Forward) > 0 {
+		n.connections[effects.On].Send(effects.Forward)
+		n.forwarded += uint64(len(effects.Forward))
+	}
+	for _, out := range effects.Replicas {
+		n.links.Send(n.replicaName(out.Cell, out.To), out.Message)
+	}
+	for _, number := range effects.HangUp {
+		if connection := n.connections[number]; connection != nil {
+			connection.Close()
+		}
+	}
+	if effects.Dial != 0 {
+		go n.attendOutside(effects.Dial)
+	}
+	if effects.Journal != nil {
+		n.journal.replace(effects.Journal)
+	}
+	if effects.Memory != nil {
+		n.memory.replace(effects.Memory)
+	}
+	for _, dissent := range effects.Dissent {
+		n.dissents[n.replicaName(dissent.Cell, dissent.Replica)]++
+		slog.Error("a replica voted for different bytes, and was outvoted",
+			"replica", n.replicaName(dissent.Cell, dissent.Replica), "epoch", dissent.Epoch, "number", dissent.Number)
+	}
+	if !n.leaveBy.IsZero() && (n.core.Drained() || time.Now().After(n.leaveBy)) {
+		return false, errDrained
+	}
+	return effects.More, nil
+}
+
+// attendOutside makes one connection to the outside system and reads it to its end.
+func (n *node) attendOutside(number uint64) {
+	connection, err := connector.Dial(n.ctx, n.system, n.deployment.Timing.Call.Duration)
+	if err == nil {
+		defer connection.Close()
+		defer context.AfterFunc(n.ctx, connection.Close)()
+		n.loop.Post(func() {
+			slog.Info("connected to the outside system", "address", n.system.Address)
+			n.connections[number], n.unreachable = connection, false
+			n.core.Connected(number)
+		})
+		err = n.receive(number, connection)
+	}
+	n.loop.Post(func() {
+		if !n.unreachable {
+			slog.Warn("lost a connection to the outside system", "address", n.system.Address, "error", err)
+		}
+		n.unreachable = true
+		delete(n.connections, number)
+		n.core.Disconnected(number)
+	})
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"larchfield.example/unidose/internal/core/engine"
+)
+
+// scanTime is how long the scan for a new filter goes on after each checkpoint.
+const scanTime = 25 * time.Millisecond
+
+// These are variables so that a test can outgrow a filter, and stop a scan half way.
+var (
+	spareKeys   = 1 << 20
+	maxScanKeys = 1 << 20
+)
+
+// absence knows, without reading the state, that a key is not in it. Nearly every
+// order looks up an id that is not there, and Pebble has to ask each of its levels.
+//
+// To call a key absent wrongly would release a dose twice. So a filter is used only
+// once a scan has given it every key that is older than it, every key that is
+// written meanwhile or later is added first, and a snapshot ends it.
+//
+// Only whoever writes checkpoints may use it, except for certain.
+type absence struct {
+	whole atomic.Pointer[filter]
+	// next will replace whole, which can neither grow nor forget. It has the keys
+	// before scanFrom.
+	next     *filter
+	scanFrom []byte
+}
+
+// Records are most of the state, and are looked up only when they are there.
+func filtered(key string) bool { return !strings.HasPrefix(key, string(engine.RecordPrefix)) }
+
+// certain reports whether the key is sure not to be in the state.
+func (a *absence) certain(key string) bool {
+	whole := a.whole.Load()
+	return whole != nil && filtered(key) && !whole.mayHave(key)
+}
+
+// adding must come before the key is written.
+func (a *absence) adding(key string) {
+	for _, filter := range [...]*filter{a.whole.Load(), a.next} {
+		if filter != nil && filtered(key) {
+			filter.add(key)
+		}
+	}
+}
+
+// forget is for a state that has been replaced.
+func (a *absence) forget() {
+	a.whole.Store(nil)
+	a.next = nil
+}
+
+// renew does a little toward a new filter, if one is needed.
+func (a *absence) renew(state *pebble.DB) error {
+	if whole := a.whole.Load(); whole != nil && !whole.full() {
+		return nil
+	}
+	if a.next == nil {
+		// The records among these leave the filter room to nearly double.
+		keys, err := countKeys(state)
+		if err != nil {
+			return err
+		}
+		a.next, a.scanFrom = newFilter(keys+spareKeys), nil
+	}
+	done, err := a.scan(state)
+	if done && err == nil {
+		a.whole.Store(a.next)
+		a.next = nil
+	}
+	return err
+}
+
+func (a *absence) scan(state *pebble.DB) (done bool, err error) {
+	iter, err := state.NewIter(&pebble.IterOptions{LowerBound: a.scanFrom})
+	if err != nil {
+		return false, err
+	}
+	began := time.Now()
+	iter.First()
+	for keys := 1; iter.Valid(); keys++ {
+		if keys > maxScanKeys || keys%256 == 0 && time.Since(began) > scanTime {
+			a.scanFrom = slices.Clone(iter.Key())
+			return false, iter.Close()
+		}
+		if key := string(iter.Key()); filtered(key) {
+			a.next.add(key)
+			iter.Next()
+		} else {
+			iter.SeekGE([]byte{engine.RecordPrefix + 1})
+		}
+	}
+	return true, iter.Close() // It has the error, if that is what ended the scan.
+}
+
+// countKeys leaves out those that Pebble still has in memory.
+func countKeys(state *pebble.DB) (keys int, err error) {
+	levels, err := state.SSTables(pebble.WithProperties())
+	for _, table := range slices.Concat(levels...) {
+		keys += int(table.Properties.NumEntries - table.Properties.NumDeletions)
+	}
+	return keys, err
+}

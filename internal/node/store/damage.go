@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+// blame takes an error for damage, unless it is the machine's or the build's. A full
+// disk, a wrong permission, or bytes that pass their checksum and that all five
+// replicas may hold, are no reason to throw data away.
+func blame(err error) error {
+	_, machines := errors.AsType[syscall.Errno](err)
+	if err == nil || machines && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, replica.ErrUndecodable) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", replica.ErrDamaged, err)
+}
+
+// setAside moves everything into one folder. The note of the damage goes last, so
+// after a crash half way the next start finds it and moves the rest.
+func (s *Store) setAside(why error) error {
+	if !s.exists(damagedFile) {
+		if err := s.Condemn(why); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(s.marker.write(nil), s.keepEarlierDamage(), os.MkdirAll(s.path(damagedFolder), 0o700)); err != nil {
+		return err
+	}
+	for _, name := range []string{logFolder, stateFolder, replacedFolder, labelFile, damagedFile} {
+		if err := os.Rename(s.path(name), s.path(damagedFolder, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return errors.Join(durable.SyncFolder(s.path(damagedFolder)), durable.SyncFolder(s.Dir))
+}
+
+// keepEarlierDamage renames a disk that was set aside before. If its replica never
+// caught up it may hold the last copy of an order, so only a person deletes it.
+func (s *Store) keepEarlierDamage() error {
+	if !s.exists(damagedFolder, damagedFile) {
+		return nil
+	}
+	for number := 1; ; number++ {
+		if name := fmt.Sprint(damagedFolder, ".", number); !s.exists(name) {
+			return durable.Rename(s.path(damagedFolder), s.path(name))
+		}
+	}
+}
+
+func (s *Store) exists(name ...string) bool {
+	_, err := os.Stat(s.path(name...))
+	return err == nil
+}
+
+// Condemn makes sure that a disk which proved damaged or diverged is not used
+// again. It does nothing for any other reason to stop.
+func (s *Store) Condemn(why error) error {
+	switch {
+	case errors.Is(why, replica.ErrDiverged):
+		return durable.Replace(s.path(divergedFile), strings.NewReader(why.Error()))
+	case errors.Is(why, replica.ErrDamaged):
+		return durable.Replace(s.path(damagedFile), strings.NewReader(why.Error()))
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+const (
+	// segmentBytes is where a segment ends, after the frame that passes it.
+	segmentBytes = 4 << 20
+	// spareSegments is how many may wait to be used again: a busy second's worth.
+	spareSegments = 8
+	// maxKeptFrameBytes is the largest buffer that is used again.
+	maxKeptFrameBytes = 1 << 20
+)
+
+// A log is the Raft log, as the writes that made it. Each write is one frame, and
+// costs one write and one sync on the caller's own thread. Old segments are written
+// over, because a sync of a file that has grown takes twice as long.
+type log struct {
+	dir string
+	// segments is oldest first. The last is open as file, and filled up to offset.
+	segments []segment
+	file     *os.File
+	offset   int64
+	// serial and baseIndex are those of the last write.
+	serial, baseIndex uint64
+	frame             []byte
+}
+
+// WriteLog syncs a write, and then puts its marker in place.
+func (s *Store) WriteLog(write *replica.LogWrite) error {
+	if err := s.log.write(write); err != nil {
+		return fmt.Errorf("the disk failed: %w", err)
+	}
+	return s.marker.write(write.Marker)
+}
+
+func (l *log) write(write *replica.LogWrite) error {
+	if l.file == nil || l.offset >= segmentBytes {
+		if err := l.startSegment(); err != nil {
+			return err
+		}
+	}
+	open := &l.segments[len(l.segments)-1]
+	body := &wire.LogFrame{Serial: l.serial + 1, Head: write.Head}
+	for _, entry := range write.Entries {
+		body.Entries = append(body.Entries, &wire.LogFrame_Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+	}
+	size := frameHeaderBytes + body.SizeVT()
+	frame := slices.Grow(l.frame[:0], size)[:size]
+	if size <= maxKeptFrameBytes {
+		l.frame = frame
+	}
+	if _, err := body.MarshalToSizedBufferVT(frame[frameHeaderBytes:]); err != nil {
+		return err
+	}
+	open.seal(frame)
+	if _, err := l.file.WriteAt(frame, l.offset); err != nil {
+		return err
+	}
+	l.offset += int64(size)
+	l.note(body)
+	return l.sync()
+}
+
+// note takes account of a frame in the last segment.
+func (l *log) note(frame *wire.LogFrame) {
+	l.serial, l.baseIndex = frame.Serial, frame.Head.GetBaseIndex()
+	if n := len(frame.Entries); n > 0 {
+		last := &l.segments[len(l.segments)-1]
+		last.lastIndex = max(last.lastIndex, frame.Entries[n-1].Index)
+	}
+}
+
+func (l *log) sync() error {
+	err := unix.Fdatasync(int(l.file.Fd()))
+	for err == unix.EINTR {
+		err = unix.Fdatasync(int(l.file.Fd()))
+	}
+	if err != nil {
+		return &os.PathError{Op: "sync", Path: l.file.Name(), Err: err}
+	}
+	return nil
+}
+
+// reserve gives a new log files to write over from its start, with room for what
+// is kept and half as much again.
+func (l *log) reserve(keepBytes int) error {
+	page := make([]byte, os.Getpagesize())
+	for range min(keepBytes*3/2/segmentBytes, 1+spareSegments) {
+		if err := l.addSegment(l.nextSegment()); err != nil {
+			return err
+		}
+		// By the page, or the kernel would cache it in larger pieces, which cost more to sync.
+		for range segmentBytes / len(page) {
+			if _, err := l.file.Write(page); err != nil {
+				return err
+			}
+		}
+		if err := l.sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startSegment uses the oldest file again, if the log has no need of it.
+func (l *log) startSegment() error {
+	next, spare := l.nextSegment(), l.spare()
+	// Deleting is slow, so any excess goes one file at a time.
+	if spare > spareSegments {
+		if err := os.Remove(l.takeOldest()); err != nil {
+			return err
+		}
+	}
+	if spare > 0 {
+		if err := os.Rename(l.takeOldest(), l.path(next)); err != nil {
+			return err
+		}
+	}
+	return l.addSegment(next)
+}
+
+func (l *log) nextSegment() segment {
+	next := segment{number: 1, stamp: rand.Uint64()}
+	if n := len(l.segments); n > 0 {
+		next.number = l.segments[n-1].number + 1
+	}
+	return next
+}
+
+func (l *log) addSegment(next segment) error {
+	if err := l.close(); err != nil {
+		return err
+	}
+	l.segments, l.offset = append(l.segments, next), 0
+	return l.openLast()
+}
+
+// spare counts the oldest segments whose entries are all behind the base. The last
+// never counts, since it has the head.
+func (l *log) spare() (count int) {
+	for count < len(l.segments)-1 && l.segments[count].lastIndex <= l.baseIndex {
+		count++
+	}
+	return count
+}
+
+func (l *log) takeOldest() (path string) {
+	path, l.segments = l.path(l.segments[0]), l.segments[1:]
+	return path
+}
+
+// openLast makes sure of the file's name before anything is written to it.
+func (l *log) openLast() (err error) {
+	if l.file, err = os.OpenFile(l.path(l.segments[len(l.segments)-1]), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	return durable.SyncFolder(l.dir)
+}
+
+func (l *log) path(s segment) string { return filepath.Join(l.dir, s.name()) }
+
+func (l *log) close() error {
+	if l.file == nil {
+		return nil
+	}
+	file := l.file
+	l.file = nil
+	return file.Close()
+}

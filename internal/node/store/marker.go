@@ -1,0 +1,96 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A marker is a file outside the data folder that counts a replica's syncs. A
+// disk that was emptied or swapped no longer matches it. It is never synced, so
+// it is believed only within the boot that wrote it.
+//
+// Where there is no way to keep one, the replica is simply suspect at every start.
+type marker struct {
+	path string
+	// boot is nil if no marker can be kept.
+	boot []byte
+	file *os.File
+}
+
+func newMarker(dir, name string) *marker {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err == nil {
+		err = os.MkdirAll(dir, 0o700)
+	}
+	if err != nil {
+		slog.Warn("no marker can be kept, so every restart needs three trusted peers or all four", "error", err)
+		boot = nil
+	}
+	return &marker{path: filepath.Join(dir, name), boot: boot}
+}
+
+func (m *marker) read() *wire.Marker {
+	contents, _ := os.ReadFile(m.path) // Unreadable is as good as absent.
+	counts, sameBoot := bytes.CutPrefix(contents, m.boot)
+	if m.boot == nil || !sameBoot || len(counts) != 16 {
+		return nil
+	}
+	return &wire.Marker{Incarnation: binary.BigEndian.Uint64(counts), Syncs: binary.BigEndian.Uint64(counts[8:])}
+}
+
+// write removes the marker if given nil. An error must stop the replica, since a
+// marker left behind would vouch for an old disk.
+func (m *marker) write(marker *wire.Marker) (err error) {
+	if m.boot == nil {
+		return nil
+	}
+	if marker == nil {
+		if err := os.Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return m.close()
+	}
+	if m.file == nil {
+		if m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+	}
+	contents := binary.BigEndian.AppendUint64(bytes.Clone(m.boot), marker.Incarnation)
+	_, err = m.file.WriteAt(binary.BigEndian.AppendUint64(contents, marker.Syncs), 0)
+	return err
+}
+
+func (m *marker) close() error {
+	if m.file == nil {
+		return nil
+	}
+	file := m.file
+	m.file = nil
+	return file.Close()
+}
+
+// Vouch leaves the marker that a trusted replica would have, for one that is not
+// running. It vouches for the disk as it is now, and for no copy of another age.
+func Vouch(options Options) error {
+	s, saved, err := Open(options)
+	if err != nil {
+		return err
+	}
+	switch {
+	case saved.Loss() != "":
+		err = &replica.LostDiskError{Loss: saved.Loss()}
+	case s.marker.boot == nil:
+		err = errors.New("no marker can be kept here; start the replica, and vouch for it while it runs")
+	default:
+		err = s.marker.write(saved.Head.Marker)
+	}
+	return errors.Join(err, s.Close())
+}

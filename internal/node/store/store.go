@@ -1,0 +1,147 @@
+// Package store is a replica's disk. Its data folder holds
+//
+//	label   whose disk this is, and in which format
+//	log/    the Raft log, synced before anything is acknowledged
+//	state/  the latest checkpoint, with the records and charts under it
+//
+// The state is a Pebble database, which a snapshot replaces whole. The log is plain
+// files, since every order waits four times for its sync.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+// Options say where a replica's disk is.
+type Options struct {
+	Dir, MarkerDir   string
+	Deployment, Name string
+	// KeepLogBytes says how much room to make for a new log.
+	KeepLogBytes int
+	// Fail is told of an error in the background. The process must then end,
+	// without Close: after a failed sync, nobody knows what the disk holds.
+	Fail func(error)
+}
+
+// Store is an open disk. One goroutine may write the log, one may write
+// checkpoints, and one may call Get, Freeze and Install.
+type Store struct {
+	Options
+	lock   io.Closer
+	marker *marker
+
+	log log
+
+	// swap is held to replace state, and shared by those who must not see that.
+	swap    sync.RWMutex
+	state   *pebble.DB
+	cache   *pebble.Cache
+	absence absence
+	frozen  frozenSet
+	// generation counts the snapshots installed.
+	generation uint64
+	// linked is the index of the latest checkpoint in state, or zero.
+	linked uint64
+}
+
+const (
+	logFolder      = "log"
+	stateFolder    = "state"
+	replacedFolder = "state.replaced"
+	transferFolder = "transfer"
+	damagedFolder  = "damaged"
+	// These files are left by a replica that had to stop.
+	damagedFile  = "DAMAGED"
+	divergedFile = "DIVERGED"
+)
+
+// Open opens a disk and returns what is on it. A damaged disk is set aside, and
+// the replica starts blank.
+func Open(options Options) (*Store, replica.Saved, error) {
+	lock, err := durable.Lock(options.Dir)
+	if err != nil {
+		return nil, replica.Saved{}, err
+	}
+	s := &Store{Options: options, lock: lock, cache: pebble.NewCache(cacheBytes)}
+	s.marker = newMarker(options.MarkerDir, options.Deployment+"-"+options.Name)
+	saved, err := s.load()
+	if errors.Is(err, replica.ErrDamaged) {
+		slog.Error("setting the disk aside, to catch up from the peers", "error", err, "kept_in", s.path(damagedFolder))
+		if err = errors.Join(s.closeFiles(), s.setAside(err)); err == nil {
+			saved, err = s.load()
+		}
+	}
+	if err != nil {
+		return nil, replica.Saved{}, errors.Join(err, s.Close())
+	}
+	return s, saved, nil
+}
+
+func (s *Store) path(name ...string) string {
+	return filepath.Join(append([]string{s.Dir}, name...)...)
+}
+
+func (s *Store) load() (saved replica.Saved, err error) {
+	if why, err := os.ReadFile(s.path(divergedFile)); err == nil {
+		return saved, fmt.Errorf("%s; keep %s for study, and start again with an empty folder", why, s.Dir)
+	}
+	if why, err := os.ReadFile(s.path(damagedFile)); err == nil {
+		return saved, fmt.Errorf("%w, as found earlier: %s", replica.ErrDamaged, why)
+	}
+	if err := s.checkLabel(); err != nil {
+		return saved, err
+	}
+	if err := s.undoTransfers(); err != nil {
+		return saved, err
+	}
+	if err := s.loadFiles(&saved); err != nil {
+		return saved, blame(err)
+	}
+	saved.Disk, saved.Marker, saved.SetAside = s, s.marker.read(), s.exists(damagedFolder)
+	return saved, nil
+}
+
+func (s *Store) loadFiles(saved *replica.Saved) (err error) {
+	defer func() {
+		if panicked := recover(); panicked != nil {
+			err = fmt.Errorf("reading it panicked: %v", panicked)
+		}
+	}()
+	if err := s.log.open(s.path(logFolder), s.KeepLogBytes, saved); err != nil {
+		return err
+	}
+	if s.state, err = pebble.Open(s.path(stateFolder), s.stateOptions()); err != nil {
+		return err
+	}
+	saved.Checkpoint, err = readCheckpoint(s.state)
+	s.linked = saved.Checkpoint.GetIndex()
+	return err
+}
+
+// Close releases the disk, once nothing is using it.
+func (s *Store) Close() error {
+	s.swap.Lock()
+	defer s.swap.Unlock()
+	defer s.cache.Unref()
+	return errors.Join(s.closeFiles(), s.marker.close(), s.lock.Close())
+}
+
+func (s *Store) closeFiles() error {
+	err := s.log.close()
+	if s.state != nil {
+		s.frozen.closeAll()
+		err, s.state = errors.Join(err, s.state.Close()), nil
+	}
+	return err
+}

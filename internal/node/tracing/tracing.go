@@ -1,0 +1,126 @@
+// Package tracing exports an OpenTelemetry trace for each order that a replica
+// answers. The calls' spans are made afterwards, from the order's timeline, so the
+// cores and the shims know nothing of tracing.
+//
+// A span names an order only by its cell and position.
+package tracing
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"os"
+	"time"
+
+	"go.opentelemetry.io/otel"
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/codes"
+	"go.opentelemetry.io/otel/exporters/otlp/otlptrace/otlptracehttp"
+	"go.opentelemetry.io/otel/propagation"
+	"go.opentelemetry.io/otel/sdk/resource"
+	sdk "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// maxFlush is how long a replica that is stopping waits for its collector.
+const maxFlush = time.Second
+
+// Tracer is safe for concurrent use. A nil *Tracer does nothing.
+type Tracer struct {
+	provider *sdk.TracerProvider
+	tracer   trace.Tracer
+}
+
+// FromEnvironment returns nil unless OpenTelemetry's standard variables name an
+// OTLP/HTTP endpoint. The others set headers, TLS, sampling and the size of the
+// queue, past which spans are dropped: an order never waits for the collector.
+func FromEnvironment(ctx context.Context, node string) (*Tracer, error) {
+	if os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT") == "" && os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT") == "" {
+		return nil, nil
+	}
+	exporter, err := otlptracehttp.New(ctx)
+	if err != nil {
+		return nil, err
+	}
+	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { slog.Warn("could not export traces", "error", err) }))
+	service := resource.NewSchemaless(attribute.String("service.name", "unidose"), attribute.String("service.instance.id", node))
+	if service, err = resource.Merge(service, resource.Environment()); err != nil {
+		return nil, err
+	}
+	provider := sdk.NewTracerProvider(sdk.WithBatcher(exporter), sdk.WithResource(service))
+	return &Tracer{provider, provider.Tracer("unidose")}, nil
+}
+
+// Close sends what is still queued, if that is quick.
+func (t *Tracer) Close() {
+	if t == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxFlush)
+	defer cancel()
+	if err := t.provider.Shutdown(ctx); err != nil {
+		slog.Warn("could not export the last traces", "error", err)
+	}
+}
+
+// Continuing makes an order's trace part of the one that its request names in traceparent.
+func (t *Tracer) Continuing(next http.Handler) http.Handler {
+	if t == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Tracestate and baggage are free text, and so might name a patient.
+		parent := propagation.MapCarrier{"traceparent": r.Header.Get("Traceparent")}
+		next.ServeHTTP(w, r.WithContext(propagation.TraceContext{}.Extract(r.Context(), parent)))
+	})
+}
+
+// Order traces the answer to an admission that was asked for at started.
+func (t *Tracer) Order(ctx context.Context, answer replica.Answer, started time.Time) {
+	if t == nil {
+		return
+	}
+	ctx, span := t.tracer.Start(ctx, "order", trace.WithSpanKind(trace.SpanKindServer), trace.WithTimestamp(started))
+	defer span.End()
+	if !span.IsRecording() {
+		return
+	}
+	record, err := pharmacy.DecodeRecord(answer.Record)
+	if err != nil {
+		span.SetStatus(codes.Error, "answered without a record")
+		return
+	}
+	span.SetAttributes(attribute.String("unidose.cell", record.Cell),
+		attribute.Int64("unidose.position", int64(record.Position)), attribute.String("unidose.state", record.State))
+	if record.State == engine.Failed {
+		span.SetStatus(codes.Error, record.Reason)
+	}
+	timeline, _ := pharmacy.DecodeTimeline(answer.Record) // It has just been decoded.
+	for _, step := range timeline.Steps {
+		t.call(ctx, timeline.AdmittedAt, step)
+	}
+}
+
+func (t *Tracer) call(ctx context.Context, admitted time.Time, step pharmacy.Step) {
+	if step.Stage == pharmacy.Planned || step.Stage == pharmacy.Waiting {
+		return
+	}
+	after := func(us int64) trace.SpanEventOption {
+		return trace.WithTimestamp(admitted.Add(time.Duration(us) * time.Microsecond))
+	}
+	_, span := t.tracer.Start(ctx, step.System, trace.WithSpanKind(trace.SpanKindClient), after(step.SentAfterUS),
+		trace.WithAttributes(attribute.String("unidose.stage", step.Stage), attribute.Int("unidose.attempt", int(step.Voids)+1)))
+	switch step.Stage {
+	case pharmacy.Answered:
+		span.End(after(step.AnsweredAfterUS))
+	case pharmacy.InDoubt:
+		span.SetStatus(codes.Error, "in doubt")
+		span.End()
+	default:
+		span.End()
+	}
+}

@@ -1,0 +1,79 @@
+package trail
+
+import (
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// Anyone who can reach a port can be refused, as often as they like. So in each period
+// a replica keeps the details of only so many refusals for each name, and counts the
+// rest. All who have no name share one allowance.
+const (
+	period      = time.Minute
+	maxDetailed = 120
+	// maxPending stops the details from piling up while the log takes nothing.
+	maxPending = 16384
+)
+
+// The front doors.
+const (
+	JSON    = "json"
+	FHIR    = "fhir"
+	HL7     = "hl7"
+	Console = "console"
+)
+
+type refusals struct {
+	// detailed counts, by name, those of this period whose details were kept.
+	detailed map[string]int
+	counted  map[refusalKind]uint64
+	failures map[string]uint64
+}
+
+type refusalKind struct {
+	action   wire.Event_Action
+	by, door string
+}
+
+func newRefusals() refusals {
+	// A count that starts at zero shows its first rise.
+	return refusals{map[string]int{}, map[refusalKind]uint64{}, map[string]uint64{JSON: 0, FHIR: 0, HL7: 0, Console: 0}}
+}
+
+// AddRefusal takes an event that is UNAUTHORIZED or FORBIDDEN, and never waits. Its
+// tenant, subject and id may be whatever a stranger sent.
+func (r *Recorder) AddRefusal(event *wire.Event) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if event.Action == wire.Event_UNAUTHORIZED {
+		r.refusals.failures[event.Door]++
+	}
+	if r.refusals.detailed[event.By] >= maxDetailed || len(r.pending) >= maxPending {
+		r.refusals.counted[refusalKind{event.Action, event.By, event.Door}]++
+		return
+	}
+	r.refusals.detailed[event.By]++
+	event.Tenant, event.Subject, event.Id = nameOrNothing(event.Tenant), nameOrNothing(event.Subject), nameOrNothing(event.Id)
+	r.add(event)
+}
+
+// nameOrNothing copies the name, since it may be part of a long request.
+func nameOrNothing(text string) string {
+	if pharmacy.CheckName("", text) != nil {
+		return ""
+	}
+	return strings.Clone(text)
+}
+
+// addCounts makes an event of each count.
+func (r *Recorder) addCounts() {
+	for kind, count := range r.refusals.counted {
+		if len(r.pending) < maxPending {
+			r.add(&wire.Event{Action: kind.action, By: kind.by, Door: kind.door, Count: count})
+			delete(r.refusals.counted, kind)
+		}
+	}
+}

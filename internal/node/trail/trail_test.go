@@ -1,0 +1,158 @@
+package trail
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+func file(c *enginetest.Cell, events ...*wire.Event) {
+	c.Commit(&wire.Command{Kind: &wire.Command_Events{Events: &wire.Events{Replica: "a1", Id: rand.Uint64(), Events: events}}})
+}
+
+// search returns every page's entries.
+func search(t *testing.T, c *enginetest.Cell, q Query) (entries []Entry) {
+	t.Helper()
+	for more := true; more; more = q.After != 0 {
+		page, err := Search("a", c.View(c.Disk), c.RunningAbout(q.Hospital, q.Patient), q)
+		if err != nil {
+			t.Fatal(err)
+		}
+		entries, q.After = append(entries, page.Entries...), page.Next
+	}
+	return entries
+}
+
+func want(t *testing.T, entries []Entry, lines ...string) {
+	t.Helper()
+	var got []string
+	for _, e := range entries {
+		got = append(got, strings.Join(strings.Fields(fmt.Sprintln(e.By, e.Action, e.What, e.OrderID)), " "))
+	}
+	if !slices.Equal(got, lines) {
+		t.Errorf("got %q, want %q", got, lines)
+	}
+}
+
+func TestAPatientsTrailHasWhatConcernsThatPatientAndNoOther(t *testing.T) {
+	c := enginetest.New(t)
+	c.Dispense(c.Order("o1", "ann", "d1"))
+	c.Dispense(c.Order("o2", "bob", "d1"))
+	c.Offer(c.Order("o3", "ann", "d2"))
+	file(c,
+		&wire.Event{By: "nurse", What: "doses", Tenant: "h1", Subject: "ann"},
+		&wire.Event{By: "nurse", What: "doses", Tenant: "h1", Subject: "bob"},
+		&wire.Event{By: "nurse", What: "doses", Tenant: "h2", Subject: "ann"},
+		&wire.Event{By: "guest", Action: wire.Event_FORBIDDEN, Tenant: "h1", Id: "o3"},
+		&wire.Event{By: "guest", Action: wire.Event_FORBIDDEN, Tenant: "h1", Id: "o2"},
+		&wire.Event{By: "all", What: "export", Slots: &wire.Slots{Through: 2}},
+		&wire.Event{By: "later", What: "export", Slots: &wire.Slots{After: 1, Through: 2}},
+		&wire.Event{By: "foreign", What: "export", Slots: &wire.Slots{Through: 2, Tenants: []string{"h2"}}},
+		&wire.Event{By: "mover", What: "move", Tenant: "h1", Slots: &wire.Slots{Through: 2}},
+		&wire.Event{By: "mover", What: "move", Tenant: "h2", Slots: &wire.Slots{Through: 2}},
+	)
+	want(t, search(t, c, Query{Hospital: "h1", Patient: "ann"}),
+		"placed order o1", "placed order o3", "nurse read doses", "guest refused o3", "all read export o1", "mover read move o1")
+	want(t, search(t, c, Query{Hospital: "h2"}),
+		"nurse read doses", "all read export", "later read export", "foreign read export", "mover read move")
+}
+
+func TestALongTrailIsFoundWholeAndExpiresWithTheRecords(t *testing.T) {
+	c := enginetest.New(t)
+	const reads = 2*maxPageEntries + 500
+	var events []*wire.Event
+	for i := range reads {
+		events = append(events, &wire.Event{Tenant: "h1", Subject: "ann", Id: fmt.Sprint(i)}, &wire.Event{Tenant: "h1", Subject: fmt.Sprint("p", i)})
+	}
+	events[0].AtMs = c.Now.AddDate(10, 0, 0).UnixMilli() // One replica's clock is wrong.
+	file(c, events...)
+	entries := search(t, c, Query{Hospital: "h1", Patient: "ann"})
+	for i, entry := range entries {
+		if entry.OrderID != fmt.Sprint(i) || len(entries) != reads {
+			t.Fatalf("entry %d of %d is %+v", i, len(entries), entry)
+		}
+	}
+
+	c.Tick(enginetest.Retention)
+	for range reads / 16 {
+		c.Tick(time.Millisecond)
+	}
+	want(t, search(t, c, Query{}))
+	if len(c.Disk) != 1 {
+		t.Errorf("want only the id of the last batch, and the disk holds %d keys", len(c.Disk))
+	}
+}
+
+func TestOrdersAreFoundAcrossBlocksOfMarks(t *testing.T) {
+	c := enginetest.New(t)
+	for i := range 1100 {
+		c.Place(c.Order(fmt.Sprint("o", i), fmt.Sprint("p", i%512), "d1"), `{"ref":"r","listed":false}`)
+	}
+	want(t, search(t, c, Query{Hospital: "h1", Patient: "p0"}), "placed order o0", "placed order o512", "placed order o1024")
+	want(t, search(t, c, Query{Hospital: "h1", Patient: "p511"}), "placed order o511", "placed order o1023")
+}
+
+// A flakyNode applies every batch, and until answersAt says that it can't tell.
+type flakyNode struct {
+	*enginetest.Cell
+	answersAt time.Time
+}
+
+func (n flakyNode) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	n.Commit(request.Command)
+	return replica.Answer{Unavailable: time.Now().Before(n.answersAt)}
+}
+
+func (n flakyNode) NowMS() int64 { return n.Now.UnixMilli() }
+
+func TestReadsWaitForATrailThatLagsAndNoEventIsStoredTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := enginetest.New(t)
+		r := NewRecorder("a1", flakyNode{c, time.Now().Add(time.Second + maxWait + time.Second)})
+		go r.Run(t.Context())
+		r.Add(&wire.Event{By: "nurse", What: "doses"})
+		if !r.KeepsUp(t.Context()) {
+			t.Error("a read was refused for an event that had only just come")
+		}
+		if time.Sleep(time.Second); r.KeepsUp(t.Context()) {
+			t.Error("reads go on while the trail is a second behind")
+		}
+		if !r.KeepsUp(t.Context()) {
+			t.Error("reads do not go on once the log is back")
+		}
+		want(t, search(t, c, Query{}), "nurse read doses")
+	})
+}
+
+func TestAStrangerAddsLittleToTheTrailAndHidesNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := enginetest.New(t)
+		r := NewRecorder("a1", flakyNode{Cell: c})
+		go r.Run(t.Context())
+		const attempts = 100_000
+		for range attempts {
+			r.AddRefusal(&wire.Event{Action: wire.Event_UNAUTHORIZED, Door: FHIR, Tenant: "h1", Subject: strings.Repeat("x", 1000)})
+		}
+		r.AddRefusal(&wire.Event{Action: wire.Event_FORBIDDEN, By: "guest", Door: JSON, Tenant: "h1", Subject: "ann"})
+		time.Sleep(period + time.Second)
+		synctest.Wait()
+
+		entries := search(t, c, Query{})
+		if len(entries) != maxDetailed+2 || entries[0].Patient != "" || entries[maxDetailed+1].Count != attempts-maxDetailed {
+			t.Errorf("got %d entries, from %+v to %+v", len(entries), entries[0], entries[len(entries)-1])
+		}
+		want(t, search(t, c, Query{Hospital: "h1", Patient: "ann"}), "guest refused")
+		if failures := r.FailedAuthentications(); failures[FHIR] != attempts || failures[JSON] != 0 {
+			t.Errorf("the metric has %v", failures)
+		}
+	})
+}

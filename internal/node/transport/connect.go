@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/gate"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/sys/sleep"
+)
+
+// Protocol says what a connection is for, and in which version of the wire
+// format. The two ends agree on it in the TLS handshake, or fail to connect.
+type Protocol string
+
+var (
+	// Messages connections last, and both ends heartbeat on them.
+	Messages = Protocol(fmt.Sprintf("unidose/%d", wire.Version))
+	// Snapshot connections carry one snapshot.
+	Snapshot = Protocol(fmt.Sprintf("unidose-snapshot/%d", wire.Version))
+)
+
+// idle is how long a read or write may get nowhere. TCP alone would take minutes
+// to give up on a cut cable, or to notice that it is mended.
+func (p Protocol) idle() time.Duration {
+	if p == Snapshot {
+		return time.Minute // Either end may be waiting for its disk.
+	}
+	return 3 * time.Second
+}
+
+const (
+	handshakeTimeout = 2 * time.Second
+	minRedialGap     = 20 * time.Millisecond
+	maxRedialGap     = 200 * time.Millisecond
+)
+
+// limits cover only the handshake. After it a node has one link, and at most one snapshot.
+var limits = gate.Limits{Strangers: 1024, StrangerBytes: 16 << 20, Grace: 250 * time.Millisecond, Patience: handshakeTimeout}
+
+// Dial connects to the node with that name, at that address.
+func Dial(ctx context.Context, identity *keys.Identity, name, address string, protocol Protocol) (*Conn, error) {
+	config := identity.Dialing(name)
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(protocol)}, true
+	dialer := net.Dialer{Timeout: handshakeTimeout}
+	raw, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return handshake(ctx, tls.Client(&socket{Conn: raw}, config), identity)
+}
+
+// Keep calls handle with one connection to a node after another, until ctx ends.
+func Keep(ctx context.Context, identity *keys.Identity, name, address string, handle func(*Conn)) {
+	for gap := minRedialGap; ctx.Err() == nil; gap = min(2*gap, maxRedialGap) {
+		conn, err := Dial(ctx, identity, name, address, Messages)
+		if err == nil {
+			conn.use(ctx, handle)
+			gap = minRedialGap
+		} else if gap < maxRedialGap && 2*gap >= maxRedialGap {
+			slog.Warn("cannot connect, and will keep trying", "to", name, "error", err)
+		}
+		sleep.For(ctx, gap)
+	}
+}
+
+// Serve calls handle with each connection from a node of this deployment, until
+// ctx ends. Anyone else is turned away during the handshake.
+func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, handle func(*Conn)) {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	config := identity.Accepting()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot)}, true
+	port := gate.Guard(listener, limits)
+	for {
+		raw, err := port.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(minRedialGap) // Out of file descriptors, most likely.
+			continue
+		}
+		go func() {
+			conn, err := handshake(ctx, tls.Server(&socket{Conn: raw}, config), identity)
+			if err == nil {
+				conn.socket.Conn = gate.Of(raw).Leave()
+				conn.use(ctx, handle)
+			}
+		}()
+	}
+}
+
+func handshake(ctx context.Context, conn *tls.Conn, identity *keys.Identity) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	err := conn.HandshakeContext(ctx)
+	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" {
+		err = errors.New("no protocol was named")
+	}
+	if err != nil {
+		conn.NetConn().Close()
+		return nil, err
+	}
+	return newConn(conn, identity), nil
+}
+
+func (c *Conn) use(ctx context.Context, handle func(*Conn)) {
+	defer c.Close()
+	defer context.AfterFunc(ctx, c.Close)()
+	handle(c)
+}

@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"net"
+
+	"larchfield.example/unidose/internal/node/loop"
+)
+
+// Links is the current connection to each node, by name. It belongs to a loop.
+type Links map[string]*link
+
+type link struct {
+	*Conn
+	end func()
+}
+
+// Send never waits, and drops the message if there is no connection.
+func (l Links) Send(name string, message Message) {
+	if link := l[name]; link != nil {
+		link.Send(message)
+	}
+}
+
+// Attend gives conn to the loop as the link to its node, and returns once it has
+// broken or a newer one has taken its place. The loop calls deliver and lost, and
+// never delivers from an older connection after a newer one.
+func Attend[M any, P interface {
+	*M
+	Message
+}](on *loop.Loop, links Links, conn *Conn, deliver func(P), lost func()) {
+	ended := make(chan struct{})
+	end := func() {
+		conn.socket.adopted.Close()
+		delete(links, conn.Name)
+		lost()
+		close(ended)
+	}
+	read := func() {
+		frame, err := conn.nextFrame()
+		for ; err == nil; frame, err = conn.nextFrame() {
+			message := P(new(M))
+			if err = message.UnmarshalVT(frame); err != nil {
+				break
+			}
+			deliver(message)
+		}
+		if err != loop.ErrDrained {
+			end()
+		}
+	}
+	on.Post(func() {
+		var err error
+		if conn.socket.adopted, err = on.Adopt(conn.socket.Conn.(*net.TCPConn), conn.socket.idle, read); err != nil {
+			close(ended)
+			return
+		}
+		if old := links[conn.Name]; old != nil {
+			old.end()
+		}
+		links[conn.Name] = &link{conn, end}
+		conn.sendFrames(conn.appendKeyNews(nil))
+		read() // The handshake may have read beyond its end.
+	})
+	select {
+	case <-ended:
+	case <-on.Stopped():
+	}
+}

@@ -1,0 +1,111 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// pageGap leaves both cells to their orders while the bulk is copied.
+	pageGap = 2 * time.Millisecond
+	// The hospital is frozen once a pass has had no more than shortPass slots to copy.
+	shortPass = 1024
+	// drainGap is how often a frozen hospital's last orders are looked for.
+	drainGap = 10 * time.Millisecond
+)
+
+// Progress says how far a copy has got. A slot holds any hospital's record.
+type Progress struct {
+	Records        int
+	Slot, LastSlot uint64
+}
+
+// A copier copies the records of one move.
+type copier struct {
+	Mover
+	move     *wire.Move
+	progress Progress
+}
+
+// copyAll returns nil once the hospital is frozen and every record is copied.
+func (c *copier) copyAll(ctx context.Context) error {
+	if err := c.copyBulk(ctx); err != nil {
+		return err
+	}
+	c.Say("holding new orders until those in flight have ended")
+	if err := c.step(ctx, c.move.From, &wire.MoveStep{Kind: &wire.MoveStep_Freeze{Freeze: c.move}}); err != nil {
+		if errors.Is(err, ErrOutOfStep) {
+			if why := c.look(ctx); why != nil {
+				return why
+			}
+			// The doubt that refused the freeze may be settled by now, with the move still on.
+			return c.giveUp(ctx, c.move, err)
+		}
+		return err
+	}
+	for {
+		if last, err := c.copyPage(ctx); last || err != nil {
+			return err
+		}
+		if c.progress.Slot < c.progress.LastSlot {
+			continue
+		}
+		if err := errors.Join(c.Cells.Pause(ctx, drainGap), c.look(ctx)); err != nil {
+			return err
+		}
+	}
+}
+
+// copyBulk chases the source's newest slot, while the source serves as usual.
+func (c *copier) copyBulk(ctx context.Context) error {
+	for {
+		if err := c.look(ctx); err != nil {
+			return err
+		}
+		short := c.progress.LastSlot <= c.progress.Slot+shortPass
+		for c.progress.Slot < c.progress.LastSlot {
+			if _, err := c.copyPage(ctx); err != nil {
+				return err
+			}
+			if err := c.Cells.Pause(ctx, pageGap); err != nil {
+				return err
+			}
+		}
+		if short {
+			return nil
+		}
+	}
+}
+
+// look notes the source's newest slot, and undoes the move if a call is in doubt.
+func (c *copier) look(ctx context.Context) error {
+	source, err := c.Cells.Standing(ctx, c.move.From, c.Hospital)
+	if err != nil {
+		return err
+	}
+	if source.InDoubt > 0 {
+		return c.giveUp(ctx, c.move, errInDoubt(source))
+	}
+	c.progress.LastSlot = source.LastSlot
+	return nil
+}
+
+func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
+	page, err := c.Cells.Page(ctx, c.move.From, c.Hospital, c.progress.Slot)
+	if err != nil {
+		return false, err
+	}
+	if page.GetMove().GetVersion() != c.move.Version {
+		return false, ErrOutOfStep
+	}
+	if err := c.step(ctx, c.move.To, &wire.MoveStep{Kind: &wire.MoveStep_Copy{Copy: page}}); err != nil {
+		return false, err
+	}
+	p := &c.progress
+	p.Records, p.Slot, p.LastSlot = p.Records+len(page.Records), page.Through, max(p.LastSlot, page.Through)
+	c.Copied(*p)
+	return page.Last, nil
+}

@@ -1,0 +1,203 @@
+// Package mover drives a hospital's move from one cell to another.
+//
+// It keeps no state, and no promise rests on it: each step is a command in a
+// cell's log, which refuses one that is out of turn (see package engine). So a
+// mover may die at any point, run twice, or run beside another.
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// ErrOutOfStep is a cell's word that the move is not at the stage for a step.
+var ErrOutOfStep = errors.New("the move was undone, by another command or because it held the hospital's orders too long")
+
+// ErrHandedOver is why a move can no longer be undone.
+var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
+
+// ErrTimesDiffer is why a hospital may not go to a cell that would age its doses.
+var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, or the source's was corrected within the last day, so doses would stop counting early")
+
+// Cells reaches each cell by name. Every method resends until it has an answer.
+type Cells interface {
+	Names() []string
+	Standing(ctx context.Context, cell, hospital string) (*wire.Standing, error)
+	Page(ctx context.Context, cell, hospital string, after uint64) (*wire.Page, error)
+	Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error
+	Pause(ctx context.Context, d time.Duration) error
+}
+
+// Mover moves one hospital.
+type Mover struct {
+	Cells    Cells
+	Hospital string
+	// Say is told of each stage, and Copied of each page.
+	Say    func(format string, args ...any)
+	Copied func(Progress)
+	// Untold is given each cell that could not be told where the hospital is now.
+	Untold func(cell string, why error)
+}
+
+// announceTimeout keeps a cell that is down from holding up the end of a move.
+const announceTimeout = 2 * time.Second
+
+// Move returns nil once that cell owns the hospital. It takes up a move to that
+// cell wherever an earlier run left it.
+func (m Mover) Move(ctx context.Context, to string) error {
+	source, err := m.locate(ctx, to)
+	if err != nil {
+		return err
+	}
+	var why error
+	if source.Cell != to {
+		why = m.handOver(ctx, source, to)
+	}
+	// Whatever became of this attempt, the logs say where the hospital is.
+	owner, err := m.locate(ctx, source.Cell)
+	if err != nil {
+		return errors.Join(why, err)
+	}
+	if owner.Cell == to {
+		m.Say("cell %s serves %s", to, m.Hospital)
+		why = nil
+	} else if why == nil {
+		why = errors.New("another command has moved it on")
+	}
+	m.announce(ctx, owner)
+	if why != nil {
+		return fmt.Errorf("%s is in cell %s: %w", m.Hospital, owner.Cell, why)
+	}
+	return nil
+}
+
+// Undo ends a move to that cell that has not been handed over. One that has can
+// only be finished, which Undo then does, and says so in its error.
+func (m Mover) Undo(ctx context.Context, to string) error {
+	owner, err := m.locate(ctx, to)
+	if err != nil {
+		return err
+	}
+	if move := owner.Tenant.Move; move.GetTo() == to {
+		if err := m.undo(ctx, move); err != nil {
+			return err
+		}
+		if owner, err = m.locate(ctx, owner.Cell); err != nil {
+			return err
+		}
+	}
+	m.announce(ctx, owner)
+	if owner.Cell == to {
+		return fmt.Errorf("%s is in cell %s: %w", m.Hospital, to, ErrHandedOver)
+	}
+	m.Say("%s stays in cell %s", m.Hospital, owner.Cell)
+	return nil
+}
+
+// locate asks one cell after another until it comes to the owner. If the hospital
+// was handed to a cell that has not heard, it gives that cell the receipt.
+func (m Mover) locate(ctx context.Context, cell string) (*wire.Standing, error) {
+	var told *wire.Home
+	for {
+		standing, err := m.Cells.Standing(ctx, cell, m.Hospital)
+		if err != nil {
+			return nil, err
+		}
+		switch home := standing.GetTenant().GetHome(); {
+		case home.GetVersion() < told.GetVersion():
+			if err := m.step(ctx, cell, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: told}}); err != nil {
+				return nil, fmt.Errorf("giving cell %s the receipt: %w", cell, err)
+			}
+		case home.GetCell() == cell:
+			return standing, nil
+		default:
+			cell, told = home.GetCell(), home
+		}
+	}
+}
+
+// handOver takes the move as far as the point of no return.
+func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) error {
+	destination, err := m.Cells.Standing(ctx, to, m.Hospital)
+	if err != nil {
+		return err
+	}
+	move := source.Tenant.Move
+	switch {
+	case move != nil && move.To != to:
+		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
+	case source.InDoubt > 0:
+		return m.giveUp(ctx, move, errInDoubt(source))
+	case len(destination.ClosedSystems) > 0:
+		return m.giveUp(ctx, move, fmt.Errorf("cell %s has no shim for %s, so orders would fail there", to, strings.Join(destination.ClosedSystems, ", ")))
+	case engine.TooFarAhead(destination.WindowStartMs, source.WindowStartMs):
+		return m.giveUp(ctx, move, ErrTimesDiffer)
+	case move == nil:
+		move = &wire.Move{Tenant: m.Hospital, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}
+		if err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}); err != nil {
+			return err
+		}
+	}
+	m.Say("copying the records of %s from cell %s to cell %s", m.Hospital, move.From, move.To)
+	c := copier{Mover: m, move: move}
+	if destination.Tenant.CopiedFrom == move.From {
+		c.progress.Slot = destination.Tenant.CopiedThrough
+	}
+	if err := c.copyAll(ctx); err != nil {
+		return err
+	}
+	if destination, err = m.Cells.Standing(ctx, to, m.Hospital); err != nil {
+		return err
+	}
+	if destination.Tenant.Move == nil {
+		return ErrOutOfStep
+	}
+	m.Say("handing over")
+	return m.step(ctx, move.From, &wire.MoveStep{Kind: &wire.MoveStep_HandOver{HandOver: destination.Tenant.Move}})
+}
+
+func errInDoubt(source *wire.Standing) error {
+	return fmt.Errorf("%d of its orders have a call in doubt, which only this cell can settle: see `unidose doubts`", source.InDoubt)
+}
+
+// giveUp undoes the move, if there is one, and returns why.
+func (m Mover) giveUp(ctx context.Context, move *wire.Move, why error) error {
+	if move == nil {
+		return why
+	}
+	return errors.Join(why, m.undo(ctx, move))
+}
+
+// undo is content with a move that has already ended, in either way.
+func (m Mover) undo(ctx context.Context, move *wire.Move) error {
+	if err := m.step(ctx, move.From, &wire.MoveStep{Kind: &wire.MoveStep_Undo{Undo: move}}); !errors.Is(err, ErrOutOfStep) {
+		return err
+	}
+	return nil
+}
+
+// announce tells every cell where the hospital is. That shortens redirects, and
+// releases a destination that still waits for a move which was undone.
+func (m Mover) announce(ctx context.Context, owner *wire.Standing) {
+	home := owner.Tenant.Home
+	for _, cell := range m.Cells.Names() {
+		if cell == owner.Cell || home.Version == 0 {
+			continue
+		}
+		telling, cancel := context.WithTimeout(ctx, announceTimeout)
+		if err := m.step(telling, cell, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: home}}); err != nil {
+			m.Untold(cell, err)
+		}
+		cancel()
+	}
+}
+
+func (m Mover) step(ctx context.Context, cell string, step *wire.MoveStep) error {
+	return m.Cells.Step(ctx, cell, m.Hospital, step)
+}

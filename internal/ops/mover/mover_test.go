@@ -1,0 +1,66 @@
+package mover_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/mover"
+)
+
+// cells is mover.Cells over real engines. around is given each step to take.
+type cells struct {
+	byName map[string]*et.Cell
+	around func(step *wire.MoveStep, take func())
+}
+
+func (c cells) Names() []string { return slices.Sorted(maps.Keys(c.byName)) }
+
+func (c cells) Pause(context.Context, time.Duration) error { return nil }
+
+func (c cells) Standing(_ context.Context, cell, hospital string) (*wire.Standing, error) {
+	standing := &wire.Standing{}
+	return standing, standing.UnmarshalVT(c.byName[cell].Standing(hospital))
+}
+
+func (c cells) Page(_ context.Context, cell, hospital string, after uint64) (*wire.Page, error) {
+	return c.byName[cell].Page(hospital, after), nil
+}
+
+func (c cells) Step(_ context.Context, cell, _ string, step *wire.MoveStep) (err error) {
+	c.around(step, func() {
+		if c.byName[cell].Commit(&wire.Command{Kind: &wire.Command_Move{Move: step}}).Refusal != engine.Accepted {
+			err = mover.ErrOutOfStep
+		}
+	})
+	return err
+}
+
+func TestAMoveWhoseFreezeMetAPassingDoubtIsUndone(t *testing.T) {
+	founding := &wire.Placement{Cells: []string{"a"}}
+	a, doubted := et.NewIn(t, "a", founding), false
+	a.Place(a.Order("o1", "ann", "saline"), et.Free)
+	m := mover.Mover{Hospital: et.Hospital, Say: t.Logf, Copied: func(mover.Progress) {}, Cells: cells{
+		byName: map[string]*et.Cell{"a": a, "b": et.NewIn(t, "b", founding), "c": et.NewIn(t, "c", founding)},
+		around: func(step *wire.MoveStep, take func()) {
+			if step.GetFreeze() != nil && !doubted {
+				doubted = true
+				a.Close("cabinet")
+				defer a.Reply("cabinet", "o1", `{"released":true,"remaining":9}`)
+			}
+			take()
+		},
+	}}
+	if err := m.Move(t.Context(), "b"); !errors.Is(err, mover.ErrOutOfStep) {
+		t.Fatalf("the move ended with %v", err)
+	}
+	if err := m.Move(t.Context(), "c"); err != nil {
+		t.Errorf("the next move ended with %v", err)
+	}
+}

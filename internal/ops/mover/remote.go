@@ -1,0 +1,88 @@
+package mover
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
+)
+
+// Remote is the Cells of a running deployment, reached through their admin routes.
+type Remote struct {
+	Deployment *config.Deployment
+	Client     *client.Client
+	// Patience bounds each request. A whole move takes as long as its records need.
+	Patience time.Duration
+}
+
+// Names implements Cells.
+func (r Remote) Names() []string { return r.Deployment.CellNames() }
+
+// Standing implements Cells.
+func (r Remote) Standing(ctx context.Context, cell, hospital string) (*wire.Standing, error) {
+	standing := &wire.Standing{}
+	return standing, r.get(ctx, cell, movePath(hospital), standing)
+}
+
+// Page implements Cells.
+func (r Remote) Page(ctx context.Context, cell, hospital string, after uint64) (*wire.Page, error) {
+	page := &wire.Page{}
+	return page, r.get(ctx, cell, fmt.Sprintf("%s/records?after=%d", movePath(hospital), after), page)
+}
+
+// Step implements Cells. It refuses to offer a hospital to a cell that has other
+// outside systems, where its cabinets and their stock are unknown.
+func (r Remote) Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error {
+	if offer := step.GetOffer(); offer != nil && !r.Deployment.ShareSystems(offer.From, offer.To) {
+		return fmt.Errorf("cells %s and %s have different outside systems", offer.From, offer.To)
+	}
+	body, err := protojson.Marshal(step)
+	if err != nil {
+		return err
+	}
+	return r.do(ctx, cell, http.MethodPut, movePath(hospital), json.RawMessage(body), nil)
+}
+
+// Pause implements Cells.
+func (Remote) Pause(ctx context.Context, d time.Duration) error {
+	sleep.For(ctx, d)
+	return ctx.Err()
+}
+
+func movePath(hospital string) string { return "/v1/moves/" + url.PathEscape(hospital) }
+
+func (r Remote) get(ctx context.Context, cell, path string, into proto.Message) error {
+	var body json.RawMessage
+	if err := r.do(ctx, cell, http.MethodGet, path, nil, &body); err != nil {
+		return err
+	}
+	return protojson.Unmarshal(body, into)
+}
+
+func (r Remote) do(ctx context.Context, name, method, path string, in, out any) error {
+	cell, err := r.Deployment.Cell(name)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	err = r.Client.DoInCell(ctx, cell.Replicas[0].URL(), method, path, in, out)
+	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Status == http.StatusConflict {
+		return ErrOutOfStep
+	}
+	if err != nil {
+		return fmt.Errorf("cell %s: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// Act gives one cell a command, and returns once it has taken effect.
+func Act(ctx context.Context, replicas *client.Client, cell *config.Cell, act *wire.Act) error {
+	act.Id = rand.Uint64() | 1
+	body, err := protojson.Marshal(act)
+	if err == nil {
+		err = replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodPost, "/v1/acts", json.RawMessage(body), nil)
+	}
+	if err != nil {
+		return fmt.Errorf("cell %s: %w", cell.Name, err)
+	}
+	return nil
+}
+
+// Acts returns a cell's latest acts, oldest first.
+func Acts(ctx context.Context, replicas *client.Client, cell *config.Cell) ([]*wire.Act, error) {
+	var listed []json.RawMessage
+	if err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/acts", nil, &listed); err != nil {
+		return nil, fmt.Errorf("cell %s: %w", cell.Name, err)
+	}
+	acts := make([]*wire.Act, len(listed))
+	for i := range acts {
+		acts[i] = &wire.Act{}
+		if err := protojson.Unmarshal(listed[i], acts[i]); err != nil {
+			return nil, err
+		}
+	}
+	return acts, nil
+}

@@ -1,0 +1,62 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// maxSubmitting is low because each piece of evidence costs its cell a read of the disk.
+const maxSubmitting = 32
+
+// submitDisputed shows the cells all that the log says of the disputed calls. It is the
+// cell that decides whether there has been an incident, as it does for a late reply.
+func (r Reconciliation) submitDisputed(ctx context.Context, service Service, disputed map[uint64]bool) error {
+	if len(disputed) == 0 {
+		return nil
+	}
+	found, err := rereadLog(r.Log, r.System, disputed)
+	if err != nil {
+		return err
+	}
+	submitting, ctx := errgroup.WithContext(ctx)
+	submitting.SetLimit(maxSubmitting)
+	for call, evidence := range found {
+		hospital, orderID, system := engine.ParseCall(call)
+		if system != r.System || pharmacy.CheckName("hospital", hospital) != nil || pharmacy.CheckName("order_id", orderID) != nil {
+			continue // The system has other callers too.
+		}
+		for i, reply := range evidence.Replies {
+			evidence.Replies[i], _ = fit(call, reply, maxEvidenceBytes)
+		}
+		submitting.Go(func() error {
+			ctx, cancel := r.patiently(ctx)
+			defer cancel()
+			err := service.Submit(ctx, hospital, orderID, *evidence)
+			if problem, ok := errors.AsType[*client.Problem](err); err == nil || ok && problem.Status == http.StatusForbidden {
+				return nil // Like doubts, the calls of hospitals that the token lacks are left out.
+			}
+			return fmt.Errorf("%s: %w", call, err)
+		})
+	}
+	return submitting.Wait()
+}
+
+func (r Reconciliation) countIncidents(ctx context.Context, service Service) (count int, err error) {
+	ctx, cancel := r.patiently(ctx)
+	defer cancel()
+	incidents, err := service.Incidents(ctx, false)
+	for _, incident := range incidents {
+		if incident.System == r.System {
+			count++
+		}
+	}
+	return count, err
+}

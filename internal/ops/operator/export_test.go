@@ -1,0 +1,30 @@
+package operator
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/client"
+)
+
+// busyCell has one order a page, has forgotten three, and takes one more for each read.
+func busyCell() func(after uint64) (client.Export, error) {
+	last := uint64(5)
+	return func(after uint64) (client.Export, error) {
+		slot := max(after, 3) + 1
+		last++
+		return client.Export{Orders: []json.RawMessage{fmt.Append(nil, slot)}, Through: slot, Last: last, Expired: 3}, nil
+	}
+}
+
+func TestAnExportEndsThoughOrdersKeepComingAndOwnsUpToAGap(t *testing.T) {
+	for after, wantGap := range map[uint64]bool{0: false, 2: true, 3: false} {
+		var out strings.Builder
+		through, err := Export(&out, after, busyCell())
+		if out.String() != "4\n5\n6\n" || through != 6 || (err != nil) != wantGap {
+			t.Errorf("after %d: wrote %q, through %d, %v", after, out.String(), through, err)
+		}
+	}
+}

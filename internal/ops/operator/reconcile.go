@@ -1,0 +1,233 @@
+// Package operator holds what people do when the service cannot know by itself:
+// settle calls in doubt, and vouch for disks. All of it is safe to do twice.
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// maxResolving bounds the resolutions that are on their way at once.
+const maxResolving = 1024
+
+// The reasons that reconcile gives for its resolutions.
+const (
+	whyPerformed = "reconcile: the action log shows it performed"
+	whyStranded  = "reconcile: the action log shows that a forgotten history performed it"
+	whyVoid      = "reconcile: the action log shows it void"
+	whyAbsent    = "reconcile: absent from the action log after a restart"
+)
+
+// Service is the part of *client.Client that settles doubts and raises incidents.
+type Service interface {
+	Doubts(ctx context.Context, system string) ([]client.Doubt, error)
+	Resolve(ctx context.Context, hospital, orderID string, resolution client.Resolution) error
+	Get(ctx context.Context, hospital, orderID string) (client.Record, error)
+	CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (client.CallAttempts, error)
+	Submit(ctx context.Context, hospital, orderID string, evidence client.Evidence) error
+	Incidents(ctx context.Context, closedToo bool) ([]client.Incident, error)
+}
+
+// Reconciliation holds one system's action log against what the cells believe. It settles
+// the calls in doubt, and raises an incident for each belief that the log contradicts.
+type Reconciliation struct {
+	System string
+	Log    io.ReadSeeker
+	// VoidAbsent was listed before the system's last restart, and Log is read
+	// after it. So a call that is here and not in Log can no longer arrive.
+	VoidAbsent []client.Doubt
+	// Cells has the URL of a replica of each cell that the system serves.
+	Cells []string
+	// Total says that the deployment has one lane a system.
+	Total bool
+	// OneConnection says that all of an epoch's calls share one connection.
+	OneConnection bool
+	// Patience, unless zero, is how long each request is tried for.
+	Patience time.Duration
+}
+
+// NewReconciliation returns one for that system of the deployment.
+func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []client.Doubt) Reconciliation {
+	r := Reconciliation{
+		System: system.Name, Log: log,
+		Total: deployment.Ordering == config.OrderingTotal, OneConnection: system.Protocol != config.ProtocolHTTP,
+	}
+	for _, cell := range deployment.CellsOf(system) {
+		r.Cells = append(r.Cells, cell.Replicas[0].URL())
+	}
+	// Another region's calls are absent from this log, and may well have happened.
+	r.VoidAbsent = slices.DeleteFunc(slices.Clone(voidAbsent), func(doubt client.Doubt) bool { return !system.Serves(doubt.Cell) })
+	return r
+}
+
+// Tally says what became of the calls that were in doubt.
+type Tally struct {
+	Performed int `json:"performed"`
+	Void      int `json:"void"`
+	// Meanwhile counts those that were found settled already.
+	Meanwhile int `json:"meanwhile"`
+	// Left counts those of which the log proves nothing.
+	Left int `json:"left"`
+	// Incidents counts the system's open incidents, old and new.
+	Incidents int `json:"incidents"`
+}
+
+func (t Tally) String() string {
+	return fmt.Sprintf("%d performed, %d never performed, %d settled meanwhile, %d left in doubt, %d open incidents",
+		t.Performed, t.Void, t.Meanwhile, t.Left, t.Incidents)
+}
+
+// A verdict is a resolution for one doubt.
+type verdict struct {
+	doubt      client.Doubt
+	resolution client.Resolution
+}
+
+// Run settles nothing unless it can read the whole log. If a call is to be void for
+// being absent, it also settles nothing if there is any sign that the log is not whole.
+//
+// A void call is made again, and must not pass a later one of its lane unnoticed.
+// So the performed calls go first, and then each lane's voids from the newest back.
+// The contradictions go between: one may show that a call must not be made again.
+func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, err error) {
+	listing, cancel := r.patiently(ctx)
+	defer cancel()
+	doubts, err := service.Doubts(listing, r.System)
+	if err != nil {
+		return tally, err
+	}
+	counts := countBins(r.VoidAbsent)
+	stranded := strandedAmong(doubts)
+	log, err := readLog(r.Log, r.System, callsOf(doubts), func(action *history.Action) {
+		counts.follow(action)
+		stranded.follow(action)
+	})
+	if err != nil {
+		return tally, err
+	}
+	stranded.addTo(log.wanted)
+	performed, void, absent := r.judge(doubts, log.wanted)
+	// The survey reads every record, so it holds up the performed calls only if it must.
+	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, &log.logIndex) })
+	if len(absent) > 0 {
+		s, err := surveyed()
+		if err == nil {
+			err = r.checkWhole(absent, log, counts, s)
+		}
+		if err != nil {
+			return tally, err
+		}
+	}
+	if tally.Performed, err = r.apply(ctx, service, slices.Collect(slices.Chunk(performed, 1))); err != nil {
+		return tally, err
+	}
+	s, err := surveyed()
+	if err != nil {
+		return tally, err
+	}
+	if err := r.submitDisputed(ctx, service, s.disputed); err != nil {
+		return tally, err
+	}
+	if tally.Void, err = r.apply(ctx, service, r.newestFirst(void)); err != nil {
+		return tally, err
+	}
+	tally.Left = len(doubts) - len(performed) - len(void)
+	tally.Meanwhile = len(doubts) - tally.Left - tally.Performed - tally.Void
+	tally.Incidents, err = r.countIncidents(ctx, service)
+	return tally, err
+}
+
+func (r Reconciliation) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.Patience == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, r.Patience)
+}
+
+func callsOf(doubts []client.Doubt) map[string]bool {
+	calls := make(map[string]bool, len(doubts))
+	for _, doubt := range doubts {
+		calls[doubt.Call] = true
+	}
+	return calls
+}
+
+// judge also returns those of the void calls that are void only for being absent.
+func (r Reconciliation) judge(doubts []client.Doubt, logged findings) (performed, void []verdict, absent []client.Doubt) {
+	attested := callsOf(r.VoidAbsent)
+	for _, doubt := range doubts {
+		switch evidence := logged[doubt.Call]; {
+		case evidence != nil && len(evidence.Replies) > 0:
+			why := whyPerformed
+			if doubt.Stranded {
+				why = whyStranded
+			}
+			if reply := usableReply(r.System, doubt.Call, evidence.Replies[0]); reply != nil {
+				performed = append(performed, verdict{doubt, client.Resolution{Call: doubt.Call, Reply: reply, Why: why}})
+			}
+		case evidence != nil:
+			void = append(void, verdict{doubt, client.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})
+		case attested[doubt.Call]:
+			void = append(void, verdict{doubt, client.Resolution{Call: doubt.Call, Void: true, Why: whyAbsent}})
+			absent = append(absent, doubt)
+		}
+	}
+	return performed, void, absent
+}
+
+// newestFirst splits verdicts into a queue for each lane. Any coarser, and a
+// busy hospital's voids would take hundreds of round trips, one after another.
+func (r Reconciliation) newestFirst(verdicts []verdict) (queues [][]verdict) {
+	slices.SortFunc(verdicts, func(a, b verdict) int { return cmp.Compare(b.doubt.Position, a.doubt.Position) })
+	type lane struct{ cell, hospital, cabinet, drug string }
+	places := map[lane]int{}
+	for _, v := range verdicts {
+		key := lane{v.doubt.Cell, v.doubt.Hospital, v.doubt.Cabinet, v.doubt.Drug}
+		if r.Total {
+			key = lane{cell: v.doubt.Cell}
+		}
+		if _, known := places[key]; !known {
+			places[key], queues = len(queues), append(queues, nil)
+		}
+		queues[places[key]] = append(queues[places[key]], v)
+	}
+	return queues
+}
+
+// apply works through the queues side by side, and counts what took effect.
+func (r Reconciliation) apply(ctx context.Context, service Service, queues [][]verdict) (int, error) {
+	var applied atomic.Int64
+	resolving, ctx := errgroup.WithContext(ctx)
+	resolving.SetLimit(maxResolving)
+	for _, queue := range queues {
+		resolving.Go(func() error {
+			for _, v := range queue {
+				ctx, cancel := r.patiently(ctx)
+				err := service.Resolve(ctx, v.doubt.Hospital, v.doubt.OrderID, v.resolution)
+				cancel()
+				switch {
+				case err == nil:
+					applied.Add(1)
+				case !errors.Is(err, client.ErrNotInDoubt):
+					return fmt.Errorf("%s: %w", v.doubt.Call, err)
+				}
+			}
+			return nil
+		})
+	}
+	err := resolving.Wait()
+	return int(applied.Load()), err
+}

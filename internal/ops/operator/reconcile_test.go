@@ -1,0 +1,154 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"larchfield.example/unidose/client"
+)
+
+// fakeService has cabinet calls in doubt at positions 1, 2, 3...
+type fakeService struct {
+	mu      sync.Mutex
+	doubts  []client.Doubt
+	settled []string
+	record  client.Record
+	// attempts are those of the orders that have ended, one to a slot.
+	attempts  []client.CallAttempt
+	submitted []string
+}
+
+func callAt(position int) string { return fmt.Sprintf("a:%d:h1:o%[1]d:cabinet:1", position) }
+
+func inDoubt(calls int) *fakeService {
+	s := &fakeService{}
+	for i := 1; i <= calls; i++ {
+		s.doubts = append(s.doubts, client.Doubt{Call: callAt(i), Position: uint64(i)})
+	}
+	return s
+}
+
+func (s *fakeService) Doubts(context.Context, string) ([]client.Doubt, error) {
+	return slices.Clone(s.doubts), nil
+}
+
+func (s *fakeService) Get(context.Context, string, string) (client.Record, error) {
+	return s.record, nil
+}
+
+func (s *fakeService) Resolve(_ context.Context, _, _ string, r client.Resolution) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.IndexFunc(s.doubts, func(d client.Doubt) bool { return d.Call == r.Call })
+	if i < 0 {
+		return client.ErrNotInDoubt
+	}
+	s.settled = append(s.settled, fmt.Sprintf("%d%s", s.doubts[i].Position, r.Reply))
+	s.doubts = slices.Delete(s.doubts, i, i+1)
+	s.record.Replies = replies{"cabinet": r.Reply}
+	s.record.Resolutions = append(s.record.Resolutions, client.Resolved{Call: r.Call, Performed: !r.Void, Why: r.Why})
+	return nil
+}
+
+func (s *fakeService) CallAttempts(_ context.Context, _, _ string, after uint64) (client.CallAttempts, error) {
+	last := uint64(len(s.attempts))
+	through := min(after+256, last)
+	return client.CallAttempts{Cell: "a", Attempts: s.attempts[after:through], Through: through, Last: last, NowUS: 1e9}, nil
+}
+
+func (s *fakeService) Submit(_ context.Context, _, orderID string, e client.Evidence) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.submitted = append(s.submitted, fmt.Sprintf("%s %s %v", orderID, e.Replies, e.Void))
+	return nil
+}
+
+func (s *fakeService) Incidents(context.Context, bool) ([]client.Incident, error) { return nil, nil }
+
+type replies = map[string]json.RawMessage
+
+const cabinetLog = `{"call":"a:1:h1:o1:cabinet:12","reply":{"ref":"another attempt"}}
+{"call":"a:2:h1:o2:cabinet:1","reply":{"ref":"r2","released":false}}
+{"call":"a:3:h1:o3:cabinet:1","void":true}
+{"call":"a:3:h1:o3:cabinet:1","ignored":true}
+{"call":"a:9:h1:o9:cabinet:1","rep`
+
+func TestReconcile(t *testing.T) {
+	for name, c := range map[string]struct {
+		listedBeforeRestart int
+		want                string
+		tally               Tally
+	}{
+		"absence alone proves nothing":                   {0, `2{"ref":"r2","released":false} 3`, Tally{Performed: 1, Void: 1, Left: 3}},
+		"attested calls are void, last and newest first": {4, `2{"ref":"r2","released":false} 4 3 1`, Tally{Performed: 1, Void: 3, Left: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service := inDoubt(5)
+			for _, want := range []Tally{c.tally, {Left: c.tally.Left}} {
+				r := Reconciliation{System: "cabinet", Log: strings.NewReader(cabinetLog), VoidAbsent: inDoubt(c.listedBeforeRestart).doubts}
+				tally, err := r.Run(t.Context(), service)
+				if got := strings.Join(service.settled, " "); err != nil || got != c.want || tally != want {
+					t.Fatalf("settled %s (%v, error %v), want %s (%v)", got, tally, err, c.want, want)
+				}
+			}
+		})
+	}
+}
+
+func TestALogThatCannotBeTrustedSettlesNothing(t *testing.T) {
+	for name, log := range map[string]string{
+		"another system's":    `{"call":"a:1:h1:o1:billing:1","reply":{"ref":"r"}}` + "\n",
+		"a torn line within":  `{"call":"a:1:h1:o1:cab` + "\n" + cabinetLog,
+		"two lines run on":    `{"call":"x","void":true}{"call":"a:1:h1:o1:cabinet:1","reply":{}}` + "\n",
+		"a line with no call": `{"op":"order"}` + "\n",
+		"a lost reply":        `{"call":"a:1:h1:o1:cabinet:1"}` + "\n",
+	} {
+		service := inDoubt(2)
+		_, err := Reconciliation{System: "cabinet", Log: strings.NewReader(log), VoidAbsent: inDoubt(2).doubts}.Run(t.Context(), service)
+		if err == nil || len(service.settled) > 0 {
+			t.Errorf("%s: settled %v, with error %v", name, service.settled, err)
+		}
+	}
+}
+
+func TestAPharmacistMayRepeatButNotContradictAFinding(t *testing.T) {
+	service := inDoubt(1)
+	counted := Finding{Call: callAt(1), Why: "counted", Performed: true, Remaining: new(0)}
+	for range 2 {
+		if _, err := Resolve(t.Context(), service, counted); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want := `1{"ref":"manual:a:1:h1:o1:cabinet:1","released":true,"remaining":0}`; !slices.Equal(service.settled, []string{want}) {
+		t.Errorf("settled %v, want %s", service.settled, want)
+	}
+	if _, err := Resolve(t.Context(), service, Finding{Call: callAt(1), Why: "second thoughts"}); err == nil {
+		t.Error("a performed call was taken back")
+	}
+	if _, err := Resolve(t.Context(), service, Finding{Call: callAt(2), Why: "a slip"}); !errors.Is(err, client.ErrNotInDoubt) {
+		t.Errorf("a call that is not in doubt gave %v", err)
+	}
+	if _, err := Resolve(t.Context(), inDoubt(1), Finding{Call: callAt(1), Why: "did not count", Performed: true}); err == nil {
+		t.Error("the remaining stock was guessed")
+	}
+}
+
+func FuzzFindInLog(f *testing.F) {
+	f.Add(cabinetLog)
+	f.Fuzz(func(t *testing.T, log string) {
+		wanted := callsOf(inDoubt(3).doubts)
+		found, _ := readLog(strings.NewReader(log), "cabinet", wanted, countBins(inDoubt(3).doubts).follow)
+		for call, evidence := range found.wanted {
+			madeUp := func(reply json.RawMessage) bool { return !strings.Contains(log, string(reply)) }
+			if !wanted[call] || slices.ContainsFunc(evidence.Replies, madeUp) {
+				t.Errorf("made up %s for %s", evidence.Replies, call)
+			}
+		}
+	})
+}

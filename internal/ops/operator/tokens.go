@@ -1,0 +1,153 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// tokensPerAct keeps an act within the limit on a body.
+const tokensPerAct = 16
+
+// TokenStores are the places that hold a deployment's tokens: each cell's log, and
+// tokens.toml in the deployment's folder.
+type TokenStores struct {
+	Deployment *config.Deployment
+	Replicas   *client.Client
+	// Patience is how long a cell that is not answering is waited for.
+	Patience time.Duration
+}
+
+// Merged is what came of asking every store.
+type Merged struct {
+	Tokens *wire.Tokens
+	// Missed says which cells were not reached, and why.
+	Missed error
+	// Unfiled says why tokens.toml could not be written.
+	Unfiled error
+}
+
+// List returns the tokens of all the stores, and changes none.
+func (s TokenStores) List(ctx context.Context) (Merged, error) {
+	filed, err := access.List(s.Deployment.Dir)
+	if err != nil {
+		return Merged{}, err
+	}
+	held, missed := make([]*wire.Tokens, len(s.Deployment.Cells)), make([]error, len(s.Deployment.Cells))
+	s.eachCell(ctx, missed, func(ctx context.Context, i int, cell *config.Cell) (err error) {
+		held[i], err = s.read(ctx, cell)
+		return err
+	})
+	return Merged{Tokens: union(append(held, filed)), Missed: errors.Join(missed...)}, nil
+}
+
+// Merge makes the changes, each a new token or a revocation, and gives every store all
+// that the others hold. So it also mends whatever an earlier command missed.
+func (s TokenStores) Merge(ctx context.Context, changes ...*wire.Token) (Merged, error) {
+	filed, err := access.List(s.Deployment.Dir)
+	if err != nil {
+		return Merged{}, err
+	}
+	for _, change := range changes {
+		if err := access.CheckIssue(filed, change); change.Revoked == nil && err != nil {
+			return Merged{}, err
+		}
+	}
+	// Each cell is told as soon as it answers, so that one which is down delays no other.
+	held, missed := make([]*wire.Tokens, len(s.Deployment.Cells)), make([]error, len(s.Deployment.Cells))
+	s.eachCell(ctx, missed, func(ctx context.Context, i int, cell *config.Cell) (err error) {
+		if held[i], err = s.read(ctx, cell); err != nil {
+			return err
+		}
+		held[i], err = s.tell(ctx, cell, held[i], slices.Concat(filed.Tokens, changes))
+		return err
+	})
+	for _, tokens := range held {
+		if err := access.CheckChanges(union(append([]*wire.Tokens{tokens, filed}, held...)), changes); err != nil {
+			return Merged{}, err
+		}
+	}
+	all := union(append(held, filed)).With(changes...)
+	s.eachCell(ctx, missed, func(ctx context.Context, i int, cell *config.Cell) error {
+		_, err := s.tell(ctx, cell, held[i], all.Tokens)
+		return err
+	})
+	_, unfiled := access.Record(s.Deployment.Dir, union(held), changes...)
+	return Merged{Tokens: all, Missed: errors.Join(missed...), Unfiled: unfiled}, nil
+}
+
+func union(lists []*wire.Tokens) (all *wire.Tokens) {
+	for _, list := range lists {
+		all = all.With(list.GetTokens()...)
+	}
+	return all
+}
+
+// eachCell visits, side by side, the cells that have not been missed yet.
+func (s TokenStores) eachCell(ctx context.Context, missed []error, visit func(context.Context, int, *config.Cell) error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Patience)
+	defer cancel()
+	var visits sync.WaitGroup
+	for i := range s.Deployment.Cells {
+		if missed[i] == nil {
+			visits.Go(func() { missed[i] = visit(ctx, i, &s.Deployment.Cells[i]) })
+		}
+	}
+	visits.Wait()
+}
+
+func (s TokenStores) read(ctx context.Context, cell *config.Cell) (*wire.Tokens, error) {
+	if s.stopped(ctx, cell) {
+		return nil, fmt.Errorf("cell %s: it is not running", cell.Name)
+	}
+	var body json.RawMessage
+	if err := s.Replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/tokens", nil, &body); err != nil {
+		return nil, fmt.Errorf("cell %s: %w", cell.Name, err)
+	}
+	tokens := &wire.Tokens{}
+	return tokens, protojson.Unmarshal(body, tokens)
+}
+
+// stopped reports whether every replica refuses connections, so that there is nothing to wait for.
+func (s TokenStores) stopped(ctx context.Context, cell *config.Cell) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	refusals := make(chan bool, len(cell.Replicas))
+	for _, url := range cell.URLs() {
+		go func() {
+			_, err := s.Replicas.Status(ctx, url)
+			refusals <- errors.Is(err, syscall.ECONNREFUSED)
+		}()
+	}
+	for range cell.Replicas {
+		if !<-refusals {
+			return false
+		}
+	}
+	return true
+}
+
+// tell gives a cell those of the tokens that it lacks, and returns what it then holds.
+func (s TokenStores) tell(ctx context.Context, cell *config.Cell, held *wire.Tokens, tokens []*wire.Token) (*wire.Tokens, error) {
+	for news := range slices.Chunk(held.Lacks(tokens...), tokensPerAct) {
+		act := &wire.Act{Why: "unidose token", Kind: &wire.Act_MergeTokens{MergeTokens: &wire.Tokens{Tokens: news}}}
+		if err := Act(ctx, s.Replicas, cell, act); err != nil {
+			return held, err
+		}
+		held = held.With(news...)
+	}
+	return held, nil
+}

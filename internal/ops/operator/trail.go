@@ -1,0 +1,44 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// Trail returns the trail of a patient, or with "" of a hospital or of everything, oldest
+// first. It asks every cell, because each keeps what happened while the hospital was
+// there, and what it refused. With an error it returns what the other cells hold.
+func Trail(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration, hospital, patient string) ([]trail.Entry, error) {
+	byCell, errs := make([][]trail.Entry, len(deployment.Cells)), make([]error, len(deployment.Cells))
+	var asking sync.WaitGroup
+	for i, cell := range deployment.Cells {
+		asking.Go(func() {
+			for after, more := uint64(0), true; more; {
+				query := url.Values{"hospital": {hospital}, "patient": {patient}, "after": {strconv.FormatUint(after, 10)}}
+				var page trail.Page
+				ctx, cancel := context.WithTimeout(ctx, patience)
+				err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/trail?"+query.Encode(), nil, &page)
+				if cancel(); err != nil {
+					errs[i] = fmt.Errorf("the trail of cell %s is missing: %w", cell.Name, err)
+					return
+				}
+				byCell[i], after, more = append(byCell[i], page.Entries...), page.Next, page.Next != 0
+			}
+		})
+	}
+	asking.Wait()
+	entries := slices.Concat(byCell...)
+	slices.SortStableFunc(entries, func(a, b trail.Entry) int { return a.At.Compare(b.At) })
+	return entries, errors.Join(errs...)
+}

@@ -1,0 +1,61 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"syscall"
+	"time"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/node/store"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
+)
+
+const vouchRetryGap = 100 * time.Millisecond
+
+// Vouch attests that the named replica's disk is current: to the replica if it
+// runs, or else by a marker if its data folder is on this machine. While the
+// replica may be starting or out of reach, it keeps trying until ctx ends.
+func Vouch(ctx context.Context, deployment *config.Deployment, replicas *client.Client, name string) (running bool, err error) {
+	cell, id, err := deployment.Replica(name)
+	if err != nil {
+		return false, err
+	}
+	member := cell.Replicas[id-1]
+	for {
+		err := replicas.Vouch(ctx, member.URL())
+		if problem, ok := errors.AsType[*client.Problem](err); err == nil || ok && problem.Status < http.StatusInternalServerError {
+			return true, err
+		}
+		// Only a refusal shows that it is stopped, and not running somewhere else.
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			if err = vouchForDisk(deployment, member); !errors.Is(err, syscall.EWOULDBLOCK) { // or else it has just started
+				return false, err
+			}
+		}
+		if !sleep.For(ctx, vouchRetryGap) {
+			return false, fmt.Errorf("%w (last attempt: %v)", ctx.Err(), err)
+		}
+	}
+}
+
+func vouchForDisk(deployment *config.Deployment, member config.Replica) error {
+	if files, _ := os.ReadDir(member.Data); len(files) == 0 {
+		return fmt.Errorf("it is not running, and %s holds no disk on this machine", member.Data)
+	}
+	// After a failure in the background, the store may never return.
+	result := make(chan error, 1)
+	finish := func(err error) {
+		select {
+		case result <- err:
+		default:
+		}
+	}
+	go func() { finish(store.Vouch(replicad.StoreOptions(deployment, member, finish))) }()
+	return <-result
+}

@@ -1,0 +1,180 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/once/strictjson"
+)
+
+// A call that a log lacks was never performed only if the log is whole, from before the
+// call was sent until after the system's restart. Nothing can prove that it is. This file
+// looks for each thing that would prove that it is not.
+//
+// Orders go on while the operator works, so an honest log lacks the calls that were
+// performed after it was read. Only a call that must have been performed before the
+// reading, and is not in the log, tells against it.
+
+// ErrNotWhole is why no call is settled as never performed.
+var ErrNotWhole = errors.New("the action log is not whole, so nothing was settled")
+
+// cellClockSkew is how far apart two cells' leaders' clocks are taken to be at most.
+const cellClockSkew = time.Second
+
+func (r Reconciliation) checkWhole(absent []client.Doubt, log *reading, counts *binCounts, s *survey) error {
+	for _, err := range []error{r.checkAnswered(s), counts.check(absent), checkTorn(log.torn, absent, r.loggedSinceList(s))} {
+		if err != nil {
+			return fmt.Errorf("%w: %w. Fetch the whole log again", ErrNotWhole, err)
+		}
+	}
+	return nil
+}
+
+// checkAnswered looks for a call that the log lacks, and that was either answered before
+// the log can have been read, or sent before the system was restarted.
+func (r Reconciliation) checkAnswered(s *survey) error {
+	for _, name := range slices.Sorted(maps.Keys(s.cells)) {
+		cell := s.cells[name]
+		if call := cell.firstLacking; call != nil && call.AnsweredUS <= r.readAfterUS(s, name) {
+			at := time.UnixMicro(call.AnsweredUS).UTC().Format(time.RFC3339Nano)
+			return fmt.Errorf("it lacks %s, which was answered at %s, before the log was read", call.Call, at)
+		}
+		// An epoch ends with its connection, and a restart ends every connection.
+		if call := cell.oldestLacking; call != nil && r.OneConnection && call.Epoch <= cell.attestedEpoch {
+			return fmt.Errorf("it lacks %s, which was answered on a connection from before the restart", call.Call)
+		}
+	}
+	return nil
+}
+
+// readAfterUS returns a time, by that cell's clock, before which the log was not read.
+// It was read after the list was taken, and after each call that it has was sent.
+func (r Reconciliation) readAfterUS(s *survey, name string) (us int64) {
+	for other, cell := range s.cells {
+		latest := max(r.listedUS(other, cell), cell.lastSentUS)
+		if other != name {
+			latest -= cellClockSkew.Microseconds()
+		}
+		us = max(us, latest)
+	}
+	return us
+}
+
+// listedUS falls back on when the listed calls were sent, for a list that was made by hand.
+func (r Reconciliation) listedUS(name string, cell *cellSurvey) int64 {
+	us := cell.attestedSentUS
+	for _, doubt := range r.VoidAbsent {
+		if doubt.Cell == name {
+			us = max(us, cell.past(doubt.ListedUS))
+		}
+	}
+	return us
+}
+
+// loggedSinceList reports whether the log has a call that was sent after the list was taken.
+func (r Reconciliation) loggedSinceList(s *survey) bool {
+	for name, cell := range s.cells {
+		if listed := r.listedUS(name, cell); listed > 0 && cell.lastSentUS > listed {
+			return true
+		}
+	}
+	return false
+}
+
+var tornCall = regexp.MustCompile(`"call"\s*:\s*"([^"]*)("?)`)
+
+// checkTorn fails if a torn last line is, or may be, that of an absent call. A log that
+// is copied while orders flow can be torn anywhere, so a line that is too short to say
+// whose it is counts only if the log has nothing from after the list.
+func checkTorn(torn []byte, absent []client.Doubt, loggedSinceList bool) error {
+	start, whole := "", false
+	if match := tornCall.FindSubmatch(torn); match != nil {
+		start, whole = string(match[1]), len(match[2]) > 0
+	}
+	for _, doubt := range absent {
+		if whole && doubt.Call == start || len(torn) > 0 && !whole && !loggedSinceList && strings.HasPrefix(doubt.Call, start) {
+			return fmt.Errorf("it ends in a torn line that may be that of %s", doubt.Call)
+		}
+	}
+	return nil
+}
+
+type bin struct {
+	Hospital string `json:"hospital"`
+	Cabinet  string `json:"cabinet"`
+	Drug     string `json:"drug"`
+}
+
+// binCounts follows the cabinet's stock, or the register's entries, of the bins that have
+// an attested call. A count that skips shows an action which the log lacks.
+type binCounts struct {
+	hospitals map[string]bool
+	bins      map[bin]*binCount
+}
+
+type binCount struct {
+	remaining *int64
+	entry     int64
+	// afterGap is the latest call before which the count skipped.
+	afterGap string
+}
+
+func countBins(attested []client.Doubt) *binCounts {
+	c := &binCounts{map[string]bool{}, map[bin]*binCount{}}
+	for _, doubt := range attested {
+		c.hospitals[doubt.Hospital], c.bins[bin{doubt.Hospital, doubt.Cabinet, doubt.Drug}] = true, &binCount{}
+	}
+	return c
+}
+
+func (c *binCounts) follow(action *history.Action) {
+	var request struct {
+		bin
+		Quantity int64 `json:"quantity"`
+	}
+	var reply struct {
+		Released  bool   `json:"released"`
+		Remaining *int64 `json:"remaining"`
+		Entry     int64  `json:"entry"`
+	}
+	if hospital, _, _ := engine.ParseCall(action.Call); !c.hospitals[hospital] || json.Unmarshal(action.Request, &request) != nil {
+		return
+	}
+	count := c.bins[request.bin]
+	if count == nil || strictjson.Check(action.Reply) != nil || json.Unmarshal(action.Reply, &reply) != nil {
+		return
+	}
+	if !reply.Released {
+		request.Quantity = 0
+	}
+	// Stock that has risen was only refilled.
+	if reply.Remaining != nil && count.remaining != nil && *reply.Remaining < *count.remaining-request.Quantity || reply.Entry > count.entry+1 {
+		count.afterGap = strings.Clone(action.Call)
+	}
+	count.remaining, count.entry = reply.Remaining, reply.Entry
+}
+
+// check ignores a gap from before the absent call's turn, since a bin's calls keep their
+// order. Stock may have been taken out by hand long ago.
+func (c *binCounts) check(absent []client.Doubt) error {
+	for _, doubt := range absent {
+		count := c.bins[bin{doubt.Hospital, doubt.Cabinet, doubt.Drug}]
+		if count == nil {
+			continue
+		}
+		if cell, position := engine.ParseOrigin(count.afterGap); cell == doubt.Cell && position > doubt.Position {
+			return fmt.Errorf("its bin's count skips just before %s, which is where %s would be", count.afterGap, doubt.Call)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+// Package survey asks a deployment's replicas how they are.
+package survey
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+)
+
+// timeout is how long a replica has to accept a connection and answer.
+const timeout = 2 * time.Second
+
+// Report is what one replica said, or why it said nothing.
+type Report struct {
+	Node   config.Node
+	Status client.Status
+	// Body is the answer as it came, with any fields that Status lacks.
+	Body json.RawMessage
+	Err  error
+}
+
+// Ask asks the replicas among nodes for their status, once and side by side, and
+// returns their reports in the same order. dir holds the deployment's authority
+// and token.
+func Ask(ctx context.Context, dir string, nodes []config.Node) ([]Report, error) {
+	token, err := access.Token(dir)
+	if err != nil {
+		return nil, err
+	}
+	return AskAs(ctx, dir, token, nodes)
+}
+
+// AskAs is Ask with another token.
+func AskAs(ctx context.Context, dir, token string, nodes []config.Node) ([]Report, error) {
+	trust, err := keys.Trusting(dir)
+	if err != nil {
+		return nil, err
+	}
+	var reports []Report
+	for _, node := range nodes {
+		if node.Role == config.RoleReplica {
+			reports = append(reports, Report{Node: node})
+		}
+	}
+	options := client.Options{Token: token, TLS: trust, Connections: 1, Silence: timeout}
+	var asking sync.WaitGroup
+	for i := range reports {
+		asking.Go(func() { reports[i].Err = reports[i].fill(ctx, options) })
+	}
+	asking.Wait()
+	return reports, nil
+}
+
+// fill uses a client of its own, so that a frozen replica delays no other.
+func (r *Report) fill(ctx context.Context, options client.Options) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	options.Cells = [][]string{{r.Node.URL}}
+	c, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	c.Warm(ctx)
+	if err := c.DoAt(ctx, r.Node.URL, http.MethodGet, "/v1/status", nil, &r.Body); err != nil {
+		return err
+	}
+	return json.Unmarshal(r.Body, &r.Status)
+}
+
+// Leader returns the name of the one replica that claims to lead the cell. Two
+// claims are an error too: one is stale, and a status does not say which.
+func Leader(reports []Report, cell string) (string, error) {
+	var claims []string
+	for _, r := range reports {
+		if r.Node.Cell == cell && r.Status.Role == "leader" {
+			claims = append(claims, r.Node.Name)
+		}
+	}
+	switch len(claims) {
+	case 0:
+		return "", fmt.Errorf("cell %s has no leader", cell)
+	case 1:
+		return claims[0], nil
+	}
+	return "", fmt.Errorf("%v all claim to lead cell %s", claims, cell)
+}
+
+// Ready returns an error unless the replica answered and is not recovering.
+func (r Report) Ready() error {
+	if r.Err != nil {
+		return fmt.Errorf("%s: %w", r.Node.Name, r.Err)
+	}
+	if r.Status.Role == "recovering" {
+		return fmt.Errorf("%s is recovering", r.Node.Name)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package access
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/sys/unix"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+const fileHeader = `# A copy of the cells' client tokens, written by "unidose token". Only digests are
+# kept. A replica adds to its cell's log any token or revocation that its own copy
+# has and the log lacks, so whoever can write that copy can issue a token. Removing
+# an entry revokes nothing, and an old copy brings no revoked token back.
+
+`
+
+type file struct {
+	Entries []Entry `toml:"token"`
+}
+
+// Entry is a token as tokens.toml and "unidose token list" show it.
+type Entry struct {
+	Name        string    `toml:"name" json:"name"`
+	SHA256      string    `toml:"sha256" json:"-"`
+	Certificate bool      `toml:"certificate,omitempty" json:"certificate,omitempty"`
+	Hospitals   []string  `toml:"hospitals" json:"hospitals"`
+	Roles       []Role    `toml:"roles" json:"roles"`
+	Expires     time.Time `toml:"expires,omitzero" json:"expires,omitzero"`
+	Issued      Act       `toml:"issued,inline" json:"issued"`
+	Revoked     *Act      `toml:"revoked,inline,omitempty" json:"revoked,omitempty"`
+}
+
+// Entries returns the tokens as they are shown.
+func Entries(tokens *wire.Tokens) []Entry {
+	entries := []Entry{}
+	for _, token := range tokens.GetTokens() {
+		e := Entry{
+			Name: token.Name, SHA256: hex.EncodeToString(token.Sha256), Certificate: token.Certificate,
+			Hospitals: token.Hospitals, Roles: grantOf(token).roles, Issued: actOf(token.Issued),
+		}
+		if token.ExpiresMs != 0 {
+			e.Expires = time.UnixMilli(token.ExpiresMs).UTC()
+		}
+		if token.Revoked != nil {
+			e.Revoked = new(actOf(token.Revoked))
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+func (e Entry) token(sha256 []byte) *wire.Token {
+	token := &wire.Token{
+		Name: e.Name, Sha256: sha256, Certificate: e.Certificate, Hospitals: e.Hospitals,
+		Issued: e.Issued.signoff(), Revoked: e.Revoked.signoff(),
+	}
+	for _, role := range e.Roles {
+		token.Roles = append(token.Roles, string(role))
+	}
+	if !e.Expires.IsZero() {
+		token.ExpiresMs = e.Expires.UnixMilli()
+	}
+	return token
+}
+
+// DigestsFile returns the path of tokens.toml.
+func DigestsFile(dir string) string { return filepath.Join(dir, "tokens.toml") }
+
+// List returns the tokens of dir's tokens.toml.
+func List(dir string) (*wire.Tokens, error) {
+	text, err := readFile(dir)
+	if err != nil {
+		return nil, err
+	}
+	tokens, err := parseFile(dir, text)
+	return &wire.Tokens{Tokens: tokens}, err
+}
+
+// Record merges into dir's tokens.toml what the cells hold, and then the changes,
+// each a new token or a Revocation. It returns what the file then holds.
+func Record(dir string, cells *wire.Tokens, changes ...*wire.Token) (*wire.Tokens, error) {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	// Without the lock, an issue could undo the revocation beside it.
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return nil, err
+	}
+	filed, err := List(dir)
+	if err != nil {
+		return nil, err
+	}
+	all := cells.With(filed.Tokens...)
+	if err := CheckChanges(all, changes); err != nil {
+		return nil, err
+	}
+	all = all.With(changes...)
+	text, err := toml.Marshal(file{Entries(all)})
+	if err != nil {
+		return nil, err
+	}
+	return all, durable.Replace(DigestsFile(dir), strings.NewReader(fileHeader+string(text)))
+}
+
+// CheckChanges returns an error unless each change issues a new token or revokes a known one.
+func CheckChanges(known *wire.Tokens, changes []*wire.Token) error {
+	for _, change := range changes {
+		if change.Revoked == nil {
+			if err := CheckIssue(known, change); err != nil {
+				return err
+			}
+		} else if !slices.ContainsFunc(known.GetTokens(), func(t *wire.Token) bool { return t.Name == change.Name }) {
+			return fmt.Errorf("there is no token named %q", change.Name)
+		}
+	}
+	return nil
+}
+
+// readFile takes a missing file for an empty one, since the log has the tokens.
+func readFile(dir string) ([]byte, error) {
+	text, err := os.ReadFile(DigestsFile(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return text, err
+}
+
+func parseFile(dir string, text []byte) ([]*wire.Token, error) {
+	tokens, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", DigestsFile(dir), err)
+	}
+	return tokens, nil
+}
+
+func parse(text []byte) (tokens []*wire.Token, err error) {
+	var f file
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return nil, fmt.Errorf("unknown setting %s", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range f.Entries {
+		sum, err := hex.DecodeString(e.SHA256)
+		if err != nil {
+			sum = nil // Validate says so.
+		}
+		tokens = append(tokens, e.token(sum))
+		if err := Validate(tokens[len(tokens)-1]); err != nil {
+			return nil, err
+		}
+	}
+	if len(new(wire.Tokens).With(tokens...).Tokens) < len(tokens) {
+		return nil, errors.New("a token's name or sha256 is already in use")
+	}
+	return tokens, nil
+}

@@ -1,0 +1,148 @@
+package access
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+const (
+	maxJWKSBytes = 1 << 20
+	fetchTimeout = 5 * time.Second
+	// Keys at a URL are fetched every maxFetchGap, and as often as minFetchGap while
+	// fetches fail or tokens arrive that no known key has signed.
+	minFetchGap = 2 * time.Second
+	maxFetchGap = time.Minute
+)
+
+// A keySet is one reading of an issuer's JWKS.
+type keySet struct {
+	text []byte
+	keys []jose.JSONWebKey
+}
+
+func parseKeySet(text []byte) (*keySet, error) {
+	var listed struct{ Keys []json.RawMessage }
+	if json.Unmarshal(text, &listed) != nil || listed.Keys == nil {
+		return nil, errors.New(`a JWKS must be a JSON object with a list of "keys"`)
+	}
+	set := &keySet{text: text}
+	for _, raw := range listed.Keys {
+		// RFC 7517 has us pass over the kinds of key that we don't know.
+		var key jose.JSONWebKey
+		if key.UnmarshalJSON(raw) == nil && key.IsPublic() && key.Use != "enc" {
+			set.keys = append(set.keys, key)
+		}
+	}
+	return set, nil
+}
+
+// claims returns the token's claims if one of the keys signed it.
+func (s *keySet) claims(token *jwt.JSONWebToken) (claims map[string]any, signed bool) {
+	header := token.Headers[0]
+	for _, key := range s.keys {
+		fits := (header.KeyID == "" || header.KeyID == key.KeyID) && (key.Algorithm == "" || key.Algorithm == header.Algorithm)
+		if fits && token.Claims(key.Key, &claims) == nil {
+			return claims, true
+		}
+	}
+	return nil, false
+}
+
+// A keySource keeps an issuer's keys current. No request ever waits for it.
+type keySource struct {
+	current atomic.Pointer[keySet]
+	// missed is set by a token that none of the keys signed.
+	missed atomic.Bool
+
+	// The rest belongs to the one goroutine that refreshes.
+	read     func(context.Context) ([]byte, error)
+	remote   bool
+	lastRead time.Time
+	lastErr  error
+}
+
+func newKeySource(dir string, issuer config.Issuer) (*keySource, error) {
+	s := &keySource{remote: issuer.JWKSURL != ""}
+	s.current.Store(&keySet{})
+	if !s.remote {
+		s.read = func(context.Context) ([]byte, error) { return os.ReadFile(within(dir, issuer.JWKSFile)) }
+		return s, s.refresh(context.Background())
+	}
+	trust := &tls.Config{}
+	if issuer.CAFile != "" {
+		text, err := os.ReadFile(within(dir, issuer.CAFile))
+		if err != nil {
+			return nil, err
+		}
+		if trust.RootCAs = x509.NewCertPool(); !trust.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("%s holds no certificate", issuer.CAFile)
+		}
+	}
+	client := &http.Client{
+		Timeout:   fetchTimeout,
+		Transport: &http.Transport{TLSClientConfig: trust, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
+		// A redirect could lead away from HTTPS.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	s.read = func(ctx context.Context) ([]byte, error) { return fetch(ctx, client, issuer.JWKSURL) }
+	return s, nil
+}
+
+func (s *keySource) refreshIfDue(ctx context.Context) error {
+	age := time.Since(s.lastRead)
+	if !s.remote || age >= maxFetchGap || age >= minFetchGap && (s.missed.Swap(false) || s.lastErr != nil) {
+		s.lastRead, s.lastErr = time.Now(), s.refresh(ctx)
+	}
+	return s.lastErr
+}
+
+func (s *keySource) refresh(ctx context.Context) error {
+	text, err := s.read(ctx)
+	if err != nil || len(text) > 0 && bytes.Equal(text, s.current.Load().text) {
+		return err
+	}
+	set, err := parseKeySet(text)
+	if err == nil {
+		s.current.Store(set)
+	}
+	return err
+}
+
+func fetch(ctx context.Context, client *http.Client, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s", url, response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxJWKSBytes))
+}
+
+func within(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
+}

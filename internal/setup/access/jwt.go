@@ -1,0 +1,148 @@
+package access
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+const (
+	maxJWTBytes  = 16 << 10
+	maxKnownJWTs = 1 << 16
+	// leeway allows for an issuer whose clock differs from ours.
+	leeway = 30 * time.Second
+)
+
+// algorithms has no HMAC, with which a public key would serve as the secret.
+var algorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+}
+
+// A jwtChecker verifies a JWT's signature once, and then remembers it.
+type jwtChecker struct {
+	issuers map[string]*issuer // by their iss
+	known   *lru.Cache[digest, *knownJWT]
+}
+
+type issuer struct {
+	config.Issuer
+	roles []Role
+	keys  *keySource
+}
+
+// A knownJWT holds until it expires, or until its issuer's keys change.
+type knownJWT struct {
+	grant   Grant
+	expires time.Time
+	issuer  *issuer
+	keys    *keySet
+}
+
+func newJWTChecker(dir string, issuers []config.Issuer) (*jwtChecker, error) {
+	known, err := lru.New[digest, *knownJWT](maxKnownJWTs)
+	if err != nil {
+		return nil, err
+	}
+	c := &jwtChecker{issuers: map[string]*issuer{}, known: known}
+	for _, settings := range issuers {
+		if c.issuers[settings.Issuer], err = newIssuer(dir, settings); err != nil {
+			return nil, fmt.Errorf("issuer %s: %w", settings.Name, err)
+		}
+	}
+	return c, nil
+}
+
+func newIssuer(dir string, settings config.Issuer) (i *issuer, err error) {
+	i = &issuer{Issuer: settings}
+	for _, role := range settings.Roles {
+		i.roles = append(i.roles, Role(role))
+	}
+	if err := checkRoles(i.roles); err != nil {
+		return nil, err
+	}
+	i.keys, err = newKeySource(dir, settings)
+	return i, err
+}
+
+func (c *jwtChecker) check(token string, sum digest, now time.Time) (Grant, bool) {
+	if len(c.issuers) == 0 || len(token) > maxJWTBytes {
+		return Grant{}, false
+	}
+	known, ok := c.known.Get(sum)
+	if !ok || now.After(known.expires) || known.keys != known.issuer.keys.current.Load() {
+		if known = c.verify(token, now); known == nil {
+			return Grant{}, false
+		}
+		c.known.Add(sum, known)
+	}
+	return known.grant, true
+}
+
+// verify returns nil unless the token is good.
+func (c *jwtChecker) verify(token string, now time.Time) *knownJWT {
+	parsed, err := jwt.ParseSigned(token, algorithms)
+	var standard jwt.Claims
+	// These claims are not yet believed: they only choose the keys to try.
+	if err != nil || parsed.UnsafeClaimsWithoutVerification(&standard) != nil {
+		return nil
+	}
+	issuer := c.issuers[standard.Issuer]
+	if issuer == nil {
+		return nil
+	}
+	keys := issuer.keys.current.Load()
+	claims, signed := keys.claims(parsed)
+	if !signed {
+		issuer.keys.missed.Store(true)
+		return nil
+	}
+	expected := jwt.Expected{AnyAudience: jwt.Audience{issuer.Audience}, Time: now}
+	if standard.Expiry == nil || standard.ValidateWithLeeway(expected, leeway) != nil {
+		return nil
+	}
+	grant, named := issuer.grant(claims)
+	if !named {
+		return nil
+	}
+	return &knownJWT{grant: grant, expires: standard.Expiry.Time().Add(leeway), issuer: issuer, keys: keys}
+}
+
+// grant gives what the claims ask for, as far as the issuer may give it. A token
+// that names nobody gets nothing, since its acts could not be recorded.
+func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
+	subject, _ := claims[cmp.Or(i.NameClaim, "sub")].(string)
+	grant = Grant{Name: i.Name + ":" + subject, hospitals: i.Hospitals}
+	for _, role := range words(claims[cmp.Or(i.RolesClaim, "roles")]) {
+		if slices.Contains(i.roles, Role(role)) {
+			grant.roles = append(grant.roles, Role(role))
+		}
+	}
+	if i.HospitalsClaim == "" {
+		return grant, subject != ""
+	}
+	if claimed := words(claims[i.HospitalsClaim]); !slices.Contains(claimed, AllHospitals) {
+		grant.hospitals = slices.DeleteFunc(claimed, func(hospital string) bool { return !grant.Covers(hospital) })
+	}
+	return grant, subject != ""
+}
+
+// words reads a claim that is a list of strings, or one string as scope is.
+func words(claim any) []string {
+	text, _ := claim.(string)
+	words := strings.Fields(text)
+	list, _ := claim.([]any)
+	for _, item := range list {
+		if word, ok := item.(string); ok {
+			words = append(words, word)
+		}
+	}
+	return words
+}

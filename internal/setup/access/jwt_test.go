@@ -1,0 +1,201 @@
+package access
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"encoding/pem"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+type claims = map[string]any
+
+// A provider is an identity provider with one key.
+type provider struct{ key jose.JSONWebKey }
+
+func newProvider() provider {
+	return provider{jose.JSONWebKey{Key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), KeyID: "k"}}
+}
+
+func (p provider) jwks() []byte {
+	return must(json.Marshal(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{p.key.Public()}}))
+}
+
+// sign makes a good token from north, but for the changes.
+func (p provider) sign(changes claims) string {
+	return signWith(jose.SigningKey{Algorithm: jose.ES256, Key: p.key}, changes)
+}
+
+func signWith(key jose.SigningKey, changes claims) string {
+	all := claims{
+		"iss": "https://north.example", "aud": "unidose", "sub": "asha", "exp": time.Now().Add(time.Hour).Unix(),
+		"roles": []string{"reading"}, "sites": []string{"h1"},
+	}
+	maps.Copy(all, changes)
+	maps.DeleteFunc(all, func(_ string, value any) bool { return value == nil })
+	return must(jwt.Signed(must(jose.NewSigner(key, nil))).Claims(all).Serialize())
+}
+
+func issuerOf(name string, hospitals ...string) config.Issuer {
+	return config.Issuer{
+		Name: name, Issuer: "https://" + name + ".example", Audience: "unidose", JWKSFile: name + ".json",
+		Hospitals: hospitals, Roles: []string{"ordering", "reading"}, HospitalsClaim: "sites",
+	}
+}
+
+// twoIssuers returns a keeper that trusts north for h1 and h2, and south for h3.
+func twoIssuers(t testing.TB) (keeper *Keeper, north, south provider) {
+	dir := t.TempDir()
+	north, south = newProvider(), newProvider()
+	succeed(t, Init(dir))
+	succeed(t, os.WriteFile(filepath.Join(dir, "north.json"), north.jwks(), 0o600))
+	succeed(t, os.WriteFile(filepath.Join(dir, "south.json"), south.jwks(), 0o600))
+	return must(Load(dir, issuerOf("north", "h1", "h2"), issuerOf("south", "h3"))), north, south
+}
+
+func TestJWTGetsNoMoreThanItsIssuerMayGive(t *testing.T) {
+	keeper, north, _ := twoIssuers(t)
+	for want, changes := range map[string]claims{
+		"north:asha h1 reading":          nil,
+		"north:asha h2 reading":          {"sites": []string{"h2", "h3"}},
+		"north:asha h1 h2 reading":       {"sites": "*"},
+		"north:asha reading":             {"sites": nil},
+		"north:asha h1 ordering reading": {"roles": "admin ordering reading pharmacist"},
+		"north:asha h1":                  {"roles": nil},
+	} {
+		grant, _ := keeper.Check(north.sign(changes))
+		got := grant.Name
+		for _, hospital := range []string{"h1", "h2", "h3", AllHospitals} {
+			if grant.Covers(hospital) {
+				got += " " + hospital
+			}
+		}
+		for _, role := range AllRoles() {
+			if grant.Has(role) {
+				got += " " + string(role)
+			}
+		}
+		if got != want {
+			t.Errorf("%v got %q, want %q", changes, got, want)
+		}
+	}
+}
+
+func TestBadJWTsAreRefused(t *testing.T) {
+	keeper, north, south := twoIssuers(t)
+	good, other := strings.Split(north.sign(nil), "."), strings.Split(north.sign(claims{"sub": "eve"}), ".")
+	for name, token := range map[string]string{
+		"expired":                     north.sign(claims{"exp": time.Now().Add(-time.Hour).Unix()}),
+		"never expires":               north.sign(claims{"exp": nil}),
+		"not yet valid":               north.sign(claims{"nbf": time.Now().Add(time.Hour).Unix()}),
+		"for another service":         north.sign(claims{"aud": "payroll"}),
+		"for no service":              north.sign(claims{"aud": nil}),
+		"from an unknown issuer":      north.sign(claims{"iss": "https://west.example"}),
+		"for nobody":                  north.sign(claims{"sub": nil}),
+		"signed by another issuer":    south.sign(nil),
+		"altered":                     good[0] + "." + other[1] + "." + good[2],
+		"unsigned":                    base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + good[1] + ".",
+		"signed with the public JWKS": signWith(jose.SigningKey{Algorithm: jose.HS256, Key: north.jwks()}, nil),
+	} {
+		if accepts(keeper, token) {
+			t.Errorf("accepted a token that is %s", name)
+		}
+	}
+}
+
+func TestKnownJWTStillExpires(t *testing.T) {
+	keeper, north, _ := twoIssuers(t)
+	token := north.sign(nil)
+	if !accepts(keeper, token) {
+		t.Fatal("refused a good token")
+	}
+	if _, ok := keeper.jwts.check(token, digestOf(token), time.Now().Add(2*time.Hour)); ok {
+		t.Error("accepted it after it had expired")
+	}
+}
+
+func TestKeysAtAURLAreFollowedThroughAnOutageAndAChange(t *testing.T) {
+	var jwks atomic.Pointer[[]byte]
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if text := jwks.Load(); text != nil {
+			w.Write(*text)
+		}
+	}))
+	defer server.Close()
+	dir, issuer := t.TempDir(), issuerOf("north", "h1")
+	issuer.JWKSFile, issuer.JWKSURL, issuer.CAFile = "", server.URL, "idp.pem"
+	succeed(t, Init(dir))
+	succeed(t, os.WriteFile(filepath.Join(dir, "idp.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	keeper := must(Load(dir, issuer))
+	go keeper.Watch(t.Context())
+
+	old, next := newProvider(), newProvider()
+	oldToken, nextToken := old.sign(nil), next.sign(nil)
+	if accepts(keeper, oldToken) {
+		t.Fatal("accepted a token with no key to check it by")
+	}
+	jwks.Store(new(old.jwks()))
+	eventually(t, "the first key is accepted", func() bool { return accepts(keeper, oldToken) })
+	jwks.Store(new(next.jwks()))
+	eventually(t, "the next key is accepted", func() bool { return accepts(keeper, nextToken) })
+	if accepts(keeper, oldToken) {
+		t.Error("a known token outlived its key")
+	}
+}
+
+func TestCheckingAKnownTokenAllocatesNothing(t *testing.T) {
+	keeper, north, _ := twoIssuers(t)
+	for _, token := range []string{must(Token(keeper.dir)), north.sign(nil)} {
+		if allocations := testing.AllocsPerRun(100, func() { keeper.Check(token) }); allocations > 0 || !accepts(keeper, token) {
+			t.Errorf("%.8s…: %v allocations", token, allocations)
+		}
+	}
+}
+
+func BenchmarkCheck(b *testing.B) {
+	keeper, north, _ := twoIssuers(b)
+	for name, token := range map[string]string{"ours": must(Token(keeper.dir)), "jwt": north.sign(nil), "forged": newProvider().sign(nil)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				keeper.Check(token)
+			}
+		})
+	}
+}
+
+func FuzzCheck(f *testing.F) {
+	keeper, _, _ := twoIssuers(f)
+	f.Add(newProvider().sign(nil))
+	f.Fuzz(func(t *testing.T, token string) {
+		if accepts(keeper, token) {
+			t.Error("accepted a token that no issuer signed")
+		}
+	})
+}
+
+func FuzzKeySet(f *testing.F) {
+	f.Add(newProvider().jwks())
+	token := must(jwt.ParseSigned(newProvider().sign(nil), algorithms))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if set, err := parseKeySet(text); err == nil {
+			if _, signed := set.claims(token); signed {
+				t.Error("the wrong key verified a token")
+			}
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package access
+
+import (
+	"context"
+	"encoding/pem"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A fakeLog is a replica that has applied some of its cell's tokens.
+type fakeLog struct {
+	applied, committed *wire.Tokens
+	nowMS              int64
+	catchUps           int
+}
+
+func (l *fakeLog) Tokens() *wire.Tokens { return l.applied }
+func (l *fakeLog) NowMS() int64         { return l.nowMS }
+
+func (l *fakeLog) CatchUp() bool {
+	if l.catchUps++; l.nowMS != 0 {
+		l.applied = l.committed
+	}
+	return l.nowMS != 0
+}
+
+func (l *fakeLog) Offer(_ context.Context, news *wire.Tokens) error {
+	l.committed = l.committed.With(news.Tokens...)
+	return nil
+}
+
+func follow(t *testing.T, dir string, log *fakeLog) *Keeper {
+	keeper, err := Load(dir)
+	succeed(t, err)
+	keeper.Follow(log)
+	return keeper
+}
+
+func wantCheck(t *testing.T, keeper *Keeper, secret string, want error) {
+	t.Helper()
+	if _, err := keeper.Check(secret); err != want {
+		t.Errorf("got %v, want %v", err, want)
+	}
+}
+
+func TestAReplicaThatIsBehindRefusesNoGoodTokenForGood(t *testing.T) {
+	token, secret := NewToken("ward", []string{"h1"}, []Role{Reading})
+	log := &fakeLog{committed: new(wire.Tokens).With(token)}
+	keeper := follow(t, t.TempDir(), log)
+
+	wantCheck(t, keeper, secret, ErrUnsure)
+	log.nowMS = 1 // It is in touch again, and has yet to apply the token.
+	wantCheck(t, keeper, secret, nil)
+	wantCheck(t, keeper, secret+"x", ErrUnauthorized)
+
+	before := log.catchUps
+	wantCheck(t, keeper, secret, nil)
+	wantCheck(t, keeper, "guess", ErrUnauthorized)
+	if log.catchUps != before {
+		t.Error("a known token, or a plain guess, took a trip through the log")
+	}
+}
+
+func TestAnOldFileBringsNoRevokedTokenBackAndANewOneReachesTheLog(t *testing.T) {
+	dir := t.TempDir()
+	succeed(t, Init(dir))
+	log := &fakeLog{committed: must(List(dir)).With(Revocation("operator")), nowMS: 1}
+	rescue := must(Issue(dir, "rescue", []string{AllHospitals}, []Role{Admin}))
+	keeper := follow(t, dir, log)
+
+	succeed(t, keeper.offer(t.Context()))
+	elsewhere := follow(t, t.TempDir(), log)
+	for _, keeper := range []*Keeper{elsewhere, keeper} {
+		wantCheck(t, keeper, rescue, nil)
+		wantCheck(t, keeper, must(Token(dir)), ErrUnauthorized)
+	}
+}
+
+func TestATokenExpiresByTheCellsTimeAndNotByOneMachinesClock(t *testing.T) {
+	dir := t.TempDir()
+	token, secret := NewToken("locum", []string{"h1"}, []Role{Reading})
+	token.ExpiresMs = time.Now().Add(-time.Hour).UnixMilli()
+	must(Record(dir, nil, token))
+	log := &fakeLog{}
+	keeper := follow(t, dir, log)
+
+	for nowMS, want := range map[int64]error{0: ErrUnsure, token.ExpiresMs - 1: nil, token.ExpiresMs: ErrUnauthorized} {
+		log.nowMS = nowMS
+		wantCheck(t, keeper, secret, want)
+	}
+}
+
+func TestACertificateIsNoBearerToken(t *testing.T) {
+	dir, text := t.TempDir(), must(NewCertificate("cpoe"))
+	token, _ := NewToken("cpoe", []string{"h1"}, []Role{Ordering})
+	succeed(t, BindCertificate(token, text))
+	must(Record(dir, nil, token))
+	keeper := must(Load(dir))
+
+	certificate, _ := pem.Decode(text)
+	if grant, err := keeper.CheckCertificate(certificate.Bytes); err != nil || grant.Name != "cpoe" {
+		t.Errorf("got %+v, %v", grant, err)
+	}
+	wantCheck(t, keeper, string(certificate.Bytes), ErrUnauthorized)
+}

@@ -1,0 +1,105 @@
+package access
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// secretPrefix begins every token that we make.
+	secretPrefix = "unidose_"
+	// maxNameBytes bounds what every record of the token's orders holds.
+	maxNameBytes = 128
+)
+
+func tokenFile(dir string) string { return filepath.Join(dir, "token") }
+
+// Init makes the first token of the deployment in dir, which allows everything,
+// and keeps it where Token finds it. Any earlier tokens are forgotten.
+func Init(dir string) error {
+	if err := os.WriteFile(DigestsFile(dir), []byte(fileHeader), 0o600); err != nil {
+		return err
+	}
+	token, err := Issue(dir, "operator", []string{AllHospitals}, AllRoles())
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(tokenFile(dir), []byte(token+"\n"), 0o600)
+}
+
+// Token returns the token that Init made.
+func Token(dir string) (string, error) {
+	text, err := os.ReadFile(tokenFile(dir))
+	return strings.TrimSpace(string(text)), err
+}
+
+// Issue makes a token and records it in dir's tokens.toml alone. Its secret is
+// returned and kept nowhere.
+func Issue(dir, name string, hospitals []string, roles []Role) (secret string, err error) {
+	token, secret := NewToken(name, hospitals, roles)
+	if _, err := Record(dir, nil, token); err != nil {
+		return "", err
+	}
+	return secret, nil
+}
+
+// NewToken returns what a cell keeps of a new token, and the secret that its holder keeps.
+func NewToken(name string, hospitals []string, roles []Role) (token *wire.Token, secret string) {
+	secret = secretPrefix + rand.Text()
+	sum := digestOf(secret)
+	return Entry{Name: name, Hospitals: hospitals, Roles: roles, Issued: ActNow()}.token(sum[:]), secret
+}
+
+// Revocation returns the change that ends the named token for good.
+func Revocation(name string) *wire.Token {
+	return &wire.Token{Name: name, Revoked: new(ActNow()).signoff()}
+}
+
+// Validate returns an error unless the token is one that a cell may keep.
+func Validate(token *wire.Token) (err error) {
+	empty := digestOf("")
+	switch {
+	case token.Name == "" || len(token.Name) > maxNameBytes:
+		err = fmt.Errorf("name is required, and may be %d bytes long", maxNameBytes)
+	case strings.Contains(token.Name, ":"):
+		err = errors.New("a name with a colon would pass for the subject of a JWT")
+	case len(token.Sha256) != sha256.Size:
+		err = errors.New("sha256 must be 64 hex digits")
+	case bytes.Equal(token.Sha256, empty[:]):
+		err = errors.New("sha256 is that of an empty token, which would let anyone in")
+	case len(token.Hospitals) == 0:
+		err = errors.New("hospitals is empty")
+	case len(token.Roles) == 0:
+		err = errors.New("roles is empty")
+	default:
+		err = checkRoles(grantOf(token).roles)
+	}
+	if err != nil {
+		return fmt.Errorf("token %q: %w", token.Name, err)
+	}
+	return nil
+}
+
+// CheckIssue returns an error unless the token can join the others.
+func CheckIssue(others *wire.Tokens, token *wire.Token) error {
+	if others.Clashes(token) {
+		return fmt.Errorf("token %q: its name or sha256 is already in use", token.Name)
+	}
+	return Validate(token)
+}
+
+func grantOf(token *wire.Token) Grant {
+	grant := Grant{Name: token.Name, hospitals: token.Hospitals}
+	for _, role := range token.Roles {
+		grant.roles = append(grant.roles, Role(role))
+	}
+	return grant
+}

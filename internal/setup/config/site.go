@@ -1,0 +1,78 @@
+package config
+
+import (
+	"slices"
+	"time"
+	_ "time/tzdata" // A site's zone must load on a machine that has no zone files.
+
+	"larchfield.example/unidose/once/er7"
+)
+
+// AnyFacility is the Facility of the Site for senders that have none of their own.
+const AnyFacility = "*"
+
+// Site says how to read the HL7 messages of one sending facility.
+type Site struct {
+	// Facility is matched against MSH-4.
+	Facility string `toml:"facility"`
+	// Hospital, if set, is the hospital of every order, whatever Fields says.
+	Hospital string `toml:"hospital"`
+	// TimeZone is that of a time with no offset, such as "Europe/London".
+	TimeZone string `toml:"time_zone"`
+	// ProcessingID is the only MSH-11 that is accepted: P unless set.
+	ProcessingID string `toml:"processing_id"`
+	// OrderControls are the values of ORC-1 that ask for a dose: NW unless set.
+	OrderControls []string `toml:"order_controls"`
+	// OrderStatuses are the values of ORC-5, besides IP and SC, that an order to release may have.
+	OrderStatuses []string `toml:"order_statuses"`
+	// RequireOrderedAt refuses an order that carries no date of its own.
+	RequireOrderedAt bool `toml:"require_ordered_at"`
+	// Fields has the paths of those fields of an order that are not in the usual place.
+	Fields map[string][]string `toml:"fields"`
+}
+
+// UsualFields returns where each field of an order is, unless a Site says otherwise.
+func UsualFields() map[string][]string {
+	return map[string][]string{
+		"hospital":   {"MSH-4"},
+		"order_id":   {"ORC-2"},
+		"patient":    {"PID-3"},
+		"cabinet":    {"PV1-3"},
+		"drug":       {"RXE-2", "RXO-1"},
+		"quantity":   {"RXE-10", "RXO-11"},
+		"unit":       {}, // The standard amounts have theirs. This is for a quantity that is elsewhere.
+		"ordered_at": {"ORC-9", "ORC-15"},
+	}
+}
+
+var (
+	// newOrderControls are the codes of HL7's table 0119 that can stand for a new order.
+	// Every other changes, stops or asks after one, and must never release a dose.
+	newOrderControls = []string{"NW", "RE", "OK", "SN", "CH"}
+	// stoppedStatuses are the codes of table 0038 for an order that is not to be filled now.
+	stoppedStatuses = []string{"A", "CA", "CM", "DC", "ER", "HD", "RP"}
+)
+
+func (v *validator) site(s Site) {
+	at := "hl7_site " + s.Facility + ": "
+	v.require(s.Facility != "", "hl7_site.facility: is missing; %q stands for any", AnyFacility)
+	v.unique("hl7_site.facility", "facility", s.Facility)
+	_, err := time.LoadLocation(s.TimeZone)
+	// Local could differ between replicas, and a resend would be another order.
+	v.require(err == nil && s.TimeZone != "Local", "%stime_zone: %q is not a zone such as Europe/London", at, s.TimeZone)
+	v.require(slices.Contains([]string{"", "P", "T", "D"}, s.ProcessingID), "%sprocessing_id: %q is not P, T or D", at, s.ProcessingID)
+	for _, control := range s.OrderControls {
+		v.require(slices.Contains(newOrderControls, control), "%sorder_controls: %q is not one of %v", at, control, newOrderControls)
+	}
+	for _, status := range s.OrderStatuses {
+		v.require(!slices.Contains(stoppedStatuses, status), "%sorder_statuses: %q is that of an order that must release nothing", at, status)
+	}
+	for field, paths := range s.Fields {
+		v.require(UsualFields()[field] != nil, "%sfields: an order has no %s", at, field)
+		v.require(len(paths) > 0 || field == "ordered_at" || field == "unit", "%sfields.%s: needs a path", at, field)
+		for _, path := range paths {
+			_, err := er7.ParsePath(path)
+			v.require(err == nil, "%sfields.%s: %v", at, field, err)
+		}
+	}
+}

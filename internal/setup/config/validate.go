@@ -1,0 +1,199 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+// Names end up in certificates, file names and argument lists.
+var (
+	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+)
+
+const (
+	year = 365 * 24 * time.Hour
+	// maxInFlightLimit keeps a typing slip from lifting the bound on memory.
+	maxInFlightLimit = 1 << 20
+	minKeepLogBytes  = 16 << 10
+	maxKeepLogBytes  = 1 << 30
+)
+
+// Validate reports every setting that is missing or unsafe, each by name.
+func (d *Deployment) Validate() error {
+	v := validator{owners: map[string]string{}}
+	v.name("id", d.ID)
+	v.require(d.Ordering == OrderingLanes || d.Ordering == OrderingTotal,
+		"ordering: %q is neither %q nor %q", d.Ordering, OrderingLanes, OrderingTotal)
+	v.require(minKeepLogBytes <= d.KeepLogBytes && d.KeepLogBytes <= maxKeepLogBytes,
+		"keep_log_bytes: %d is not between %d and %d", d.KeepLogBytes, minKeepLogBytes, maxKeepLogBytes)
+	v.orders(d.Orders)
+	v.timing(d.Timing)
+	v.require(len(d.Cells) > 0, "cell: there must be at least one")
+	for _, cell := range d.Cells {
+		v.cell(cell)
+	}
+	v.systems(d.Systems)
+	v.service(d)
+	for _, node := range d.Nodes("") {
+		v.require(node.Host == "" || hostPattern.MatchString(node.Host), "%s %s: host: %q is not a machine's name", node.Role, node.Name, node.Host)
+	}
+	for _, site := range d.Sites {
+		v.site(site)
+	}
+	_, err := intake.Compile(d.Vocabularies)
+	v.require(err == nil, "%v", err)
+	v.folders(d)
+	v.issuers(d.Issuers)
+	return errors.Join(v.problems...)
+}
+
+// validator gathers problems, so that one run reports them all.
+type validator struct {
+	problems []error
+	// owners maps each value that must be unique to the setting that has it.
+	owners map[string]string
+}
+
+func (v *validator) require(ok bool, format string, args ...any) {
+	if !ok {
+		v.problems = append(v.problems, fmt.Errorf(format, args...))
+	}
+}
+
+func (v *validator) unique(setting, kind, value string) {
+	key := kind + " " + value
+	owner, taken := v.owners[key]
+	v.require(!taken, "%s: %q is already used by %s", setting, value, owner)
+	v.owners[key] = setting
+}
+
+func (v *validator) name(setting, name string) {
+	v.require(namePattern.MatchString(name),
+		"%s: %q must be 1 to 63 of a-z, 0-9 and -, and not start with -", setting, name)
+}
+
+func (v *validator) node(role Role, name string) {
+	setting := fmt.Sprintf("%s %s: name", role, name)
+	v.name(setting, name)
+	v.unique(setting, "node", name)
+}
+
+func (v *validator) address(setting, address string) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	hostOK := hostPattern.MatchString(host) || net.ParseIP(host) != nil
+	v.require(splitErr == nil && portErr == nil && port > 0 && hostOK, "%s: %q is not HOST:PORT", setting, address)
+	v.unique(setting, "address", address)
+}
+
+func (v *validator) between(setting string, d Duration, least, most time.Duration) {
+	v.require(least <= d.Duration && d.Duration <= most, "%s: %v is not between %v and %v", setting, d, least, most)
+}
+
+func (v *validator) orders(o Orders) {
+	v.between("orders.window", o.Window, time.Second, year)
+	v.between("orders.ahead", o.Ahead, 0, year)
+	v.between("orders.deadline", o.Deadline, 100*time.Millisecond, year)
+	v.between("orders.retention", o.Retention, time.Second, 100*year)
+	// A resend is let in for window + ahead after its order's admission, and an order that
+	// waits out its deadline counts doses that are window + deadline old.
+	least := o.Window.Duration + o.Ahead.Duration + o.Deadline.Duration
+	v.require(o.Retention.Duration >= least,
+		"orders.retention: %v is below window + ahead + deadline = %v, so a dose could be forgotten while it still counts",
+		o.Retention, least)
+	v.require(1 <= o.MaxInFlight && o.MaxInFlight <= maxInFlightLimit,
+		"orders.max_in_flight: %d is not between 1 and %d", o.MaxInFlight, maxInFlightLimit)
+}
+
+func (v *validator) timing(t Timing) {
+	v.between("timing.election", t.Election, 50*time.Millisecond, time.Minute)
+	v.between("timing.silence", t.Silence, 50*time.Millisecond, time.Hour)
+	v.between("timing.call", t.Call, 50*time.Millisecond, time.Hour)
+}
+
+func (v *validator) cell(cell Cell) {
+	v.name("cell.name", cell.Name)
+	v.unique("cell.name", "cell", cell.Name)
+	v.require(len(cell.Replicas) == CellSize,
+		"cell %s: has %d replicas, and must have exactly %d", cell.Name, len(cell.Replicas), CellSize)
+	const majority = CellSize/2 + 1
+	inZone := map[string]int{}
+	for _, r := range cell.Replicas {
+		v.node(RoleReplica, r.Name)
+		v.name("replica "+r.Name+": zone", r.Zone)
+		v.address("replica "+r.Name+": api", r.API)
+		v.address("replica "+r.Name+": peer", r.Peer)
+		if r.MLLP != "" {
+			v.address("replica "+r.Name+": mllp", r.MLLP)
+		}
+		inZone[r.Zone]++
+		v.require(inZone[r.Zone] != majority,
+			"cell %s: zone %q holds a majority of the replicas, so losing it would stop the cell", cell.Name, r.Zone)
+	}
+}
+
+func (v *validator) systems(systems []System) {
+	for _, s := range systems {
+		v.require(slices.Contains(SystemNames(), s.Name), "system.name: %q is not one of %v", s.Name, SystemNames())
+		v.address("system "+s.Name+": address", s.Address)
+		v.protocol(s)
+		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Name)
+		for _, shim := range s.Shims {
+			v.node(RoleShim, shim.Name)
+			if shim.Monitor != "" {
+				v.address("shim "+shim.Name+": monitor", shim.Monitor)
+			}
+		}
+		if s.Standin != nil {
+			v.standin(s.Standin)
+		}
+	}
+}
+
+func (v *validator) standin(s *Standin) {
+	v.node(RoleStandin, s.Name)
+	at := "standin " + s.Name + ": "
+	v.between(at+"min_latency", s.MinLatency, 0, time.Hour)
+	v.between(at+"max_latency", s.MaxLatency, s.MinLatency.Duration, time.Hour)
+	v.between(at+"slow_latency", s.SlowLatency, 0, time.Hour)
+	v.require(0 <= s.SlowShare && s.SlowShare <= 1, "%sslow_share: %v is not between 0 and 1", at, s.SlowShare)
+	v.require(0 <= s.LostReplyShare && s.LostReplyShare <= 1,
+		"%slost_reply_share: %v is not between 0 and 1", at, s.LostReplyShare)
+	v.require(s.Stock >= 0, "%sstock: %d is negative", at, s.Stock)
+	v.require(s.Seed <= math.MaxInt64, "%sseed: %d is too large for TOML", at, s.Seed)
+}
+
+// folders checks that emptying or restoring one node's data folder can touch
+// nothing else: not another node's, not the markers, not the keys.
+func (v *validator) folders(d *Deployment) {
+	type folder struct{ setting, path string }
+	folders := []folder{{"marker_dir", d.MarkerDir}}
+	for _, node := range d.Nodes("") {
+		folders = append(folders, folder{fmt.Sprintf("%s %s: data", node.Role, node.Name), node.Data})
+	}
+	owners := map[string]string{}
+	for _, f := range folders {
+		v.require(f.path != "", "%s: is missing", f.setting)
+		v.unique(f.setting, "folder", d.absolute(f.path))
+	}
+	for _, f := range folders[1:] {
+		owners[d.absolute(f.path)] = f.setting
+	}
+	for _, f := range append(folders, folder{"the configuration file", File(d.Dir)}) {
+		for path := d.absolute(f.path); path != filepath.Dir(path); {
+			path = filepath.Dir(path)
+			owner, inside := owners[path]
+			v.require(!inside, "%s: %q is inside the folder of %s", f.setting, f.path, owner)
+		}
+	}
+}

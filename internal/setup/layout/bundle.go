@@ -1,0 +1,86 @@
+package layout
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+// BundleDir returns the folder that holds all that one host needs of the
+// deployment in dir. It is a deployment's folder itself.
+func BundleDir(dir, host string) string { return filepath.Join(dir, "bundles", host) }
+
+// WriteBundles brings each host's bundle up to date, and counts them. A bundle has
+// its own nodes' keys, and never the authority's key or a client's token.
+func WriteBundles(d *config.Deployment) (int, error) {
+	files := map[string][]string{}
+	for _, node := range d.Nodes("") {
+		if node.Host == "" {
+			continue
+		}
+		if files[node.Host] == nil {
+			files[node.Host] = []string{keys.CAFile(d.Dir), PlacementFile(d.Dir)}
+			if _, err := os.Stat(keys.RevokedFile(d.Dir)); !errors.Is(err, fs.ErrNotExist) {
+				files[node.Host] = append(files[node.Host], keys.RevokedFile(d.Dir))
+			}
+		}
+		key := keys.NodeFile(d.Dir, node.Name)
+		if _, err := os.Stat(key); node.Role != config.RoleStandin || !errors.Is(err, fs.ErrNotExist) {
+			files[node.Host] = append(files[node.Host], key)
+		}
+		if node.Role == config.RoleReplica {
+			files[node.Host] = append(files[node.Host], access.DigestsFile(d.Dir))
+		}
+	}
+	for host, paths := range files {
+		for _, path := range append(paths, config.File(d.Dir)) {
+			if err := copyInto(BundleDir(d.Dir, host), d.Dir, path); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(files), dropOthersKeys(d.Dir, files)
+}
+
+// dropOthersKeys takes a node's key out of the bundle of a host that no longer runs it.
+func dropOthersKeys(dir string, filesByHost map[string][]string) error {
+	keysOf := func(dir string) string { return filepath.Dir(keys.NodeFile(dir, "any")) }
+	bundles, _ := os.ReadDir(BundleDir(dir, "")) // A deployment on one machine has none.
+	for _, bundle := range bundles {
+		host := bundle.Name()
+		held, _ := os.ReadDir(keysOf(BundleDir(dir, host))) // Nor has a host of stand-ins any key.
+		for _, key := range held {
+			if slices.Contains(filesByHost[host], filepath.Join(keysOf(dir), key.Name())) {
+				continue
+			}
+			if err := os.Remove(filepath.Join(keysOf(BundleDir(dir, host)), key.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// copyInto copies a file of one folder to the same place in another.
+func copyInto(to, from, path string) error {
+	within, err := filepath.Rel(from, path)
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(filepath.Join(to, within)), 0o700); err != nil {
+		return err
+	}
+	return durable.Replace(filepath.Join(to, within), bytes.NewReader(text))
+}

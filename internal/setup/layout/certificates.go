@@ -1,0 +1,84 @@
+package layout
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+)
+
+// KeyHolders returns the names of the nodes that have a key: every replica and shim,
+// and each stand-in that speaks TLS.
+func KeyHolders(d *config.Deployment) (names []string) {
+	for _, node := range d.Nodes("") {
+		if system, err := d.Standin(node.Name); err != nil || system.TLS != nil {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// IssueKeys gives each named node, or with no names every node, a new key and
+// certificate for the hosts now in the configuration. Earlier certificates stay good
+// until they expire or are revoked, so nodes can take up the new ones at any time.
+func IssueKeys(d *config.Deployment, names ...string) error {
+	holders := KeyHolders(d)
+	for _, name := range names {
+		if !slices.Contains(holders, name) {
+			return fmt.Errorf("%s has no replica or shim named %q", config.File(d.Dir), name)
+		}
+	}
+	if len(names) == 0 {
+		names = holders
+	}
+	authority, err := keys.LoadAuthority(d.Dir)
+	if err != nil {
+		return err
+	}
+	if err := authority.Note(access.ActNow().By); err != nil {
+		return err
+	}
+	for _, name := range names {
+		var reachedAt []string
+		if cell, id, err := d.Replica(name); err == nil {
+			reachedAt = hosts(cell.Replicas[id-1])
+		}
+		if err := authority.Issue(name, reachedAt...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SwitchAuthority makes the newer of two authorities the one that issues, and has it
+// sign all that the older one did: the placement, and every node's certificate.
+func SwitchAuthority(d *config.Deployment, authority *keys.Authority) error {
+	founding, err := ReadPlacement(d)
+	if err != nil {
+		return err
+	}
+	if err := authority.Switch(); err != nil {
+		return err
+	}
+	if err := writePlacement(d, authority, founding); err != nil {
+		return err
+	}
+	return IssueKeys(d)
+}
+
+func hosts(replica config.Replica) []string {
+	var hosts []string
+	for _, address := range []string{replica.API, replica.Peer, cmp.Or(replica.MLLP, replica.API)} {
+		host, _, _ := net.SplitHostPort(address) // validated with the deployment
+		hosts = append(hosts, host)
+		if config.IsLoopback(host) {
+			hosts = append(hosts, "localhost", "127.0.0.1")
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}

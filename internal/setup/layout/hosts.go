@@ -1,0 +1,162 @@
+package layout
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// Region is some cells, the outside systems that only they call, and the machines
+// for both.
+type Region struct {
+	// Name may be left out where there is only one region.
+	Name  string `toml:"name"`
+	Cells int    `toml:"cells"`
+	// Outside lists the systems that exist already, as ParseOutside reads them.
+	Outside []string `toml:"outside"`
+	Hosts   []Host   `toml:"host"`
+}
+
+// Host is a machine.
+type Host struct {
+	Name string `toml:"name"`
+	// Address is the name or IP address at which others reach it, if that is not Name.
+	Address string `toml:"address"`
+	Zone    string `toml:"zone"`
+	// Runs has the roles that it may be given, any number of times each.
+	Runs []config.Role `toml:"runs"`
+}
+
+// ParseHosts reads a hosts file: see docs/cells.md.
+func ParseHosts(text []byte) ([]Region, error) {
+	var file struct {
+		Regions []Region `toml:"region"`
+	}
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return nil, fmt.Errorf("unknown setting %v", unknown.Errors[0].Key())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(file.Regions) == 0 {
+		return nil, errors.New("there is no [[region]]")
+	}
+	return file.Regions, checkRegions(file.Regions)
+}
+
+func checkRegions(regions []Region) error {
+	named := map[string]Host{}
+	for _, region := range regions {
+		if region.Cells < 1 || region.Cells > 1<<16 || region.Name == "" && len(regions) > 1 {
+			return fmt.Errorf("region %q: needs a name, and cells = 1 or more", region.Name)
+		}
+		for _, host := range region.Hosts {
+			known, twice := named[host.Name]
+			unknownRole := func(role config.Role) bool {
+				return role != config.RoleReplica && role != config.RoleShim && role != config.RoleStandin
+			}
+			switch {
+			case host.Name == "" || host.Zone == "":
+				return fmt.Errorf("region %q: every host needs a name and a zone", region.Name)
+			case twice && (known.Zone != host.Zone || known.Address != host.Address):
+				return fmt.Errorf("host %s: is given two zones or addresses", host.Name)
+			case len(host.Runs) == 0 || slices.ContainsFunc(host.Runs, unknownRole):
+				return fmt.Errorf("host %s: runs must list any of replica, shim and standin", host.Name)
+			}
+			named[host.Name] = host
+		}
+	}
+	return nil
+}
+
+// reach returns the address with this host in place of its own.
+func (h Host) reach(address string) string {
+	if address == "" {
+		return ""
+	}
+	_, port, _ := net.SplitHostPort(address) // It was planned on loopback.
+	return net.JoinHostPort(cmp.Or(h.Address, h.Name), port)
+}
+
+// A roster counts the nodes that each host has been given.
+type roster map[string]int
+
+// pick gives a node to one of the hosts that run its role. Beside lists the hosts
+// of the nodes that it is a copy of: it avoids their machines, and shares a zone with
+// fewer than perZone of them.
+func (r roster) pick(hosts []Host, role config.Role, beside []Host, perZone int) (Host, bool) {
+	inZone, onHost := map[string]int{}, map[string]int{}
+	for _, host := range beside {
+		inZone[host.Zone]++
+		onHost[host.Name]++
+	}
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !slices.Contains(h.Runs, role) || inZone[h.Zone] >= perZone })
+	if len(hosts) == 0 {
+		return Host{}, false
+	}
+	// Drawing on the zone with most idle hosts leaves the last cell three zones too.
+	idle := map[string]int{}
+	for _, host := range hosts {
+		if r[host.Name] == 0 {
+			idle[host.Zone]++
+		}
+	}
+	best := slices.MinFunc(hosts, func(a, b Host) int {
+		return cmp.Or(onHost[a.Name]-onHost[b.Name], r[a.Name]-r[b.Name], idle[b.Zone]-idle[a.Zone], inZone[a.Zone]-inZone[b.Zone])
+	})
+	r[best.Name]++
+	return best, true
+}
+
+// seatCell puts a cell's replicas on hosts, so that no zone has a majority of them.
+func (r roster) seatCell(cell *config.Cell, hosts []Host) error {
+	var seated []Host
+	for i := range cell.Replicas {
+		host, found := r.pick(hosts, config.RoleReplica, seated, config.CellSize/2)
+		if !found {
+			zones := map[string]bool{}
+			for _, host := range seated {
+				zones[host.Zone] = true
+			}
+			return fmt.Errorf("cell %s: its replicas have hosts only in the zones %v, so losing one zone would lose a majority: it needs three",
+				cell.Name, slices.Sorted(maps.Keys(zones)))
+		}
+		replica := &cell.Replicas[i]
+		replica.Host, replica.Zone, seated = host.Name, host.Zone, append(seated, host)
+		replica.API, replica.Peer, replica.MLLP = host.reach(replica.API), host.reach(replica.Peer), host.reach(replica.MLLP)
+	}
+	return nil
+}
+
+// seatSystem puts a system's shims and stand-in on hosts.
+func (r roster) seatSystem(system *config.System, hosts []Host) error {
+	var seated []Host
+	for i := range system.Shims {
+		host, found := r.pick(hosts, config.RoleShim, seated, 1)
+		if !found {
+			return fmt.Errorf("%s: no host runs shims, or none in a zone apart from the shim that this one stands by for", system.Shims[i].Name)
+		}
+		shim := &system.Shims[i]
+		shim.Host, shim.Monitor, seated = host.Name, host.reach(shim.Monitor), append(seated, host)
+	}
+	if system.Standin == nil {
+		return nil
+	}
+	host, found := r.pick(hosts, config.RoleStandin, nil, 1)
+	if !found {
+		return fmt.Errorf("%s: no host runs stand-ins, and the system is not given as outside", system.Standin.Name)
+	}
+	system.Standin.Host, system.Address = host.Name, host.reach(system.Address)
+	// A stand-in releases no real dose, so it has TLS only if that was asked for.
+	system.Insecure = system.TLS == nil && !system.OnLoopback()
+	return nil
+}

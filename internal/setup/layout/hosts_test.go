@@ -1,0 +1,180 @@
+package layout
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+)
+
+// hostsText has that many replica machines in each zone, and one for all else.
+func hostsText(region string, cells int, inZones ...int) string {
+	text := fmt.Sprintf("[[region]]\nname = %q\ncells = %d\n", region, cells)
+	for zone, hosts := range inZones {
+		for i := range hosts {
+			text += fmt.Sprintf("[[region.host]]\nname = '%s%d-%d'\nzone = 'z%d'\nruns = ['replica']\n", region, zone, i, zone)
+		}
+	}
+	return text + fmt.Sprintf("[[region.host]]\nname = '%s-edge'\naddress = '10.0.0.9'\nzone = 'z0'\nruns = ['shim', 'standin']\n", region)
+}
+
+func initHosts(t *testing.T, text string) (*config.Deployment, error) {
+	t.Helper()
+	regions, err := ParseHosts([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Init(t.TempDir(), Options{Regions: regions, Data: "/var/lib/unidose"})
+}
+
+func TestEachReplicaGetsAMachineOfItsOwnIfThereAreEnough(t *testing.T) {
+	for _, zones := range [][]int{{8, 8, 4}, {7, 7, 6}, {4, 8, 8}} {
+		d, err := initHosts(t, hostsText("east", 4, zones...))
+		if err != nil {
+			t.Fatal(err)
+		}
+		used := map[string]bool{}
+		for _, cell := range d.Cells {
+			for _, replica := range cell.Replicas {
+				used[replica.Host] = true
+			}
+		}
+		if len(used) != 20 {
+			t.Errorf("zones of %v: 20 replicas are on %d machines", zones, len(used))
+		}
+	}
+}
+
+func TestALayoutThatOneZoneCouldStopIsRefused(t *testing.T) {
+	if _, err := initHosts(t, hostsText("east", 1, 3, 3)); err == nil || !strings.Contains(err.Error(), "losing one zone") {
+		t.Errorf("two zones: %v", err)
+	}
+}
+
+func TestABundleHoldsOnlyItsOwnKeys(t *testing.T) {
+	d, err := initHosts(t, hostsText("east", 1, 1, 1, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	host := d.Cells[0].Replicas[0].Host
+	want := []string{"keys/ca.pem", "placement.json", "tokens.toml", "unidose.toml"}
+	for _, replica := range d.Cells[0].Replicas {
+		if replica.Host == host {
+			want = append(want, "keys/nodes/"+replica.Name+".pem")
+		}
+	}
+	var got []string
+	_ = fs.WalkDir(os.DirFS(BundleDir(d.Dir, host)), ".", func(path string, entry fs.DirEntry, _ error) error {
+		if !entry.IsDir() {
+			got = append(got, path)
+		}
+		return nil
+	})
+	if slices.Sort(want); !slices.Equal(got, want) {
+		t.Errorf("the bundle holds %v, want %v", got, want)
+	}
+	bundle, err := config.Load(BundleDir(d.Dir, host))
+	if err != nil || bundle.Cells[0].Replicas[0].Data != "/var/lib/unidose/a1" {
+		t.Fatalf("the bundle as a deployment: %+v, %v", bundle, err)
+	}
+	if _, err := ReadPlacement(bundle); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReplicaGivenToAnotherHostLeavesNoKeyInItsOldBundle(t *testing.T) {
+	d, err := initHosts(t, hostsText("east", 1, 1, 1, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	replica := &d.Cells[0].Replicas[0]
+	old := replica.Host
+	replica.Host = "spare"
+
+	if _, err := WriteBundles(d); err != nil {
+		t.Fatal(err)
+	}
+
+	if _, err := keys.Load(BundleDir(d.Dir, "spare"), replica.Name); err != nil {
+		t.Error(err)
+	}
+	if _, err := os.Stat(keys.NodeFile(BundleDir(d.Dir, old), replica.Name)); err == nil {
+		t.Errorf("%s's bundle still has the key of %s", old, replica.Name)
+	}
+}
+
+func TestANewCellSharesOneRegionsSystemsAndOwnsNothing(t *testing.T) {
+	d, err := initHosts(t, hostsText("east", 2, 1, 1, 1)+hostsText("west", 1, 1, 1, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	regions, _ := ParseHosts([]byte(hostsText("new", 1, 2, 2, 1)))
+	if _, err := Grow(d, Growth{Hosts: regions[0].Hosts}); err == nil {
+		t.Error("it grew without being told the region")
+	}
+	if _, err := Grow(d, Growth{Hosts: regions[0].Hosts, Beside: "c"}); err != nil {
+		t.Fatal(err)
+	}
+	if d, err = config.Load(BundleDir(d.Dir, "new0-0")); err != nil {
+		t.Fatal(err)
+	}
+	if !d.ShareSystems("c", "d") || d.ShareSystems("a", "d") || !d.ShareSystems("a", "b") {
+		t.Errorf("the systems are %+v", d.Systems)
+	}
+	if _, err := keys.Load(d.Dir, "d1"); err != nil {
+		t.Error(err)
+	}
+	if founding, err := ReadPlacement(d); err != nil || !slices.Equal(founding.Cells, []string{"a", "b", "c"}) {
+		t.Errorf("the placement is %v, %v", founding, err)
+	}
+}
+
+func TestAnEditedOrForeignPlacementIsRefusedByName(t *testing.T) {
+	options := Options{Cells: 2, Weights: map[string]float64{"h1": 2, "h2": 1}}
+	d, err := Init(t.TempDir(), options)
+	other, otherErr := Init(t.TempDir(), options)
+	if err != nil || otherErr != nil {
+		t.Fatal(err, otherErr)
+	}
+	own, _ := os.ReadFile(PlacementFile(d.Dir))
+	foreign, _ := os.ReadFile(PlacementFile(other.Dir))
+	for _, text := range []string{strings.Replace(string(own), `"cell": "a"`, `"cell": "b"`, 1), string(foreign), "{}"} {
+		if err := os.WriteFile(PlacementFile(d.Dir), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := ReadPlacement(d); err == nil || !strings.Contains(err.Error(), filepath.Join(d.Dir, "placement.json")) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+func FuzzHosts(f *testing.F) {
+	f.Add(hostsText("east", 2, 1, 1, 1) + hostsText("west", 1, 2, 2, 1))
+	f.Fuzz(func(_ *testing.T, text string) {
+		if regions, err := ParseHosts([]byte(text)); err == nil {
+			_, _ = planAll("/deployment", Options{Regions: regions})
+		}
+	})
+}
+
+func FuzzPlacement(f *testing.F) {
+	d, err := Init(f.TempDir(), Options{Cells: 2, Weights: map[string]float64{"h1": 1}})
+	if err != nil {
+		f.Fatal(err)
+	}
+	text, _ := os.ReadFile(PlacementFile(d.Dir))
+	founding, _ := ReadPlacement(d)
+	f.Add(text)
+	f.Add([]byte(`{"placement":{"cells":["a"],"homes":[null]}}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if got, err := verifyPlacement(d, text); err == nil && !got.EqualVT(founding) {
+			t.Errorf("took %v", got)
+		}
+	})
+}

@@ -1,0 +1,215 @@
+// Package layout makes a deployment, for one machine or for many, and adds cells to
+// it: its configuration, placement, keys, token and data folders.
+package layout
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"math"
+	mathrand "math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/placement"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+)
+
+const (
+	// DefaultBasePort is where a deployment's ports start unless told otherwise.
+	DefaultBasePort = 7400
+	// PortsPerCell is the width of each cell's block of ports.
+	PortsPerCell = 100
+
+	// Offsets into a block. Stand-ins live in the first cell's.
+	apiOffset     = 1
+	peerOffset    = 11
+	standinOffset = 21
+	monitorOffset = 61 // for shims, and ten more for their standbys
+	mllpOffset    = 91
+
+	// standinSockets is enough for the peak's 330 or so calls at each system.
+	standinSockets = 512
+)
+
+var zones = [config.CellSize]string{"z1", "z1", "z2", "z2", "z3"}
+
+// Options describes a new deployment. The zero value is one cell in lanes
+// ordering at DefaultBasePort, with a stand-in for every system.
+type Options struct {
+	BasePort int
+	Cells    int
+	Ordering string
+	// Outside lists the systems that exist already, and so get no stand-in.
+	Outside []Outside
+	// Standby gives every system a second shim.
+	Standby bool
+	// Weights has the share of the orders that each known hospital is expected to
+	// send. They are spread evenly by it, and all others by a hash.
+	Weights map[string]float64
+	// Regions, if any, take the place of Cells, and put the nodes on their hosts.
+	Regions []Region
+	// Data is where the nodes' data folders go, if not in the deployment's own.
+	Data string
+	// Protocol is what the stand-ins speak, and TLS says that they do so over TLS.
+	Protocol string
+	TLS      bool
+
+	// These set one region's plan apart from the others'.
+	firstCell int
+	suffix    string
+}
+
+// Init makes a deployment in dir, which may exist but must not hold one. Options
+// that are refused leave dir untouched.
+func Init(dir string, options Options) (*config.Deployment, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Lstat(config.File(dir)); err == nil {
+		return nil, fmt.Errorf("%s already holds a deployment", dir)
+	}
+	d, err := planAll(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeDataFolders(d); err != nil {
+		return nil, err
+	}
+	authority, err := keys.NewAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := writePlacement(d, authority, placement.Balance(d.CellNames(), options.Weights)); err != nil {
+		return nil, err
+	}
+	if err := IssueKeys(d); err != nil {
+		return nil, err
+	}
+	if err := access.Init(dir); err != nil {
+		return nil, err
+	}
+	// The file comes last, so that an interrupted Init can be run again.
+	if err := d.Save(); err != nil {
+		return nil, err
+	}
+	if _, err := WriteBundles(d); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func plan(dir string, o Options) (*config.Deployment, error) {
+	basePort, cells := cmp.Or(o.BasePort, DefaultBasePort)+o.firstCell*PortsPerCell, cmp.Or(o.Cells, 1)
+	if basePort < 1 || cells < 1 || cells > (math.MaxUint16-basePort)/PortsPerCell {
+		return nil, fmt.Errorf("%d cells of %d ports do not fit from base port %d", cells, PortsPerCell, basePort)
+	}
+	d := config.Defaults()
+	d.Dir = dir
+	d.ID = strings.ToLower(rand.Text())
+	d.Ordering = cmp.Or(o.Ordering, d.Ordering)
+	// The folder is private to whoever makes it, so users of one machine can't share it.
+	if uid := os.Getuid(); uid > 0 {
+		d.MarkerDir += "-" + strconv.Itoa(uid)
+	}
+	for i := range cells {
+		d.Cells = append(d.Cells, planCell(dir, cellName(o.firstCell+i), basePort+i*PortsPerCell))
+	}
+	seed := uint64(mathrand.Uint32())
+	for i, name := range config.SystemNames() {
+		system := planSystem(dir, name, o.suffix, basePort+standinOffset+i, seed)
+		planProtocol(&system, dir, o)
+		if o.Standby {
+			system.Shims = append(system.Shims, planShim(dir, "shim-"+name+o.suffix+"-2"))
+		}
+		for j := range system.Shims {
+			system.Shims[j].Monitor = loopback(basePort + monitorOffset + 10*j + i)
+		}
+		d.Systems = append(d.Systems, system)
+	}
+	if err := replaceStandins(&d, o.Outside); err != nil {
+		return nil, err
+	}
+	return &d, d.Validate()
+}
+
+// cellName counts a, b, ... z, aa, ab, ... from zero.
+func cellName(index int) string {
+	last := string(rune('a' + index%26))
+	if index < 26 {
+		return last
+	}
+	return cellName(index/26-1) + last
+}
+
+func planCell(dir, name string, firstPort int) config.Cell {
+	cell := config.Cell{Name: name}
+	for i, zone := range zones {
+		replica := name + strconv.Itoa(i+1)
+		cell.Replicas = append(cell.Replicas, config.Replica{
+			Name: replica,
+			Zone: zone,
+			API:  loopback(firstPort + apiOffset + i),
+			Peer: loopback(firstPort + peerOffset + i),
+			MLLP: loopback(firstPort + mllpOffset + i),
+			Data: dataFolder(dir, replica),
+		})
+	}
+	return cell
+}
+
+func planSystem(dir, name, suffix string, port int, seed uint64) config.System {
+	standin := config.DefaultStandin(seed)
+	standin.Name = "standin-" + name + suffix
+	standin.Data = dataFolder(dir, standin.Name)
+	return config.System{
+		Name:    name,
+		Address: loopback(port),
+		Ordered: true,
+		Settle:  true,
+		Shims:   []config.Shim{planShim(dir, "shim-"+name+suffix)},
+		Standin: &standin,
+	}
+}
+
+func planProtocol(system *config.System, dir string, o Options) {
+	if system.Protocol = o.Protocol; o.Protocol == config.ProtocolHTTP {
+		system.Ordered, system.Sockets = false, standinSockets
+	}
+	if o.TLS {
+		system.TLS = &config.TLS{CA: keys.CAFile(dir), ServerName: system.Standin.Name}
+	}
+	system.DefaultProtocol()
+}
+
+func planShim(dir, name string) config.Shim {
+	return config.Shim{Name: name, Data: dataFolder(dir, name)}
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func dataFolder(dir, node string) string { return filepath.Join(dir, "data", node) }
+
+// makeDataFolders refuses to adopt what an earlier deployment left behind: an
+// old action log would be mistaken for this deployment's actions.
+func makeDataFolders(d *config.Deployment) error {
+	nodes := slices.DeleteFunc(d.Nodes(""), func(node config.Node) bool { return node.Host != "" })
+	for _, node := range nodes {
+		if left, _ := os.ReadDir(node.Data); len(left) > 0 {
+			return fmt.Errorf("%s already holds the data of another deployment", node.Data)
+		}
+	}
+	for _, node := range nodes {
+		if err := os.MkdirAll(node.Data, 0o700); err != nil {
+			return err
+		}
+	}
+	return nil
+}

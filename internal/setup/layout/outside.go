@@ -1,0 +1,74 @@
+package layout
+
+import (
+	"fmt"
+	"strings"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// Outside says where an existing outside system is, and what it can do.
+type Outside struct {
+	System  string
+	Address string
+	Ordered bool
+	Settle  bool
+	// Protocol is empty for the contract's.
+	Protocol string
+	// A system that is not on loopback needs one of these.
+	TLS, Insecure bool
+}
+
+// OutsideForm is what ParseOutside reads.
+const OutsideForm = "SYSTEM=HOST:PORT[,ordered][,settle][,http|mllp][,tls|insecure]"
+
+// ParseOutside reads OutsideForm. Init checks the system and the address.
+func ParseOutside(text string) (Outside, error) {
+	system, rest, ok := strings.Cut(text, "=")
+	if !ok {
+		return Outside{}, fmt.Errorf("%q is not %s", text, OutsideForm)
+	}
+	fields := strings.Split(rest, ",")
+	outside := Outside{System: system, Address: fields[0]}
+	for _, word := range fields[1:] {
+		switch word {
+		case "ordered":
+			outside.Ordered = true
+		case "settle":
+			outside.Settle = true
+		case "tls":
+			outside.TLS = true
+		case "insecure":
+			outside.Insecure = true
+		case config.ProtocolHTTP, config.ProtocolMLLP:
+			if outside.Protocol != "" {
+				return Outside{}, fmt.Errorf("%q names two protocols", text)
+			}
+			outside.Protocol = word
+		default:
+			return Outside{}, fmt.Errorf("%q: %q is not ordered, settle, http, mllp, tls or insecure", text, word)
+		}
+	}
+	return outside, nil
+}
+
+func replaceStandins(d *config.Deployment, outsides []Outside) error {
+	for _, o := range outsides {
+		system, err := d.System(o.System)
+		if err != nil {
+			return fmt.Errorf("outside system %q is not one of %v", o.System, config.SystemNames())
+		}
+		if system.Standin == nil {
+			return fmt.Errorf("outside system %q is given twice", o.System)
+		}
+		*system = config.System{
+			Name: system.Name, Shims: system.Shims,
+			Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol, Insecure: o.Insecure,
+		}
+		if o.TLS {
+			system.TLS = &config.TLS{}
+		}
+		system.DefaultProtocol()
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package layout
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+// PlacementFile returns the path of the founding placement of the deployment in dir.
+func PlacementFile(dir string) string { return filepath.Join(dir, "placement.json") }
+
+// signedPlacement is signed because two cells that began from different
+// placements could both admit one hospital's orders.
+type signedPlacement struct {
+	Placement *wire.Placement `json:"placement"`
+	Signature []byte          `json:"signature"`
+}
+
+func (s signedPlacement) statement(d *config.Deployment) []byte {
+	return append([]byte("unidose placement\x00"+d.ID+"\x00"), wire.Marshal(s.Placement)...)
+}
+
+func writePlacement(d *config.Deployment, authority *keys.Authority, founding *wire.Placement) (err error) {
+	signed := signedPlacement{Placement: founding}
+	if signed.Signature, err = authority.Sign(signed.statement(d)); err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(signed, "", " ")
+	if err != nil {
+		return err
+	}
+	return durable.Replace(PlacementFile(d.Dir), bytes.NewReader(append(text, '\n')))
+}
+
+// ReadPlacement returns the founding placement, if it is as Init wrote it.
+func ReadPlacement(d *config.Deployment) (*wire.Placement, error) {
+	text, err := os.ReadFile(PlacementFile(d.Dir))
+	if err != nil {
+		return nil, err
+	}
+	placement, err := verifyPlacement(d, text)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not as `unidose init` wrote it; put that copy back, and use `unidose move` to move a hospital: %w",
+			PlacementFile(d.Dir), err)
+	}
+	return placement, nil
+}
+
+func verifyPlacement(d *config.Deployment, text []byte) (*wire.Placement, error) {
+	var signed signedPlacement
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&signed); err != nil {
+		return nil, err
+	}
+	if len(signed.Placement.GetCells()) == 0 {
+		return nil, errors.New("it has no cells")
+	}
+	return signed.Placement, keys.Verify(d.Dir, signed.statement(d), signed.Signature)
+}

@@ -1,0 +1,99 @@
+package layout
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// planRegions plans each region as a deployment of its own, on the next blocks of
+// ports, and joins them.
+func planRegions(dir string, o Options) (*config.Deployment, error) {
+	if len(o.Regions) > 1 && len(o.Outside) > 0 {
+		return nil, errors.New("each region has its own outside systems: name them in the hosts file")
+	}
+	var whole *config.Deployment
+	seats, firstCell := roster{}, 0
+	for _, region := range o.Regions {
+		d, err := planRegion(dir, o, region, firstCell, seats)
+		if err != nil {
+			return nil, err
+		}
+		if firstCell += region.Cells; whole == nil {
+			whole = d
+		} else {
+			whole.Cells, whole.Systems = append(whole.Cells, d.Cells...), append(whole.Systems, d.Systems...)
+		}
+	}
+	return whole, nil
+}
+
+func planRegion(dir string, o Options, region Region, firstCell int, seats roster) (*config.Deployment, error) {
+	for _, text := range region.Outside {
+		outside, err := ParseOutside(text)
+		if err != nil {
+			return nil, fmt.Errorf("region %s: outside: %w", region.Name, err)
+		}
+		o.Outside = append(o.Outside, outside)
+	}
+	o.Cells, o.firstCell = region.Cells, firstCell
+	if len(o.Regions) > 1 {
+		o.suffix = "-" + region.Name
+	}
+	d, err := plan(dir, o)
+	if err != nil {
+		return nil, err
+	}
+	for i := range d.Cells {
+		if err := seats.seatCell(&d.Cells[i], region.Hosts); err != nil {
+			return nil, err
+		}
+	}
+	for i := range d.Systems {
+		if len(o.Regions) > 1 {
+			d.Systems[i].Cells = d.CellNames()
+		}
+		if err := seats.seatSystem(&d.Systems[i], region.Hosts); err != nil {
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+// planAll plans for this machine, or for the regions' hosts if there are any.
+func planAll(dir string, o Options) (d *config.Deployment, err error) {
+	if len(o.Regions) > 0 {
+		d, err = planRegions(dir, o)
+	} else {
+		d, err = plan(dir, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if o.Data != "" {
+		moveData(d, o.Data)
+	}
+	return d, d.Validate()
+}
+
+// moveData puts every node's data folder under one path.
+func moveData(d *config.Deployment, data string) {
+	if !filepath.IsAbs(data) {
+		data = filepath.Join(d.Dir, data)
+	}
+	for _, cell := range d.Cells {
+		for i, replica := range cell.Replicas {
+			cell.Replicas[i].Data = filepath.Join(data, replica.Name)
+		}
+	}
+	for _, system := range d.Systems {
+		for i, shim := range system.Shims {
+			system.Shims[i].Data = filepath.Join(data, shim.Name)
+		}
+		if standin := system.Standin; standin != nil {
+			standin.Data = filepath.Join(data, standin.Name)
+		}
+	}
+}

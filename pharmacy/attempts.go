@@ -1,0 +1,62 @@
+package pharmacy
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Attempt is what a cell knows of one attempt at a call, to hold against an action log.
+type Attempt struct {
+	Call string `json:"call"`
+	// Stage is Sent, Answered or Void.
+	Stage string `json:"stage"`
+	// Why is a person's reason, if it was a person who gave the answer.
+	Why string `json:"why,omitempty"`
+	// These are left out for a void. The times are by the leader's clock.
+	Epoch      uint64 `json:"epoch,omitempty"`
+	SentUS     int64  `json:"sent_us,omitempty"`
+	AnsweredUS int64  `json:"answered_us,omitempty"`
+}
+
+// Void is the stage of an attempt that is believed never to have happened.
+const Void = "void"
+
+// maxListedVoids is for the voids that rest on nobody's word. After a fence, a call
+// skips a great many numbers.
+const maxListedVoids = 64
+
+// Attempts lists an order's attempts at one system.
+func Attempts(task *wire.Task, system string) (attempts []Attempt) {
+	index, known := engine.FindCall(Rules, system)
+	if !known || index >= len(task.Calls) {
+		return nil
+	}
+	call := task.Calls[index]
+	for number := call.Voids - min(call.Voids, maxListedVoids); number < call.Voids; number++ {
+		attempts = append(attempts, Attempt{Call: engine.AttemptID(task, system, number+1), Stage: Void})
+	}
+	for _, settled := range task.Settled {
+		void := Attempt{Call: settled.Call, Stage: Void}
+		if _, _, called := engine.ParseCall(settled.Call); called == system && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
+			attempts = append(attempts, void)
+		}
+	}
+	if !engine.LatestIsMade(call) {
+		return attempts
+	}
+	latest := Attempt{
+		Call: engine.AttemptID(task, system, call.Voids+1), Stage: stages[call.Stage],
+		Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
+	}
+	if call.Stage == wire.Call_ANSWERED {
+		latest.AnsweredUS = task.StampUs + call.AnsweredAfterUs
+	}
+	for _, r := range task.Resolutions {
+		if r.Reply.GetCall() == latest.Call {
+			latest.Why = r.Why
+		}
+	}
+	return append(attempts, latest)
+}

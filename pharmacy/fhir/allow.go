@@ -1,0 +1,77 @@
+package fhir
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+// members is a JSON object whose shape has been checked.
+type members = map[string]json.RawMessage
+
+// otherVersion matches the extensions by which R4 carries an element that it lacks,
+// such as R5's effectiveDosePeriod.
+var otherVersion = regexp.MustCompile(`^https?://hl7\.org/fhir/\d`)
+
+// checkElements holds the whole request against the allow-lists.
+func (t *translation) checkElements() {
+	t.checkMembers(t.members, elements, "", root)
+	for i, extension := range t.Extension {
+		if otherVersion.MatchString(extension.Url) {
+			t.Refuse(indexed(root+".extension", i), "carries an element of another version of FHIR, which is not read")
+		}
+	}
+	var resources []members
+	_ = json.Unmarshal(t.members["contained"], &resources) // There may be none.
+	for i, resource := range resources {
+		switch c, where := t.Contained[i], indexed(root+".contained", i); {
+		case c.ResourceType == "Medication" && "#"+c.ID == text(t.MedicationReference.Reference):
+			t.checkMembers(resource, medicationElements, "", where)
+			if len(c.Ingredient) > 1 {
+				t.Refuse(where+".ingredient", "could be a mixture, and a cabinet releases one drug")
+			}
+		case !slices.Contains(harmlessResources, c.ResourceType):
+			t.Refuse(where, "must be the Medication that medicationReference names, or one of "+strings.Join(harmlessResources, ", "))
+		}
+	}
+}
+
+// checkMembers is given an object's path in the table, as a prefix, and in the request.
+func (t *translation) checkMembers(object members, table []element, prefix, where string) {
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		name, extends := strings.CutPrefix(key, "_")
+		path, at := prefix+name, where+"."+name
+		switch i := slices.IndexFunc(table, func(e element) bool { return e.path == path }); {
+		case i < 0:
+			t.Refuse(at, intake.NotListed)
+		case table[i].treatment == intake.Refused:
+			t.Refuse(at, table[i].explanation)
+		case table[i].treatment == intake.Harmless:
+		case extends && object[name] == nil:
+			t.Refuse(at, "has an extension in place of its value")
+		case !extends && slices.ContainsFunc(table, func(e element) bool { return strings.HasPrefix(e.path, path+".") }):
+			t.checkParts(object[key], table, path+".", at)
+		}
+	}
+}
+
+// checkParts is checkMembers for an object or a list of them.
+func (t *translation) checkParts(value json.RawMessage, table []element, prefix, where string) {
+	var one members
+	if json.Unmarshal(value, &one) == nil {
+		t.checkMembers(one, table, prefix, where)
+		return
+	}
+	var list []members
+	_ = json.Unmarshal(value, &list) // Its shape has been checked.
+	for i, item := range list {
+		t.checkMembers(item, table, prefix, indexed(where, i))
+	}
+}
+
+func indexed(path string, i int) string { return fmt.Sprintf("%s[%d]", path, i) }

@@ -1,0 +1,56 @@
+package fhir
+
+import (
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func TestARequestThatContradictsItselfIsRefused(t *testing.T) {
+	for _, e := range []edit{
+		adding(two, `"code":"1","unit":"pack of 10 tablets"`),
+		dosage(`"timing":{"code":{"coding":[{"code":"ONCE","display":"Once PRN"}]}}`),
+		dosage(`"text":"10 mg now","doseAndRate":[{"doseQuantity":{"value":5,"unit":"mg"}}]`),
+	} {
+		if order, err := orderOf(e.body(), config.FHIR{}); err == nil {
+			t.Errorf("%s: placed %+v", e.new, order)
+		}
+	}
+}
+
+func TestAContainedMedicationsStrengthChecksTheDose(t *testing.T) {
+	for strength, passes := range map[string]bool{
+		`"numerator":{"value":250,"unit":"mg"},"denominator":{"value":1,"unit":"TAB"}`: true,
+		`"numerator":{"value":500,"unit":"mg"},"denominator":{"value":1,"unit":"TAB"}`: false,
+		`"numerator":{"value":500,"unit":"mg"},"denominator":{"value":1}`:              false,
+		`"numerator":{"value":500,"unit":"mg"},"denominator":{"value":5,"unit":"mL"}`:  true,
+	} {
+		dose := dosage(`"doseAndRate":[{"doseQuantity":{"value":500,"unit":"mg"}}]`)
+		body := strings.Replace(containing(`,"ingredient":[{"strength":{`+strength+`}}]`).body(), dose.old, dose.new, 1)
+		if _, err := orderOf(body, config.FHIR{}); (err == nil) != passes {
+			t.Errorf("500 mg as two items of %s: got %v", strength, err)
+		}
+	}
+}
+
+func TestTheSameIDFromAnotherAssignerIsNoResend(t *testing.T) {
+	from := func(assigner string) string {
+		order, err := wholeOrderOf(edit{`"system":"urn:ehr"`, `"assigner":` + assigner}.body(), config.FHIR{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return order.Occurrence
+	}
+	if from(`{"display":"EPIC"}`) == from(`{"display":"ORSYS"}`) || from(`{"reference":"Organization/a"}`) == from(`{"reference":"Organization/b"}`) {
+		t.Error("a second system's dose would pass for a resend")
+	}
+}
+
+func TestTheUsualCodesForATabletCount(t *testing.T) {
+	for _, unit := range []string{`"unit":"Tablet","code":"428673006"`, `"unit":"tablet","code":"{tab}"`, `"unit":"tablet(s)"`} {
+		if order, err := orderOf(adding(two, unit).body(), config.FHIR{}); err != nil || order != goodOrder {
+			t.Errorf("%s: got %+v, %v", unit, order, err)
+		}
+	}
+}

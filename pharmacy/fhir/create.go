@@ -1,0 +1,102 @@
+package fhir
+
+import (
+	"errors"
+	"mime"
+	"net/http"
+	"net/url"
+	"strings"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/front/httpdoor"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// create is conditional whether or not it is asked to be. It answers 200 or 201
+// only for a dispensed order, since many clients look no further than that.
+func (d *door) create(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if err := service.Allow(grant, access.Ordering, r.PathValue("hospital")); err != nil {
+		return err
+	}
+	order, err := d.readOrder(w, r)
+	if err != nil {
+		return err
+	}
+	order.Undated = order.OrderedAt == ""
+	record, err := d.service.Place(r.Context(), grant, order.Order, httpdoor.PreferredWait(r))
+	switch {
+	case errors.Is(err, service.ErrNotDue):
+		return unprocessable(r4.IssueTypeBusinessRule, order.period.NotBeforeWhere, "says that "+err.Error())
+	case errors.Is(err, service.ErrExpired):
+		return unprocessable(r4.IssueTypeExpired, order.period.NotAfterWhere, "says that "+err.Error())
+	case err != nil:
+		return err
+	}
+	w.Header().Set("Location", baseURL(r)+"/MedicationRequest/"+resourceID(record.OrderID))
+	status := http.StatusOK
+	switch {
+	case record.State == pharmacy.Rejected:
+		return notDispensed(http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule, record)
+	case record.State == engine.Failed:
+		return notDispensed(http.StatusFailedDependency, r4.IssueTypeProcessing, record)
+	case record.State != pharmacy.Dispensed:
+		status = http.StatusAccepted
+	case record.Created:
+		status = http.StatusCreated
+	}
+	return write(w, status, requests.show(record, d.settings))
+}
+
+func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error {
+	o := refuse(status, code, "the order is "+record.State+" for good, and released nothing: "+record.Reason)
+	o.issues[0].Details = reason(record)
+	return o
+}
+
+func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translated, err error) {
+	if query, err := parseQuery(r.URL.RawQuery); err != nil || len(query) > 0 {
+		return order, errQuery
+	}
+	body, err := readBody(w, r)
+	if err != nil {
+		return order, err
+	}
+	request, err := decode(body)
+	if err != nil {
+		return order, err
+	}
+	hospital := r.PathValue("hospital")
+	if order, err = translate(hospital, request, d.settings, d.vocabularies.Of(hospital)); err != nil {
+		return order, err
+	}
+	for _, condition := range r.Header.Values("If-None-Exist") {
+		if !names(condition, r4.Identifier{System: &order.Namespace, Value: &order.OrderID}) {
+			return order, errCondition
+		}
+	}
+	return order, nil
+}
+
+func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != mediaType && given != "application/json" {
+		return nil, errNotJSON
+	}
+	return httpdoor.ReadBody(w, r, httpdoor.MaxBodyBytes)
+}
+
+// names reports whether a condition is a search for just this identifier. That is
+// the one condition which admission checks atomically.
+func names(condition string, identifier r4.Identifier) bool {
+	if before, after, found := strings.Cut(condition, "?"); found && !strings.Contains(before, "=") {
+		condition = after // Some clients send the whole URL.
+	}
+	query, err := url.ParseQuery(condition)
+	if err != nil || len(query) != 1 || len(query["identifier"]) != 1 {
+		return false
+	}
+	return query.Get("identifier") == text(identifier.Value) || query.Get("identifier") == token(&identifier)
+}

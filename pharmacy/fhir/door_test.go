@@ -1,0 +1,57 @@
+package fhir
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// A refuser gives every request the same answer, and knows of a cell b.
+type refuser replica.Answer
+
+func (r refuser) Do(context.Context, *replica.Request, time.Duration) replica.Answer {
+	return replica.Answer(r)
+}
+
+func (refuser) Trail() *trail.Recorder { return nil }
+
+func (refuser) Deployment() *config.Deployment {
+	return &config.Deployment{Cells: []config.Cell{{Name: "b", Replicas: []config.Replica{{API: "b1:7501"}}}}}
+}
+
+func TestRefusalsTellTheClientWhatToDoNext(t *testing.T) {
+	dir := t.TempDir()
+	if err := access.Init(dir); err != nil {
+		t.Fatal(err)
+	}
+	token, _ := access.Token(dir)
+	keeper, _ := access.Load(dir)
+	for method, path := range map[string]string{"POST": "/fhir/h1/MedicationRequest", "GET": "/fhir/h1/MedicationDispense?patient=p1"} {
+		for _, want := range []struct {
+			node          refuser
+			status        int
+			header, value string
+		}{
+			{refuser{Refusal: engine.Elsewhere, Cell: "b"}, http.StatusTemporaryRedirect, "Location", "https://b1:7501" + path},
+			{refuser{Refusal: engine.Elsewhere, Cell: "unknown"}, http.StatusServiceUnavailable, "Retry-After", "1"},
+			{refuser{Refusal: engine.Overloaded}, http.StatusTooManyRequests, "Retry-After", "1"},
+			{refuser{Unavailable: true}, http.StatusServiceUnavailable, "Retry-After", "1"},
+		} {
+			request, got := httptest.NewRequest(method, path, strings.NewReader(good)), httptest.NewRecorder()
+			request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {mediaType}}
+			New(want.node, keeper).ServeHTTP(got, request)
+			if got.Code != want.status || got.Header().Get(want.header) != want.value || !strings.Contains(got.Body.String(), "OperationOutcome") {
+				t.Errorf("%s: want %+v, got %d %v %s", method, want, got.Code, got.Header(), got.Body)
+			}
+		}
+	}
+}

@@ -1,0 +1,277 @@
+package fhir
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+const (
+	root           = "MedicationRequest"
+	identifierPath = root + ".identifier"
+	authoredOnPath = root + ".authoredOn"
+	medicationPath = root + ".medication"
+	dispensePath   = root + ".dispenseRequest"
+	quantityPath   = dispensePath + ".quantity"
+
+	// doorName is this door in an order's pharmacy.Origin.
+	doorName = "fhir"
+	// patientIDs is the authority of the id in a reference such as Patient/p1. A site
+	// lists it among its authorities if its resources' ids are the hospital's own.
+	patientIDs = "Patient/"
+)
+
+// A translation gathers every reason why a request cannot be an order.
+type translation struct {
+	*intake.Draft
+	*medicationRequest
+	settings config.FHIR
+}
+
+// A translated request is an order, with no OrderedAt if it has no authoredOn.
+type translated struct {
+	pharmacy.Order
+	period intake.Period
+}
+
+// translate reads no clock, so a resend means the same.
+func translate(hospital string, request *medicationRequest, settings config.FHIR, vocabulary *intake.Vocabulary) (translated, error) {
+	t := &translation{vocabulary.NewDraft(), request, settings}
+	if t.DispenseRequest == nil {
+		t.DispenseRequest = &r4.MedicationRequestDispenseRequest{}
+	}
+	t.refuseOtherMeanings()
+	order := pharmacy.Order{
+		Hospital: hospital, Patient: t.patient(), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
+	}
+	t.readPeriod(t.DispenseRequest.ValidityPeriod, dispensePath+".validityPeriod", t.ValidFrom, t.ValidUntil)
+	t.readStrength()
+	t.readDosage()
+	for i, note := range t.MedicationRequest.Note {
+		t.Note(indexed(root+".note", i), note.Text)
+	}
+	order.OrderID, order.Origin = t.identity()
+	t.checkElements()
+	period := t.Period()
+	order.Validity = engine.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
+
+	refusal := &outcome{status: http.StatusUnprocessableEntity}
+	for _, p := range t.Problems {
+		code := r4.IssueTypeNotSupported
+		if p.Malformed {
+			code = r4.IssueTypeValue
+		}
+		refusal.add(code, p.Where, p.Why)
+	}
+	return translated{order, period}, refusal.err()
+}
+
+// refuseOtherMeanings finds the values that say something else than "release this".
+func (t *translation) refuseOtherMeanings() {
+	var meta r4.Meta
+	if t.Meta != nil {
+		meta = *t.Meta
+	}
+	notReal := func(label r4.Coding) bool {
+		return slices.Contains([]string{"HTEST", "TRAIN", "SUBSETTED", "REDACTED", "MASKED"}, strings.ToUpper(text(label.Code)))
+	}
+	const marksNotReal = "marks test data or a part of a resource, and the dose would be real"
+	toTakeHome := func(c r4.CodeableConcept) bool { return hasCode(&c, "community") || hasCode(&c, "discharge") }
+	repeats := t.DispenseRequest.NumberOfRepeatsAllowed
+	for _, rule := range []struct {
+		broken        bool
+		path, problem string
+	}{
+		{t.Status != "active", root + ".status", "must be active: an order cannot be drafted, held or cancelled here"},
+		{t.Intent != "order", root + ".intent", "must be order"},
+		{isTrue(t.DoNotPerform), root + ".doNotPerform", "is true, and this service can only release doses"},
+		{isTrue(t.ReportedBoolean), root + ".reported", aReport},
+		{slices.ContainsFunc(meta.Security, notReal), root + ".meta.security", marksNotReal},
+		{slices.ContainsFunc(meta.Tag, notReal), root + ".meta.tag", marksNotReal},
+		{slices.ContainsFunc(t.Category, toTakeHome), root + ".category", "asks for a supply to take home, and an order is one dose"},
+		{t.CourseOfTherapyType != nil && !hasCode(t.CourseOfTherapyType, "acute"), root + ".courseOfTherapyType", aCourse},
+		{repeats != nil && *repeats != 0, dispensePath + ".numberOfRepeatsAllowed", "must be 0: one order is one release"},
+	} {
+		if rule.broken {
+			t.Refuse(rule.path, rule.problem)
+		}
+	}
+}
+
+// identity never chooses by place in the list, which a resend may shuffle.
+func (t *translation) identity() (id string, origin pharmacy.Origin) {
+	var own []r4.Identifier
+	var numbers []string
+	for _, identifier := range t.Identifier {
+		if len(t.Identifier) == 1 || hasCode(identifier.Type, "PLAC") {
+			own = append(own, identifier)
+		} else {
+			numbers = append(numbers, "identifier "+token(&identifier))
+		}
+	}
+	if len(own) != 1 {
+		t.Malformed(identifierPath, "must name the order, so that a resend is known: give one, or one of type PLAC among several")
+		return "", origin
+	}
+	if by := own[0].Assigner; by != nil && own[0].System == nil { // Nothing else says whose number it is.
+		numbers = append(numbers, "assigner "+text(by.Reference)+" "+token(by.Identifier)+" "+text(by.Display))
+	}
+	if t.GroupIdentifier != nil {
+		numbers = append(numbers, "group "+token(t.GroupIdentifier))
+	}
+	for _, parent := range t.BasedOn {
+		numbers = append(numbers, "parent "+text(parent.Reference)+" "+token(parent.Identifier))
+	}
+	if id = text(own[0].Value); t.name(id, identifierPath+".value") && orderID(resourceID(id)) != id {
+		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
+	}
+	return id, pharmacy.Origin{Door: doorName, Namespace: text(own[0].System), Occurrence: t.Occurrence(numbers)}
+}
+
+// target returns the id in a relative reference, which is "" beside an identifier alone.
+func (t *translation) target(reference *r4.Reference, kind, path string) (id string, ok bool) {
+	if reference == nil || reference.Reference == nil && reference.Identifier == nil {
+		t.Malformed(path, fmt.Sprintf("is required: a reference %s/ID, or an identifier whose value is the id", kind))
+		return "", false
+	}
+	id, relative := strings.CutPrefix(text(reference.Reference), kind+"/")
+	if reference.Reference != nil && !relative || reference.Type != nil && *reference.Type != kind {
+		t.Refuse(path, fmt.Sprintf("must refer to %s/ID", kind))
+		return "", false
+	}
+	return id, true
+}
+
+func (t *translation) patient() string {
+	const path = root + ".subject"
+	id, ok := t.target(&t.Subject, "Patient", path)
+	if !ok {
+		return ""
+	}
+	identifiers := []intake.Identifier{{Value: id, Authority: []string{patientIDs}}}
+	if given := t.Subject.Identifier; given != nil {
+		identifier := intake.Identifier{Value: text(given.Value), Authority: []string{text(given.System)}}
+		for _, coding := range codings(given.Type) {
+			if coding.System == nil || *coding.System == identifierTypes {
+				identifier.Type = text(coding.Code)
+			}
+		}
+		identifiers = append(identifiers, identifier)
+	}
+	return t.checked(t.Patient(path, identifiers...), path)
+}
+
+// identifierTypes is HL7's table 0203, as FHIR names it.
+const identifierTypes = "http://terminology.hl7.org/CodeSystem/v2-0203"
+
+func (t *translation) cabinet() string {
+	const path = dispensePath + ".performer"
+	performer := t.DispenseRequest.Performer
+	ward, ok := t.target(performer, "Organization", path)
+	if !ok {
+		return ""
+	}
+	if performer.Identifier != nil {
+		if performer.Reference != nil && text(performer.Identifier.Value) != ward {
+			t.Refuse(path, "has a reference and an identifier that differ, and either might be the hospital's id")
+			return ""
+		}
+		ward = text(performer.Identifier.Value)
+	}
+	if ward == "" {
+		t.Malformed(path, "must name a cabinet or a ward")
+		return ""
+	}
+	return t.checked(t.Cabinet(path, ward), path)
+}
+
+func (t *translation) drug() string {
+	concept := t.MedicationCodeableConcept
+	if t.members["medicationReference"] != nil {
+		medication := t.containedMedication()
+		if medication == nil || t.members["medicationCodeableConcept"] != nil {
+			t.Refuse(medicationPath, "must be a CodeableConcept, or else refer to one contained Medication that is active and has a code")
+			return ""
+		}
+		concept = *medication
+	}
+	var codes []intake.Code
+	for _, coding := range concept.Coding {
+		code := intake.Code{System: text(coding.System), Value: text(coding.Code)}
+		isFormularys := t.settings.DrugSystem != "" && code.System == t.settings.DrugSystem
+		if isFormularys && t.HasDrugTable() {
+			codes = append(codes, intake.Code{Value: code.Value})
+		}
+		if code.Value != "" && (isFormularys || t.settings.DrugSystem == "" || t.HasDrugTable()) {
+			codes = append(codes, code)
+		}
+	}
+	return t.checked(t.Drug(medicationPath, codes...), medicationPath)
+}
+
+func (t *translation) containedMedication() *r4.CodeableConcept {
+	named := slices.DeleteFunc(slices.Clone(t.Contained), func(c contained) bool { return "#"+c.ID != text(t.MedicationReference.Reference) })
+	if len(named) != 1 || named[0].ResourceType != "Medication" || named[0].Status != "" && named[0].Status != "active" {
+		return nil
+	}
+	return named[0].Code
+}
+
+func (t *translation) quantity() int64 {
+	q := t.DispenseRequest.Quantity
+	if q == nil || q.Value == nil {
+		t.Malformed(quantityPath, "is required: it is never worked out from the dosage")
+		return 0
+	}
+	return t.Quantity(t.amount(*q, quantityPath))
+}
+
+func (t *translation) amount(q r4.Quantity, path string) intake.Amount {
+	if q.Comparator != nil {
+		t.Refuse(path+".comparator", "is not supported: the quantity must be exact")
+	}
+	amount := intake.Amount{Unit: text(q.Code), Label: text(q.Unit), Where: path + ".value", UnitWhere: path}
+	if q.Value != nil {
+		amount.Value = q.Value.String()
+	}
+	return amount
+}
+
+func (t *translation) orderedAt() string {
+	if t.AuthoredOn == nil {
+		if t.settings.RequireAuthoredOn {
+			t.Malformed(authoredOnPath, "is required")
+		}
+		return ""
+	}
+	if _, err := time.Parse(time.RFC3339, *t.AuthoredOn); err != nil || len(*t.AuthoredOn) > len(time.RFC3339Nano) {
+		t.Malformed(authoredOnPath, "must have a time and a zone, since an order may be only so old")
+	}
+	return *t.AuthoredOn
+}
+
+// checked returns what the Draft made of an id. That is "" if it has noted a problem.
+func (t *translation) checked(id, path string) string {
+	if id != "" {
+		t.name(id, path)
+	}
+	return id
+}
+
+// name reports whether the value can be an id of an order.
+func (t *translation) name(value, path string) bool {
+	err := pharmacy.CheckName("", value)
+	if err != nil {
+		t.Malformed(path, strings.TrimSpace(err.Error()))
+	}
+	return err == nil
+}

@@ -1,0 +1,99 @@
+package fhir
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+
+	"larchfield.example/unidose/internal/front/httpdoor"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// maxIssues keeps an answer from outgrowing its request.
+const maxIssues = 20
+
+// An outcome is an error in the form of an OperationOutcome.
+type outcome struct {
+	status int
+	issues []r4.OperationOutcomeIssue
+}
+
+func (o *outcome) Error() string { return *o.issues[0].Diagnostics }
+
+func refuse(status int, code r4.IssueType, text string) *outcome {
+	issue := r4.OperationOutcomeIssue{Severity: r4.IssueSeverityError, Code: code, Diagnostics: &text}
+	return &outcome{status, []r4.OperationOutcomeIssue{issue}}
+}
+
+// add notes a problem with the element at a FHIRPath. It must not quote a value.
+func (o *outcome) add(code r4.IssueType, path, problem string) {
+	if len(o.issues) < maxIssues {
+		o.issues = append(o.issues, r4.OperationOutcomeIssue{
+			Severity: r4.IssueSeverityError, Code: code, Diagnostics: new(path + " " + problem), Expression: []string{path},
+		})
+	}
+}
+
+// err returns nil unless there is an issue.
+func (o *outcome) err() error {
+	if len(o.issues) == 0 {
+		return nil
+	}
+	return o
+}
+
+var (
+	errNotObject     = refuse(http.StatusBadRequest, r4.IssueTypeStructure, "the body must be one JSON object, in UTF-8")
+	errCondition     = refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "If-None-Exist must be identifier=[SYSTEM|]VALUE, naming this resource's own identifier")
+	errQuery         = refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "a create takes no parameter but _format and _pretty")
+	errUnauthorized  = refuse(http.StatusUnauthorized, r4.IssueTypeLogin, "Authorization must be Bearer and a valid token")
+	errNoRoute       = refuse(http.StatusNotFound, r4.IssueTypeNotSupported, "there is no such interaction: the base is /fhir/HOSPITAL, and /fhir/metadata lists what it can do")
+	errNotAcceptable = refuse(http.StatusNotAcceptable, r4.IssueTypeNotSupported, "the only format is "+mediaType)
+	errNotJSON       = refuse(http.StatusUnsupportedMediaType, r4.IssueTypeNotSupported, "Content-Type must be "+mediaType)
+	errUnavailable   = refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, service.ErrUnavailable.Error())
+)
+
+var outcomes = map[error]*outcome{
+	httpdoor.ErrCutShort:   refuse(http.StatusBadRequest, r4.IssueTypeStructure, httpdoor.ErrCutShort.Error()),
+	httpdoor.ErrTooLarge:   refuse(http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong, httpdoor.ErrTooLarge.Error()),
+	access.ErrUnauthorized: errUnauthorized,
+	access.ErrUnsure:       refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, access.ErrUnsure.Error()),
+	service.ErrForbidden:   refuse(http.StatusForbidden, r4.IssueTypeForbidden, service.ErrForbidden.Error()),
+	service.ErrNotFound:    refuse(http.StatusNotFound, r4.IssueTypeNotFound, service.ErrNotFound.Error()),
+	service.ErrTaken:       unprocessable(r4.IssueTypeDuplicate, identifierPath, "is taken by a different order"),
+	service.ErrTooOld:      unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order"),
+	service.ErrTooNew:      unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
+	service.ErrOverloaded:  refuse(http.StatusTooManyRequests, r4.IssueTypeThrottled, service.ErrOverloaded.Error()),
+	service.ErrUnavailable: errUnavailable,
+}
+
+func unprocessable(code r4.IssueType, path, problem string) *outcome {
+	o := &outcome{status: http.StatusUnprocessableEntity}
+	o.add(code, path, problem)
+	return o
+}
+
+func explain(err error) *outcome {
+	if o, ok := errors.AsType[*outcome](err); ok {
+		return o
+	}
+	for known, o := range outcomes {
+		if errors.Is(err, known) {
+			return o
+		}
+	}
+	if bad, ok := errors.AsType[*pharmacy.FieldError](err); ok {
+		return refuse(http.StatusBadRequest, r4.IssueTypeValue, bad.Error())
+	}
+	slog.Error("could not answer a FHIR client", "error", err)
+	return errUnavailable
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	o := explain(err)
+	_ = write(w, o.status, r4.OperationOutcome{Issue: o.issues}) // It holds only text, so it encodes.
+}

@@ -1,0 +1,146 @@
+package fhir
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
+)
+
+const (
+	defaultDrugSystem = "urn:unidose:drug"
+	reasonSystem      = "urn:unidose:reason"
+)
+
+// A view is a type of resource as which a record can be shown.
+type view struct {
+	kind r4.ResourceType
+	show func(*pharmacy.Record, config.FHIR) any
+	// searchBy has the parameters, of which a search takes one.
+	searchBy []parameter
+}
+
+var (
+	requests  = view{r4.ResourceTypeMedicationRequest, showRequest, []parameter{byID, byIdentifier}}
+	dispenses = view{r4.ResourceTypeMedicationDispense, showDispense, []parameter{byID, byIdentifier, byPrescription, byPatient, bySubject}}
+)
+
+var statuses = map[string]struct{ request, dispense string }{
+	pharmacy.Pending:   {"active", "in-progress"},
+	pharmacy.InDoubt:   {"active", "on-hold"},
+	pharmacy.Dispensed: {"completed", "completed"},
+	pharmacy.Rejected:  {"stopped", "declined"},
+	engine.Failed:      {"stopped", "cancelled"},
+}
+
+// The library would write both choices of medication[x], one of them empty. These
+// types shed its MarshalJSON, and hide that one behind a field that is never set.
+type (
+	shownRequest struct {
+		ResourceType string `json:"resourceType"`
+		r4.OtherMedicationRequest
+		MedicationReference *struct{} `json:"medicationReference,omitempty"`
+	}
+	shownDispense struct {
+		ResourceType string `json:"resourceType"`
+		r4.OtherMedicationDispense
+		MedicationReference *struct{} `json:"medicationReference,omitempty"`
+	}
+)
+
+func showRequest(record *pharmacy.Record, settings config.FHIR) any {
+	orderedAt, _ := time.Parse(time.RFC3339, strings.ToUpper(record.OrderedAt)) // checked at admission
+	return shownRequest{ResourceType: "MedicationRequest", OtherMedicationRequest: r4.OtherMedicationRequest{
+		Id: new(resourceID(record.OrderID)), Identifier: identifiers(record),
+		Status: statuses[record.State].request, StatusReason: reason(record), Intent: "order",
+		MedicationCodeableConcept: drug(record, settings),
+		Subject:                   patient(record),
+		AuthoredOn:                new(orderedAt.Format(time.RFC3339Nano)),
+		DispenseRequest:           &r4.MedicationRequestDispenseRequest{Quantity: quantity(record), Performer: cabinet(record)},
+	}}
+}
+
+// showDispense gives a quantity only once the cabinet has released it.
+func showDispense(record *pharmacy.Record, settings config.FHIR) any {
+	id := resourceID(record.OrderID)
+	dispense := r4.OtherMedicationDispense{
+		Id: &id, Identifier: identifiers(record),
+		Status: statuses[record.State].dispense, StatusReasonCodeableConcept: reason(record),
+		MedicationCodeableConcept: drug(record, settings),
+		Subject:                   new(patient(record)),
+		Location:                  cabinet(record),
+		AuthorizingPrescription:   []r4.Reference{{Reference: new("MedicationRequest/" + id)}},
+	}
+	var bin struct{ Released bool }
+	if json.Unmarshal(record.Replies.Cabinet, &bin) == nil && bin.Released {
+		dispense.Quantity = quantity(record)
+	}
+	return shownDispense{ResourceType: "MedicationDispense", OtherMedicationDispense: dispense}
+}
+
+// identifiers shows a namespace only if it came as a system. HL7's are not URIs.
+func identifiers(record *pharmacy.Record) []r4.Identifier {
+	identifier := r4.Identifier{Value: &record.OrderID}
+	if record.Door == doorName && record.Namespace != "" {
+		identifier.System = &record.Namespace
+	}
+	return []r4.Identifier{identifier}
+}
+
+func reason(record *pharmacy.Record) *r4.CodeableConcept {
+	switch {
+	case record.State == pharmacy.InDoubt:
+		return concept(reasonSystem, pharmacy.InDoubt)
+	case record.Reason != "":
+		return concept(reasonSystem, record.Reason)
+	}
+	return nil
+}
+
+func drug(record *pharmacy.Record, settings config.FHIR) r4.CodeableConcept {
+	return *concept(cmp.Or(settings.DrugSystem, defaultDrugSystem), record.Drug)
+}
+
+func concept(system, code string) *r4.CodeableConcept {
+	return &r4.CodeableConcept{Coding: []r4.Coding{{System: &system, Code: &code}}}
+}
+
+func patient(record *pharmacy.Record) r4.Reference {
+	if !validID.MatchString(record.Patient) {
+		return r4.Reference{Type: new("Patient"), Identifier: &r4.Identifier{Value: &record.Patient}}
+	}
+	return r4.Reference{Reference: new("Patient/" + record.Patient)}
+}
+
+func cabinet(record *pharmacy.Record) *r4.Reference {
+	return &r4.Reference{Identifier: &r4.Identifier{Value: &record.Cabinet}}
+}
+
+func quantity(record *pharmacy.Record) *r4.Quantity {
+	return &r4.Quantity{Value: new(json.Number(strconv.FormatInt(record.Quantity, 10)))}
+}
+
+var validID = regexp.MustCompile(`^[A-Za-z0-9.-]{1,64}$`)
+
+// resourceID writes each _ of an order's id, which FHIR forbids, as ".-". An id
+// that could not be read back, which only another door lets in, gets a digest:
+// that order can be found by its identifier, but not read by its id.
+func resourceID(order string) string {
+	if id := strings.ReplaceAll(order, "_", ".-"); validID.MatchString(id) && orderID(id) == order {
+		return id
+	}
+	sum := sha256.Sum256([]byte(order))
+	return hex.EncodeToString(sum[:])
+}
+
+func orderID(resource string) string { return strings.ReplaceAll(resource, ".-", "_") }

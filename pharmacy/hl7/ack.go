@@ -1,0 +1,55 @@
+package hl7
+
+import (
+	"strconv"
+
+	"larchfield.example/unidose/once/er7"
+)
+
+// codes are the values of MSA-1 for one kind of ACK.
+type codes struct{ success, final, again string }
+
+var (
+	outcomeCodes = codes{er7.AA, er7.AE, er7.AR}
+	acceptCodes  = codes{er7.CA, er7.CE, er7.CR}
+)
+
+// acknowledge returns one ACK for the whole message, with an ERR for each order
+// that has not dispensed. While any order is unsettled the code is "send it
+// again", because a sender that gave up then could drop a dose.
+func (x *exchange) acknowledge(codes codes) []byte {
+	troubled := x.troubled()
+	if len(troubled) == 0 {
+		return er7.Acknowledge(x.header, codes.success, "")
+	}
+	code, foremost := codes.final, troubled[0].problem
+	for _, o := range troubled {
+		if o.problem.again && (code == codes.final || foremost.admitted) {
+			code, foremost = codes.again, o.problem
+		} else if foremost == errBeside {
+			foremost = o.problem
+		}
+	}
+	ack := er7.Acknowledge(x.header, code, foremost.reason)
+	for _, o := range troubled {
+		ack = appendError(ack, o, x.header.Field(12))
+	}
+	return ack
+}
+
+func appendError(ack []byte, o *order, version string) []byte {
+	p, severity := o.problem, er7.Field("E")
+	if p.again {
+		severity = "W"
+	}
+	place := er7.Text("MSH", "1")
+	if o.sequence > 0 {
+		place = er7.Text("ORC", strconv.Itoa(o.sequence))
+	}
+	var old er7.Field
+	if version != "" && version < "2.5" { // Until then ERR had only its first field.
+		old = place + "^^" + er7.Text(p.condition.code) + "&" + er7.Text(p.text) + "&HL70357"
+	}
+	return er7.Append(ack, "ERR", old, place, er7.Text(p.condition.code, p.condition.name, "HL70357"), severity,
+		er7.Text(p.reason), er7.Text(o.OrderID), "", er7.Text(p.text))
+}

@@ -1,0 +1,76 @@
+package hl7
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/once/mllp"
+)
+
+func TestAConnectionOutlastsBadMessagesButNotABadToken(t *testing.T) {
+	f := newFixture(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go f.Serve(t.Context(), listener)
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer socket.Close()
+	must(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+
+	reader := mllp.NewReader(socket, maxMessageBytes)
+	for _, step := range []struct {
+		text string
+		acks []string
+	}{
+		{message("d1"), []string{"AA"}},
+		{message("d2") + "NTE|" + strings.Repeat("x", maxMessageBytes), []string{"AE :too_long"}},
+		{edit(message("d1"), "o1", "o2", "MODE", "AL|AL"), []string{"CA", "AA"}},
+		{"MSH|^~\\&|||||||ACK|a1|P|2.5\rMSA|CA|x", nil},
+		{edit(message("d1"), "o1", "o3"), []string{"AA"}},
+		{edit(message("d3"), "TOKEN", "guess"), []string{"AE :unauthorized"}},
+	} {
+		_, err := socket.Write(mllp.Append(nil, f.complete(step.text)))
+		must(t, err)
+		for _, want := range step.acks {
+			ack, err := reader.Next()
+			must(t, err)
+			if summary(t, ack) != want || !bytes.Contains(ack, []byte("|m1|")) {
+				t.Fatalf("got %q, want %s", ack, want)
+			}
+		}
+	}
+	if _, err := reader.Next(); !errors.Is(err, io.EOF) {
+		t.Errorf("after a bad token: %v", err)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.placed) != 3 {
+		t.Errorf("three orders under one MSH-10 placed %v", f.placed)
+	}
+}
+
+func FuzzMessage(f *testing.F) {
+	f.Add(message("d1", "rejected"))
+	f.Add(edit(message("d1", "d2"), "MODE", "AL|AL", "\r", "\n", "2.5.1", "2.3", "o2", `o\X32\`))
+	f.Add(edit(message("d1"), "RDE^O11", "OMP^O09", "RXE||d1^name^L", "RXO|d1||", "083000", "083000.12-0500"))
+	door := newFixture(f)
+	f.Fuzz(func(t *testing.T, text string) {
+		door.placed = nil
+		code, _, _ := strings.Cut(door.exchange(t, text), " ")
+		for _, order := range door.placed {
+			if _, err := order.Admit(); err != nil || order.Hospital != "h1" || !strings.Contains(text, "TOKEN") {
+				t.Fatalf("placed %v: %v", order, err)
+			}
+		}
+		sent, _ := er7.Parse([]byte(text))
+		if orders := len(sent.All("ORC")); (code == er7.AA || code == er7.CA) && (orders == 0 || len(door.placed) != orders) {
+			t.Fatalf("%s for %d orders, of which %d were placed", code, orders, len(door.placed))
+		}
+	})
+}

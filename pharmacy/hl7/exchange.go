@@ -1,0 +1,193 @@
+package hl7
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+const (
+	// outcomeWait is how long orders are waited for after their CA. It outlasts the
+	// usual deadline, since this sender is not held up meanwhile.
+	outcomeWait = 2 * time.Minute
+	// never is one of the conditions of MSH-15 and MSH-16.
+	never = "NE"
+)
+
+// An exchange is one message and its acknowledgments.
+type exchange struct {
+	service Service
+	header  er7.Segment
+	grant   access.Grant
+	// known says that the message had a valid token.
+	known bool
+	// refusal is what is wrong with the message as a whole.
+	refusal *problem
+	orders  []*order
+	// owesOutcome says that answer has left an ACK for outcome to give.
+	owesOutcome bool
+}
+
+// An order is one ORC group, and what is known of it so far.
+type order struct {
+	pharmacy.Order
+	// sequence counts the message's ORC segments from 1.
+	sequence int
+	period   intake.Period
+	// problem is why it has not dispensed. It is also nil until it is placed.
+	problem *problem
+}
+
+// open reads and checks a whole message, and places nothing.
+func (d *Door) open(socket net.Conn, frame []byte, tooLong bool) *exchange {
+	message, err := er7.Parse(frame)
+	x := &exchange{service: d.service, header: message.Header()}
+	grant, denial := d.authenticate(socket, x.header)
+	x.grant, x.known = grant, denial == nil
+	x.grant.Door, x.grant.Address = trail.HL7, addressOf(socket)
+	switch {
+	case tooLong:
+		x.refusal = errTooLong
+	case err != nil:
+		x.refusal = final(segmentError, "malformed", err.Error())
+	case !x.known:
+		x.refusal = explainError(denial)
+	default:
+		x.orders, x.refusal = d.sites.of(x.header).read(message, x.grant)
+	}
+	if !x.known {
+		var about pharmacy.Order
+		if err == nil && !tooLong {
+			about = d.firstOrder(message)
+		}
+		x.noteRefusal(denial, about)
+	}
+	for _, o := range x.orders {
+		x.noteRefusal(service.Allow(x.grant, access.Ordering, o.Hospital), o.Order)
+	}
+	return x
+}
+
+// answer places the orders and returns the first ACK, or nil if the sender wants none.
+func (x *exchange) answer(ctx context.Context) []byte {
+	onAccept, onOutcome := x.header.Field(15), x.header.Field(16)
+	if onAccept != "" || onOutcome != "" {
+		return x.accept(ctx, cmp.Or(onAccept, never), cmp.Or(onOutcome, never))
+	}
+	if len(x.orders) == 1 { // With none behind it, it needs one trip through the log.
+		x.admit(ctx, service.DefaultWait)
+	} else {
+		x.admit(ctx, 0)
+		x.await(ctx, service.DefaultWait)
+	}
+	return x.acknowledge(outcomeCodes)
+}
+
+// accept is enhanced mode's first step. A sender whose order is not stored is told
+// even if it asked for silence, which it would take for success.
+func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byte {
+	x.admit(ctx, 0)
+	switch admitted := x.admitted(); {
+	case !admitted && onAccept == never:
+		return x.acknowledge(outcomeCodes)
+	case !admitted:
+		return x.acknowledge(acceptCodes)
+	}
+	x.owesOutcome = onOutcome != never
+	if !wants(onAccept, true) {
+		return nil
+	}
+	return er7.Acknowledge(x.header, er7.CA, "")
+}
+
+// outcome returns enhanced mode's second ACK, or nil if the sender wants none.
+func (x *exchange) outcome(ctx context.Context) []byte {
+	x.await(ctx, outcomeWait)
+	if !wants(x.header.Field(16), len(x.troubled()) == 0) {
+		return nil
+	}
+	return x.acknowledge(outcomeCodes)
+}
+
+func wants(condition string, success bool) bool {
+	switch condition {
+	case never:
+		return false
+	case "ER":
+		return !success
+	case "SU":
+		return success
+	}
+	return true
+}
+
+// admit places the orders one after another, so that of two that interact, the
+// first in the message is the one dispensed.
+func (x *exchange) admit(ctx context.Context, wait time.Duration) {
+	stalled := false
+	for _, o := range x.orders {
+		switch {
+		case o.problem != nil:
+		case stalled:
+			o.problem = errBehind
+		default:
+			x.place(ctx, o, wait)
+			stalled = o.problem != nil && o.problem.again && !o.problem.admitted
+		}
+	}
+}
+
+// await asks again after each admitted order that has not ended.
+func (x *exchange) await(ctx context.Context, wait time.Duration) {
+	deadline := time.Now().Add(wait)
+	for _, o := range x.troubled() {
+		if o.problem.again && o.problem.admitted {
+			x.place(ctx, o, max(0, time.Until(deadline)))
+		}
+	}
+}
+
+func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
+	switch record, err := x.service.Place(ctx, x.grant, o.Order, wait); {
+	case err == nil:
+		o.problem = explainRecord(record)
+	case errors.Is(err, access.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
+		// The token ended while the order ran. A refusal would say that nothing was placed.
+	default:
+		x.noteRefusal(err, o.Order)
+		o.problem = explainRefusal(err, o.period)
+	}
+}
+
+// admitted reports whether every order is stored on a majority.
+func (x *exchange) admitted() bool {
+	for _, o := range x.troubled() {
+		if !o.problem.admitted {
+			return false
+		}
+	}
+	return true
+}
+
+// troubled returns the orders that have not dispensed. A refusal of the whole
+// message stands in as an order with no sequence.
+func (x *exchange) troubled() (orders []*order) {
+	if x.refusal != nil {
+		return []*order{{problem: x.refusal}}
+	}
+	for _, o := range x.orders {
+		if o.problem != nil {
+			orders = append(orders, o)
+		}
+	}
+	return orders
+}

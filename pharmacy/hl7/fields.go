@@ -1,0 +1,151 @@
+package hl7
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+// findFields finds the order's own fields, and reads the hospital, on which the
+// meaning of the others depends.
+func (r *reading) findFields() *problem {
+	for _, name := range []string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity", "unit", "ordered_at"} {
+		if name == "hospital" && r.site.hospital != "" {
+			continue
+		}
+		from := r.site.sources[name]
+		f, p := from.find(r.scope)
+		switch optional := name == "unit" || name == "ordered_at" && !r.site.requireOrderedAt; {
+		case p != nil:
+			return p
+		case f.where == "" && !optional:
+			return final(missingField, "malformed", from.name+" is required")
+		case f.repeated && name != "patient":
+			return final(badField, "malformed", from.name+" must not be repeated")
+		}
+		r.found[name] = f
+		r.order.OrderID = r.text("order_id") // An ERR names the order, whatever else is wrong.
+	}
+	r.order.Hospital = cmp.Or(r.site.hospital, r.text("hospital"))
+	return nil
+}
+
+// text returns one of the order's own fields as the message spells it.
+func (r *reading) text(name string) string {
+	f := r.found[name]
+	return f.Part(f.path.Component).Part(f.path.Subcomponent).String()
+}
+
+// readPatient reads a list of identifiers, of the type CX, unless the site points at one value.
+func (r *reading) readPatient() {
+	f := r.found["patient"]
+	if f.path.Repetition > 1 || f.path.Component > 1 || f.path.Subcomponent > 1 {
+		r.single(f)
+		r.order.Patient = r.text("patient")
+		return
+	}
+	var identifiers []intake.Identifier
+	for _, id := range f.segment.Values(f.number) {
+		if !id.Part(1).Simple() {
+			r.Malformed(f.where, "must not have subcomponents in an identifier")
+		}
+		authority := id.Part(4)
+		identifiers = append(identifiers, intake.Identifier{
+			Value: id.String(), Type: id.Part(5).String(), Authority: []string{authority.String(), authority.Part(2).String()},
+		})
+	}
+	r.order.Patient = r.Patient(f.where, identifiers...)
+}
+
+// codeComponents are where a coded field has its codes. Each one's system is two further on.
+var codeComponents = []int{1, 4, 10}
+
+// codes returns the code at the site's path, and with a table of drugs the others too.
+func (r *reading) codes(f field) (codes []intake.Code) {
+	path := r.found["drug"].path
+	if !slices.Contains(codeComponents, path.Component) || path.Subcomponent > 1 {
+		return []intake.Code{{Value: f.Part(path.Component).Part(path.Subcomponent).String()}}
+	}
+	for _, at := range codeComponents {
+		if code := f.Part(at); !code.Empty() && (at == path.Component || r.HasDrugTable()) {
+			if !code.Simple() {
+				r.Malformed(f.where, "must not have subcomponents in a code")
+			}
+			codes = append(codes, intake.Code{System: f.Part(at + 2).String(), Value: code.String()})
+		}
+	}
+	return codes
+}
+
+// unitFields gives the field that has the unit of each standard amount, so that a
+// site which moves the quantity cannot leave its unit behind.
+var unitFields = map[string]int{"RXE-3": 5, "RXE-10": 11, "RXO-2": 4, "RXO-11": 12}
+
+func (r *reading) readQuantity() {
+	f := r.found["quantity"]
+	if unit, standard := unitFields[f.where]; standard {
+		r.order.Quantity = r.Quantity(r.amount(f, f.sibling(unit)))
+	} else {
+		r.order.Quantity = r.Quantity(intake.Amount{
+			Value: r.text("quantity"), Unit: r.text("unit"), Where: f.where, UnitWhere: r.site.sources["unit"].name,
+		})
+	}
+	r.readStrength()
+}
+
+// strengthFields gives where a segment has its drug, its strength and the volume that
+// the strength is of. Each amount's unit is in the next field.
+var strengthFields = []struct {
+	segment                string
+	drug, strength, volume int
+}{{"RXE", 2, 25, 33}, {"RXO", 1, 18, 25}}
+
+// readStrength takes the pharmacist's strength, or else the prescriber's if it is of the same drug.
+func (r *reading) readStrength() {
+	drug := r.found["drug"]
+	for _, at := range strengthFields {
+		for _, segment := range r.scope.All(at.segment) {
+			in := field{segment: segment}.sibling
+			if !in(at.strength).Empty() && (at.segment == drug.segment.Name() || in(at.drug).String() == drug.String()) {
+				r.Strength(r.amount(in(at.strength), in(at.strength+1)), r.amount(in(at.volume), in(at.volume+1)))
+				return
+			}
+		}
+	}
+}
+
+// amount joins a number to its coded unit. A number such as 4^mg hides a unit.
+func (r *reading) amount(number, unit field) intake.Amount {
+	if number.repeated || !number.Simple() {
+		r.Malformed(number.where, "must be one number and nothing else")
+	}
+	if !unit.Part(1).Simple() || unit.Part(1).Empty() && unit.Part(2).Empty() && !unit.Empty() {
+		r.Malformed(unit.where, "must have a unit's code or name in its first two components")
+	}
+	label := unit.Part(2).String()
+	// A second coding of the unit must agree with the first, as its name must.
+	if other := cmp.Or(unit.Part(5).String(), unit.Part(4).String()); !strings.EqualFold(other, label) {
+		label = strings.TrimSpace(label + " " + other)
+	}
+	return intake.Amount{Value: number.String(), Unit: unit.String(), Label: label, Where: number.where, UnitWhere: unit.where}
+}
+
+// requestedUnits reads RXO-12, which matters even when the pharmacist's amount overrules RXO-11.
+func (r *reading) requestedUnits(f field) {
+	r.single(f)
+	r.Overruled(r.amount(f.sibling(11), f))
+}
+
+// dose reads an amount whose unit is in another field of its segment.
+func dose(unit int) reader {
+	return func(r *reading, f field) { r.Dose(r.amount(f, f.sibling(unit))) }
+}
+
+// maximum reads the field that follows a minimum give amount.
+func (r *reading) maximum(f field) {
+	if f.String() != f.sibling(f.number-1).String() {
+		r.Refuse(f.where, "makes the dose a range, and which end is meant is not ours to guess")
+	}
+}

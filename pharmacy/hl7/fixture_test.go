@@ -1,0 +1,137 @@
+package hl7
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// fakeDesk ends each order as its drug says. It checks no token, so that what it
+// holds is what the door let through.
+type fakeDesk struct {
+	mu     sync.Mutex
+	placed []pharmacy.Order
+}
+
+func (d *fakeDesk) Place(_ context.Context, _ access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
+	record := &pharmacy.Record{Order: order, State: pharmacy.Dispensed}
+	switch order.Drug {
+	case "unavailable":
+		return nil, service.ErrUnavailable
+	case "elsewhere":
+		return nil, &service.ElsewhereError{Cell: "b"}
+	case "not_due":
+		return nil, service.ErrNotDue
+	case "taken":
+		return nil, service.ErrTaken
+	case "rejected", "failed", "in_doubt":
+		record.State, record.Reason = order.Drug, "why_"+order.Drug
+	}
+	if wait == 0 {
+		record.State = pharmacy.Pending
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, earlier := range d.placed {
+		if earlier == order {
+			return record, nil
+		}
+	}
+	d.placed = append(d.placed, order)
+	return record, nil
+}
+
+type fixture struct {
+	*Door
+	*fakeDesk
+	// tokens are named for their one role, at h1, but for "h2", which orders at h2.
+	tokens map[string]string
+}
+
+func newFixture(t testing.TB, sites ...config.Site) *fixture {
+	return newConfiguredFixture(t, &config.Deployment{Sites: sites})
+}
+
+func newConfiguredFixture(t testing.TB, deployment *config.Deployment) *fixture {
+	f, dir := &fixture{fakeDesk: &fakeDesk{}, tokens: map[string]string{}}, t.TempDir()
+	must(t, access.Init(dir))
+	issue := func(name, hospital string, role access.Role) {
+		token, err := access.Issue(dir, name, []string{hospital}, []access.Role{role})
+		must(t, err)
+		f.tokens[name] = token
+	}
+	for _, role := range access.AllRoles() {
+		issue(string(role), "h1", role)
+	}
+	issue("h2", "h2", access.Ordering)
+	issue("revoked", "h1", access.Ordering)
+	_, err := access.Record(dir, nil, access.Revocation("revoked"))
+	must(t, err)
+	keeper, err := access.Load(dir)
+	must(t, err)
+	f.Door, err = New(f.fakeDesk, keeper, deployment)
+	must(t, err)
+	return f
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+const (
+	head = "MSH|^~\\&|cpoe|h1|unidose||20270104083100|TOKEN|RDE^O11^RDE_O11|m1|P|2.5.1|||MODE\r" +
+		"PID|1||p1^^^h1^MR~other^^^ssa^SS||Doe^Jane\rPV1|1|I|c1^room4^bed2\r"
+	original = "|"
+)
+
+// message has an order of each drug, with the ids o1, o2...
+func message(drugs ...string) string {
+	text := head
+	for i, drug := range drugs {
+		text += fmt.Sprintf("ORC|NW|o%d^cpoe|||||||20270104083000\rRXE||%s^name^L||||||||2\rRXR|PO\r", i+1, drug)
+	}
+	return text
+}
+
+// complete fills in the token and MSH-15 and MSH-16, unless a test has.
+func (f *fixture) complete(text string) []byte {
+	return []byte(strings.NewReplacer("TOKEN", f.tokens["ordering"], "MODE", original).Replace(text))
+}
+
+// exchange returns a summary of each ACK that the message gets.
+func (f *fixture) exchange(t *testing.T, text string) string {
+	x := f.open(nil, f.complete(text), false)
+	acks := summary(t, x.answer(t.Context()))
+	if x.owesOutcome {
+		acks += " / " + summary(t, x.outcome(t.Context()))
+	}
+	return acks
+}
+
+// summary gives MSA-1, and then each ERR's order and reason.
+func summary(t *testing.T, ack []byte) string {
+	if ack == nil {
+		return "none"
+	}
+	message, err := er7.Parse(ack)
+	must(t, err)
+	text := message.All("MSA")[0].Field(1)
+	for _, e := range message.All("ERR") {
+		text += " " + e.Field(6) + ":" + e.Field(5)
+	}
+	return text
+}
+
+func (*fakeDesk) NoteRefusal(error, access.Grant, string, string, string, string) {}

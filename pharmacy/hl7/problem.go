@@ -1,0 +1,124 @@
+package hl7
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+// A problem is why an order has not dispensed, as an ERR segment tells it.
+type problem struct {
+	condition condition
+	// reason is for a program, and text for a person.
+	reason, text string
+	// again says that a resend may get another answer.
+	again bool
+	// admitted says that the order is stored on a majority.
+	admitted bool
+}
+
+// A condition is an entry of HL7's table 0357.
+type condition struct{ code, name string }
+
+var (
+	segmentError    = condition{"100", "Segment sequence error"}
+	missingField    = condition{"101", "Required field missing"}
+	badField        = condition{"102", "Data type error"}
+	unknownValue    = condition{"103", "Table value not found"}
+	unknownType     = condition{"200", "Unsupported message type"}
+	wrongProcessing = condition{"202", "Unsupported processing id"}
+	unknownVersion  = condition{"203", "Unsupported version id"}
+	duplicateKey    = condition{"205", "Duplicate key identifier"}
+	otherError      = condition{"207", "Application error"}
+)
+
+var (
+	errTooLong = final(otherError, "too_long", fmt.Sprintf("a message may be %d KiB long", maxMessageBytes>>10))
+	errNoToken = final(otherError, "unauthorized", "MSH-8 must be a valid token, or be empty on a connection with a valid client certificate")
+	errType    = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
+	errVersion = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
+	errCount   = final(segmentError, "malformed", fmt.Sprintf("a message must have 1 to %d ORC segments", maxOrders))
+	errStray   = final(segmentError, "malformed", "an RXE or RXO must follow its ORC")
+	errTwice   = final(duplicateKey, "malformed", "order_id is that of another order in this message")
+	errBeside  = final(otherError, "not_placed", "this message placed nothing, because of another of its orders")
+	errBehind  = passing("not_placed", "waits for an order before it; send the message again")
+)
+
+func final(c condition, reason, text string) *problem {
+	return &problem{condition: c, reason: reason, text: text}
+}
+
+func passing(reason, text string) *problem {
+	return &problem{condition: otherError, reason: reason, text: text, again: true}
+}
+
+var deskProblems = map[error]problem{
+	access.ErrUnsure:       {condition: otherError, reason: "unavailable", again: true},
+	service.ErrForbidden:   {condition: otherError, reason: "forbidden"},
+	service.ErrTaken:       {condition: duplicateKey, reason: "taken"},
+	service.ErrTooOld:      {condition: otherError, reason: "too_old"},
+	service.ErrTooNew:      {condition: otherError, reason: "too_new"},
+	service.ErrNotDue:      {condition: otherError, reason: "not_due"},
+	service.ErrExpired:     {condition: otherError, reason: "expired"},
+	service.ErrOverloaded:  {condition: otherError, reason: "overloaded", again: true},
+	service.ErrUnavailable: {condition: otherError, reason: "unavailable", again: true},
+}
+
+func explainError(err error) *problem {
+	if errors.Is(err, access.ErrUnauthorized) {
+		return errNoToken
+	}
+	for known, p := range deskProblems {
+		if errors.Is(err, known) {
+			p.text = known.Error()
+			return &p
+		}
+	}
+	if bad, ok := errors.AsType[*pharmacy.FieldError](err); ok {
+		return final(badField, "malformed", bad.Error())
+	}
+	if elsewhere, ok := errors.AsType[*service.ElsewhereError](err); ok {
+		return passing("wrong_cell", elsewhere.Error()+"; send it to one of that cell's replicas")
+	}
+	slog.Error("could not answer an HL7 sender", "error", err)
+	return explainError(service.ErrUnavailable)
+}
+
+func explainProblem(p intake.Problem) *problem {
+	if p.Malformed {
+		return final(badField, "malformed", p.Where+" "+p.Why)
+	}
+	return final(unknownValue, "unsupported", p.Where+" "+p.Why)
+}
+
+// explainRefusal is explainError, with the name of the field that set the order's time.
+func explainRefusal(err error, period intake.Period) *problem {
+	p := explainError(err)
+	switch {
+	case errors.Is(err, service.ErrNotDue):
+		p.text = period.NotBeforeWhere + ": " + p.text
+	case errors.Is(err, service.ErrExpired):
+		p.text = period.NotAfterWhere + ": " + p.text
+	}
+	return p
+}
+
+// explainRecord returns nil only for an order that has dispensed.
+func explainRecord(record *pharmacy.Record) (p *problem) {
+	switch record.State {
+	case pharmacy.Dispensed:
+		return nil
+	case pharmacy.Rejected, engine.Failed:
+		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): no dose was or will be released", record.State, record.Reason))
+	default:
+		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")
+	}
+	p.admitted = true
+	return p
+}

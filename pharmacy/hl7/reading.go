@@ -1,0 +1,202 @@
+package hl7
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+// doorName is this door in an order's pharmacy.Origin.
+const doorName = "hl7"
+
+// A reading makes one order out of the segments that apply to it. It first finds the
+// order's own fields where the site says that they are, and then holds every field of
+// every segment against the allow-list.
+type reading struct {
+	*intake.Draft
+	site  *site
+	scope er7.Message
+	order *order
+	// found has the field from which each of the order's own was taken.
+	found map[string]field
+	// zone is that of a time with no offset. It is UTC, as a guess, unless zoneKnown.
+	zone      *time.Location
+	zoneKnown bool
+	// numbers are those that the message gives the order, besides its id.
+	numbers []string
+}
+
+// A field is one repetition of a segment's field, or one component of a TQ.
+type field struct {
+	er7.Value
+	segment er7.Segment
+	number  int
+	// where is its name, such as RXE-10.
+	where string
+	// repeated says that the field has other repetitions.
+	repeated bool
+	// path is set in one of the order's own fields, and says which part of it is meant.
+	path er7.Path
+}
+
+func nameOf(segment er7.Segment, number int) string {
+	return segment.Name() + "-" + strconv.Itoa(number)
+}
+
+// sibling returns the first value of another field of the same segment.
+func (f field) sibling(number int) field {
+	other := field{segment: f.segment, number: number, where: nameOf(f.segment, number)}
+	if values := f.segment.Values(number); len(values) > 0 {
+		other.Value, other.repeated = values[0], len(values) > 1
+	}
+	return other
+}
+
+// readOrder fills in an order, or returns its first problem.
+func (s *site) readOrder(o *order, scope er7.Message) *problem {
+	r := &reading{site: s, scope: scope, order: o, found: map[string]field{}}
+	if p := r.findFields(); p != nil {
+		return p
+	}
+	r.Draft = s.vocabularies.Of(o.Hospital).NewDraft()
+	r.readPatient()
+	o.Cabinet = r.Cabinet(r.found["cabinet"].where, r.text("cabinet"))
+	o.Drug = r.Drug(r.found["drug"].where, r.codes(r.found["drug"])...)
+	r.readQuantity()
+	r.readDate()
+	r.checkSegments()
+	r.readOrigin()
+	o.period = r.Period()
+	o.Validity = engine.Validity{NotBeforeNS: o.period.NotBeforeNS, NotAfterNS: o.period.NotAfterNS}
+	if len(r.Problems) > 0 {
+		return explainProblem(r.Problems[0])
+	}
+	return nil
+}
+
+func (r *reading) checkSegments() {
+	seen, previous := map[string]bool{}, ""
+	for _, segment := range r.scope {
+		name := segment.Name()
+		if len(r.Problems) > 0 {
+			return
+		}
+		if name[0] == 'Z' || name == "NTE" && previous == "OBX" {
+			continue
+		}
+		switch i := slices.IndexFunc(segments, func(s segmentRules) bool { return s.name == name }); {
+		case i < 0:
+			r.Refuse(name, intake.NotListed)
+		case segments[i].treatment == intake.Refused:
+			r.Refuse(name, segments[i].why)
+		case seen[name] && segments[i].once:
+			r.Malformed(name, "is given twice for one order")
+		case seen[name] && name == "TQ1":
+			r.Refuse(name, "is given twice, and an order has one timing")
+		case segments[i].treatment == intake.Honoured:
+			r.checkFields(segment, segments[i].fields)
+		}
+		seen[name], previous = true, name
+		if name == "RXE" { // An RDE has the prescriber's timing before it, and the pharmacist's after.
+			seen["TQ1"] = false
+		}
+	}
+}
+
+func (r *reading) checkFields(segment er7.Segment, allowed rules) {
+	for number, values := range segment.Fields() {
+		for _, value := range values {
+			f := field{Value: value, segment: segment, number: number, where: nameOf(segment, number), repeated: len(values) > 1}
+			if allowed.apply(r, f); len(r.Problems) > 0 {
+				return
+			}
+		}
+	}
+}
+
+// readOrigin takes the namespace from the components after the id, as in 7^EPIC.
+func (r *reading) readOrigin() {
+	id := r.found["order_id"]
+	if id.path.Subcomponent == 1 && !id.Part(id.path.Component).Simple() {
+		r.Malformed(id.where, "must not have subcomponents in the order's id")
+	}
+	rest := id.Texts()
+	at := slices.Index(rest, r.order.OrderID)
+	r.order.Origin = pharmacy.Origin{
+		Door: doorName, Namespace: strings.Join(slices.Delete(rest, at, at+1), "^"),
+		Sender: strings.Join(field{segment: r.scope.Header()}.sibling(3).Texts(), "^"), Occurrence: r.Occurrence(r.numbers),
+	}
+}
+
+// single is for a field that would be ambiguous if it were repeated.
+func (r *reading) single(f field) {
+	if f.repeated {
+		r.Malformed(f.where, "must not be repeated")
+	}
+}
+
+func (r *reading) number(f field) {
+	if f.where != r.found["order_id"].where {
+		r.numbers = append(r.numbers, f.where+"|"+strings.Join(f.Texts(), "|"))
+	}
+}
+
+func (r *reading) status(f field) {
+	if !slices.Contains(r.site.statuses, f.String()) {
+		r.Refuse(f.where, "must be empty or "+strings.Join(r.site.statuses, " or ")+": an order that is held, stopped or done releases nothing")
+	}
+}
+
+func (r *reading) processingMode(f field) {
+	if mode := f.Part(2).String(); f.repeated || mode != "" && mode != "T" {
+		r.Refuse(f.where, "must have no processing mode but T: an archive, a restore or an initial load replays old orders")
+	}
+}
+
+func (r *reading) characterSet(f field) {
+	set := strings.ToUpper(f.String())
+	if !strings.Contains(set, "8859") && !slices.Contains([]string{"ASCII", "ISO IR6", "UNICODE UTF-8", "UTF-8"}, set) {
+		r.Refuse(f.where, "must be ASCII, UNICODE UTF-8 or an 8859 set")
+	}
+}
+
+// instruction reads a coded instruction's code as well as its text, and passes over
+// the name of the code system.
+func (r *reading) instruction(f field) {
+	for number, part := range f.Parts() {
+		if isSystem := number%3 == 0 && !f.Part(number-2).Empty() && len(strings.Fields(part.String())) == 1; !isSystem {
+			r.Instruction(f.where, strings.Join(part.Texts(), " "))
+		}
+	}
+}
+
+func (r *reading) note(f field) { r.Note(f.where, strings.Join(f.Texts(), " ")) }
+
+func (r *reading) sameCabinet(f field) {
+	if f.where != r.found["cabinet"].where && r.Cabinet(f.where, f.String()) != r.order.Cabinet {
+		r.Refuse(f.where, "is not the cabinet that "+r.found["cabinet"].where+" names")
+	}
+}
+
+func (r *reading) sameDrug(f field) {
+	if r.LookUpDrug(f.where, r.codes(f)...) != r.order.Drug {
+		r.Refuse(f.where, "is not the drug that "+r.found["drug"].where+" names")
+	}
+}
+
+// unlessEncoded is for a field of the prescriber's RXO that the pharmacist overrules
+// by filling in a field of the RXE.
+func unlessEncoded(overruling int, read reader) reader {
+	return func(r *reading, f field) {
+		encoded := r.scope.All("RXE")
+		if len(encoded) == 0 || len(encoded[0].Values(overruling)) == 0 || f.where == r.found["quantity"].where {
+			read(r, f)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package hl7
+
+import (
+	"cmp"
+	"maps"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+// sites has a site for each facility in the configuration, and for config.AnyFacility.
+type sites map[string]*site
+
+// A site is how one facility's messages are read.
+type site struct {
+	hospital, processingID string
+	zone                   *time.Location // nil unless set
+	sources                map[string]source
+	// controls and statuses are the values of ORC-1 and ORC-5 that release a dose.
+	controls, statuses []string
+	requireOrderedAt   bool
+	vocabularies       intake.Vocabularies
+}
+
+// A source is where one field of an order is.
+type source struct {
+	paths []er7.Path
+	// name is how an ERR speaks of it.
+	name string
+}
+
+func newSites(deployment *config.Deployment) (sites, error) {
+	vocabularies, err := intake.Compile(deployment.Vocabularies)
+	if err != nil {
+		return nil, err
+	}
+	all := sites{}
+	for _, setting := range append([]config.Site{{Facility: config.AnyFacility}}, deployment.Sites...) {
+		s, err := newSite(setting)
+		if err != nil {
+			return nil, err
+		}
+		s.vocabularies = vocabularies
+		all[setting.Facility] = s
+	}
+	return all, nil
+}
+
+func newSite(setting config.Site) (s *site, err error) {
+	s = &site{
+		hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, "P"), sources: map[string]source{},
+		controls: setting.OrderControls, statuses: append([]string{"IP", "SC"}, setting.OrderStatuses...),
+		requireOrderedAt: setting.RequireOrderedAt,
+	}
+	if len(s.controls) == 0 {
+		s.controls = []string{"NW"}
+	}
+	if setting.TimeZone != "" {
+		if s.zone, err = time.LoadLocation(setting.TimeZone); err != nil {
+			return nil, err
+		}
+	}
+	fields := config.UsualFields()
+	maps.Copy(fields, setting.Fields)
+	for field, texts := range fields {
+		from := source{name: field + " (" + strings.Join(texts, " or ") + ")"}
+		for _, text := range texts {
+			path, err := er7.ParsePath(text)
+			if err != nil {
+				return nil, err
+			}
+			from.paths = append(from.paths, path)
+		}
+		s.sources[field] = from
+	}
+	return s, nil
+}
+
+func (s sites) of(header er7.Segment) *site {
+	return cmp.Or(s[header.Field(4)], s[config.AnyFacility])
+}
+
+// find looks only in the first of its segments that is there. An RDE carries the
+// prescriber's RXO beside the pharmacist's RXE, and a quantity that is missing
+// from one must not be filled in from the other. It returns the zero field if
+// there is no value.
+func (from source) find(scope er7.Message) (field, *problem) {
+	chosen := ""
+	for _, path := range from.paths {
+		segments := scope.All(path.Segment)
+		if len(segments) == 0 || chosen != "" && chosen != path.Segment {
+			continue
+		}
+		if len(segments) > 1 {
+			return field{}, final(segmentError, "malformed", from.name+" is ambiguous: the order has more than one "+path.Segment)
+		}
+		f := field{segment: segments[0]}.sibling(path.Field)
+		if f.path = path; path.Repetition > 1 {
+			f.Value, f.repeated = segments[0].Repetition(path), false
+		}
+		if f.repeated || f.Part(path.Component).Part(path.Subcomponent).String() != "" {
+			return f, nil
+		}
+		chosen = path.Segment
+	}
+	return field{}, nil
+}

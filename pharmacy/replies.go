@@ -1,0 +1,133 @@
+package pharmacy
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/once/strictjson"
+)
+
+// The replies decode themselves, because which fields are needed depends on the others.
+// No missing or odd field is taken for false or zero: that would be a guess.
+
+type listing struct {
+	Listed     bool     `json:"listed"`
+	Controlled bool     `json:"controlled"`
+	MaxDaily   int64    `json:"max_daily"`
+	PriceCents int64    `json:"price_cents"`
+	Interacts  []string `json:"interacts"`
+}
+
+func (l *listing) UnmarshalJSON(reply []byte) error {
+	var fields [5][]byte
+	if err := strictjson.Members(reply, []string{"listed", "controlled", "max_daily", "price_cents", "interacts"}, fields[:]); err != nil {
+		return err
+	}
+	listed, hasListed := boolean(fields[0])
+	controlled, hasControlled := boolean(fields[1])
+	maxDaily, hasMaxDaily := count(fields[2])
+	priceCents, hasPrice := count(fields[3])
+	interacts, hasInteracts := drugList(fields[4])
+	switch {
+	case !hasListed:
+		return errors.New("listed is not true or false")
+	case !listed:
+		return nil
+	case !hasControlled:
+		return errors.New("controlled is not true or false")
+	case !hasMaxDaily:
+		return errors.New("max_daily is not a whole number, from 0 up")
+	case !hasPrice || priceCents > maxPriceCents:
+		return errors.New("price_cents is not a whole number, from 0 up, or is too large")
+	case !hasInteracts:
+		return errors.New("interacts is not a list of drugs")
+	}
+	*l = listing{Listed: true, Controlled: controlled, MaxDaily: maxDaily, PriceCents: priceCents, Interacts: interacts}
+	return nil
+}
+
+type release struct {
+	Released  bool  `json:"released"`
+	Remaining int64 `json:"remaining"`
+}
+
+func (r *release) UnmarshalJSON(reply []byte) error {
+	var fields [2][]byte
+	if err := strictjson.Members(reply, []string{"released", "remaining"}, fields[:]); err != nil {
+		return err
+	}
+	released, hasReleased := boolean(fields[0])
+	remaining, hasRemaining := count(fields[1])
+	switch {
+	case !hasReleased:
+		return errors.New("released is not true or false")
+	case !released:
+		return nil
+	case !hasRemaining:
+		return errors.New("remaining is not a whole number, from 0 up")
+	}
+	*r = release{Released: true, Remaining: remaining}
+	return nil
+}
+
+// A receipt has nothing that the order needs. But a reply such as {"error": "busy"} is
+// no proof that the call was done.
+type receipt struct{}
+
+func (*receipt) UnmarshalJSON(reply []byte) error { return new(registerEntry).UnmarshalJSON(reply) }
+
+type registerEntry struct {
+	Entry int64 `json:"entry"`
+}
+
+func (e *registerEntry) UnmarshalJSON(reply []byte) error {
+	var fields [2][]byte
+	if err := strictjson.Members(reply, []string{"ref", "entry"}, fields[:]); err != nil {
+		return err
+	}
+	if _, hasRef := strictjson.Text(fields[0]); !hasRef {
+		return errors.New("ref is not text")
+	}
+	// A pharmacist who resolves a register's call need not know its entry.
+	if e.Entry, _ = count(fields[1]); fields[1] != nil && e.Entry < 1 {
+		return errors.New("entry is not a whole number, from 1 up")
+	}
+	return nil
+}
+
+// CheckReply says why an order could not act on this reply of the named system, in
+// words that may be logged. It returns nil for a good reply.
+func CheckReply(system string, reply []byte) error {
+	call, known := engine.FindCall(Rules, system)
+	if !known {
+		return errors.New("there is no such system")
+	}
+	return Rules.CheckReply(call, reply)
+}
+
+func boolean(field []byte) (value, ok bool) {
+	value = string(field) == "true"
+	return value, value || string(field) == "false"
+}
+
+func count(field []byte) (value int64, ok bool) {
+	if len(field) == 0 {
+		return 0, false
+	}
+	value, err := strconv.ParseInt(string(field), 10, 64)
+	return value, err == nil && value >= 0
+}
+
+// drugList takes null for no drugs, since that is how Go, for one, writes an empty list.
+func drugList(field []byte) ([]string, bool) {
+	if string(field) == "[]" {
+		return nil, true
+	}
+	var drugs []string
+	err := json.Unmarshal(field, &drugs)
+	return drugs, err == nil && !slices.Contains(drugs, "")
+}

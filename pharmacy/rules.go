@@ -1,0 +1,101 @@
+// Package pharmacy says what an order means. The rules themselves are dispense, below.
+package pharmacy
+
+import (
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/once"
+)
+
+// The states in which an order is acknowledged.
+const (
+	Dispensed = "dispensed"
+	Rejected  = "rejected"
+)
+
+// app is the pharmacy. A hospital is a tenant, and an order a task.
+var app = &once.App[order]{
+	Name:  "unidose",
+	Calls: []once.AnyCall{formulary, cabinet, billing, register},
+	Plan:  plan,
+	Run:   dispense,
+	Done:  Dispensed,
+	Check: order.check,
+	Same:  order.isResentBy,
+	Stamp: (*order).stamp,
+	Amend: chartExtraDose,
+}
+
+// Rules plugs the pharmacy into the engine.
+var Rules engine.Rules = app.Rules()
+
+// plan queues the order with its patient, and with its bin at the cabinet and at the
+// register. Its other calls commute with everyone's.
+func plan(p *once.Plan, o order) {
+	p.About(o.patient)
+	o.planDates(p)
+	chart.Claim(p, o.patient, o.drug)
+	bin := o.cabinet + "/" + o.drug
+	cabinet.InOrder(p, bin)
+	register.InOrder(p, bin)
+}
+
+// dispense takes an order as far as it can go. It is run again, from the top, whenever
+// something that it waited for has happened. The steps are those of the contract.
+func dispense(t *once.Task, o order) error {
+	// 1. Is the drug on the formulary?
+	drug, err := formulary.Do(t, lookup{about(t), o.drug})
+	if err != nil {
+		return err
+	}
+	if !drug.Listed {
+		return once.Reject("not_on_formulary")
+	}
+	billing.Expect(t, drug.PriceCents > 0)
+	register.Expect(t, drug.Controlled)
+
+	// 2. Does it interact with a recent dose? Reading the chart waits for this patient's
+	// earlier orders of those drugs. Orders for unrelated drugs run side by side.
+	interacting, err := chart.RecentWith(t, o.patient, drug.Interacts...)
+	if err != nil {
+		return err
+	}
+	if len(interacting) > 0 {
+		return once.Reject("interaction")
+	}
+
+	// 3. Is it within the daily limit?
+	recent, err := chart.RecentWith(t, o.patient, o.drug)
+	if err != nil {
+		return err
+	}
+	dailyTotal := o.quantity
+	for _, dose := range recent {
+		dailyTotal += dose.Value.quantity
+	}
+	if dailyTotal > drug.MaxDaily {
+		return once.Reject("dose_limit")
+	}
+	t.Note("daily_total", dailyTotal)
+
+	// 4. Release the dose. From here on the order can wait, but never fail.
+	bin, err := cabinet.Do(t, withdrawal{o.item(t), dailyTotal})
+	if err != nil {
+		return err
+	}
+	if !bin.Released {
+		return once.Reject("out_of_stock")
+	}
+	chart.Add(t, o.patient, o.drug, o.dose())
+	t.Commit()
+
+	// 5. Bill it and register it, side by side.
+	if drug.PriceCents > 0 {
+		billing.Start(t, charge{about(t), o.patient, o.drug, drug.PriceCents * o.quantity})
+	}
+	if drug.Controlled {
+		register.Start(t, registration{o.item(t), bin.Remaining})
+	}
+
+	// 6. The order is dispensed once those have been answered.
+	return nil
+}

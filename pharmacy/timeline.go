@@ -1,0 +1,64 @@
+package pharmacy
+
+import (
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Timeline is when an order's calls were made and answered, by the clocks of the
+// leaders of the time. It says nothing of the patient, the drug or the replies.
+type Timeline struct {
+	AdmittedAt time.Time `json:"admitted_at"`
+	// Steps has the calls that were or may yet be made, in the order of the rules.
+	Steps []Step `json:"steps"`
+}
+
+// Step is an order's latest attempt at one call.
+type Step struct {
+	System string `json:"system"`
+	Stage  string `json:"stage"`
+	// Voids counts the earlier attempts, each of them proven never to have happened.
+	Voids uint32 `json:"voids"`
+	// These count from the admission. The first is meaningful once the call is sent,
+	// and the second once it is answered.
+	SentAfterUS     int64 `json:"sent_after_us"`
+	AnsweredAfterUS int64 `json:"answered_after_us"`
+}
+
+// The stages of a Step, beside InDoubt.
+const (
+	// Planned calls may turn out not to be needed.
+	Planned  = "planned"
+	Waiting  = "waiting"
+	Sent     = "sent"
+	Answered = "answered"
+)
+
+var stages = map[wire.Call_Stage]string{
+	wire.Call_PLANNED: Planned, wire.Call_NEEDED: Waiting, wire.Call_BOUND: Sent, wire.Call_ANSWERED: Answered,
+}
+
+// DecodeTimeline reads the same bytes as DecodeRecord.
+func DecodeTimeline(encoded []byte) (Timeline, error) {
+	var task wire.Task
+	if err := task.UnmarshalVTUnsafe(encoded); err != nil {
+		return Timeline{}, err
+	}
+	timeline := Timeline{AdmittedAt: time.UnixMicro(task.StampUs).UTC(), Steps: []Step{}}
+	for i, call := range task.Calls[:min(len(task.Calls), len(app.Calls))] {
+		if call.Stage == wire.Call_DROPPED {
+			continue
+		}
+		// A new leader's clock may be behind the last one's.
+		sent := max(0, call.BoundAfterUs)
+		step := Step{System: app.Calls[i].Name(), Stage: stages[call.Stage], Voids: call.Voids, SentAfterUS: sent}
+		if call.Stage == wire.Call_ANSWERED {
+			step.AnsweredAfterUS = max(sent, call.AnsweredAfterUs)
+		} else if call.Binding.GetInDoubt() {
+			step.Stage = InDoubt
+		}
+		timeline.Steps = append(timeline.Steps, step)
+	}
+	return timeline, nil
+}
