@@ -15,7 +15,9 @@ import (
 // A request is stored as JSON, unless *R implements [encoding.BinaryAppender] and
 // [encoding.BinaryUnmarshaler]. The same goes for the values of a State or a History.
 type App[R any] struct {
-	Name string
+	// Name is that of the binary, in lower case.
+	Name  string
+	Words Words
 	// Calls lists every call that Run may make. Calls to one system must be made in the
 	// order that they have here.
 	Calls []AnyCall
@@ -54,22 +56,20 @@ type Incident struct {
 	changes []engine.Change
 }
 
-// Rules returns the application in the form that the library's own packages run. It
-// panics if the application is not well formed.
-func (app *App[R]) Rules() engine.Rules {
-	r := &rules[R]{App: app, done: app.Done}
+func (a *App[R]) rules() engine.Rules {
+	r := &rules[R]{App: a, done: a.Done}
 	if r.done == "" {
 		r.done = "done"
 	}
 	switch {
-	case app.Name == "" || app.Run == nil:
+	case a.Name == "" || a.Run == nil:
 		panic("once: an App needs a Name and Run")
-	case len(app.Calls) > engine.MaxCalls:
+	case len(a.Calls) > engine.MaxCalls:
 		panic(fmt.Sprintf("once: an App may have at most %d calls", engine.MaxCalls))
 	case slices.Contains([]string{engine.Failed, engine.Rejected, "pending", "in_doubt"}, r.done):
 		panic("once: " + r.done + " can't be the state of a success")
 	}
-	for _, call := range app.Calls {
+	for _, call := range a.Calls {
 		spec := call.spec()
 		if _, twice := engine.FindCall(r, spec.Name); twice {
 			panic("once: two calls are named " + spec.Name + `; to call one system twice, use names such as "` + engine.SystemOf(spec.Name) + `.second"`)

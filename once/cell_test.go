@@ -29,7 +29,7 @@ func (d disk) Get(key string) ([]byte, error) { return d[key], nil }
 
 func start[R any](t *testing.T, app once.App[R]) *cell[R] {
 	app.Name = "test"
-	c := &cell[R]{t: t, rules: app.Rules(), disk: disk{}}
+	c := &cell[R]{t: t, rules: app.Definition().Rules, disk: disk{}}
 	const hourMS = 3_600_000
 	nowMS := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli()
 	c.apply(&wire.Entry{

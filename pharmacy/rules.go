@@ -2,7 +2,6 @@
 package pharmacy
 
 import (
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/once"
 )
 
@@ -15,6 +14,7 @@ const (
 // app is the pharmacy. A hospital is a tenant, and an order a task.
 var app = &once.App[order]{
 	Name:  "unidose",
+	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist"},
 	Calls: []once.AnyCall{formulary, cabinet, billing, register},
 	Plan:  plan,
 	Run:   dispense,
@@ -25,8 +25,11 @@ var app = &once.App[order]{
 	Amend: chartExtraDose,
 }
 
-// Rules plugs the pharmacy into the engine.
-var Rules engine.Rules = app.Rules()
+// Definition plugs the pharmacy into the library, and Rules into its engine.
+var (
+	Definition = app.Definition()
+	Rules      = Definition.Rules
+)
 
 // plan queues the order with its patient, and with its bin at the cabinet and at the
 // register. Its other calls commute with everyone's.

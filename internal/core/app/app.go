@@ -1,0 +1,37 @@
+// Package app describes an application to the library's own packages, none of which
+// knows any particular one. Package once makes the description from a typed App.
+package app
+
+import "larchfield.example/unidose/internal/core/engine"
+
+// Definition is all that the library knows of an application.
+type Definition struct {
+	// Name is that of the binary. It also begins the name of the configuration file and of every metric.
+	Name  string
+	Words Words
+	Rules engine.Rules
+
+	// Parse turns the JSON body of a request into what the rules store. An error that
+	// is the client's fault is a *FieldError.
+	Parse func(tenant, id string, body []byte) (request []byte, err error)
+	// Show appends to a JSON object the members that show a stored request, each
+	// followed by a comma.
+	Show func(object, request []byte) ([]byte, error)
+}
+
+// Words are the application's own names for things, as they appear in paths, JSON
+// fields, flags, settings, metrics and the console. Each is a singular noun in lower
+// case, whose plural adds an s.
+type Words struct {
+	// Tenant is whom a task belongs to, Task what a request becomes, and Subject whom or
+	// what a task is about.
+	Tenant, Task, Subject string
+	// Submitter names the role that may submit tasks, and Resolver the one that may
+	// settle calls in doubt.
+	Submitter, Resolver string
+}
+
+// FieldError names the field that makes a request bad. It never quotes the value.
+type FieldError struct{ Field, Problem string }
+
+func (e *FieldError) Error() string { return e.Field + " " + e.Problem }
