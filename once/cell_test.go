@@ -37,7 +37,7 @@ func start[R any](t *testing.T, app once.App[R]) *cell[R] {
 		Timebase: 1, TickMs: 1, ClocksMs: slices.Repeat([]int64{nowMS}, 5),
 	}, nil)
 	for _, system := range engine.Systems(c.rules) {
-		c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1, Ordered: true}}})
+		c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})
 	}
 	return c
 }

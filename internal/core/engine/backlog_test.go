@@ -31,7 +31,7 @@ func (b *backlog) apply(command *wire.Command) {
 func (b *backlog) answer(system, reply string) {
 	epoch := b.Epoch(system)
 	for _, vote := range epoch.Stream {
-		b.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: system, Owner: 1, Through: epoch.Forwarded + 1}}})
+		b.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: system, Nonce: 1, Through: epoch.Forwarded + 1}}})
 		b.apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(reply)}}})
 	}
 }
@@ -61,7 +61,7 @@ func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
 	})
 	b.End()
 	for _, system := range []string{"formulary", "cabinet", "billing"} {
-		b.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1}}})
+		b.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1}}})
 	}
 
 	b.tick(100)
@@ -70,7 +70,7 @@ func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
 			t.Fatalf("with billing merely busy, order %d is %s: %s", b.orders, record.State, record.Reason)
 		}
 	}
-	b.apply(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "billing", Number: 1, Owner: 1}}})
+	b.apply(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "billing", Number: 1, Nonce: 1}}})
 	b.tick(29)
 	if record := b.order(); record.State != pharmacy.Pending {
 		t.Errorf("with billing closed for under three seconds, the next order is %s: %s", record.State, record.Reason)

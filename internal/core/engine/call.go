@@ -112,7 +112,7 @@ func (c *call) bind(request []byte) {
 		c.Stage, c.Epoch = wire.Call_BOUND, c.system.Number
 		c.BoundAfterUs = e.stampUS - c.task.StampUs
 		c.binding = wire.Binding{
-			Owner: c.system.Owner, Shim: c.system.Shim, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation,
+			Nonce: c.system.Nonce, Shim: c.system.Shim, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation,
 		}
 		c.Binding = &c.binding
 	})
@@ -198,7 +198,7 @@ func (c *call) count(sign int) {
 	if sign > 0 {
 		c.counted.needed = c.Stage == wire.Call_NEEDED
 		c.counted.inDoubt = c.inDoubt()
-		c.counted.awaited = bound && !c.inDoubt() && c.system.Open && c.Binding.Owner == c.system.Owner
+		c.counted.awaited = bound && !c.inDoubt() && c.system.Open && c.Binding.Nonce == c.system.Nonce
 		c.counted.probing = c.counted.awaited && c.Binding.OnProbation
 		c.counted.unsure = bound && !c.counted.awaited && c.claim.lane != nil && !c.LeftLane
 	}

@@ -62,7 +62,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	if len(body) == 0 && call.Stranded {
 		call.neverMade()
 	}
-	if len(body) == 0 && call.Binding.Owner == call.system.Owner {
+	if len(body) == 0 && call.Binding.Nonce == call.system.Nonce {
 		// Its epoch may yet forward the attempt, and has calls out behind it.
 		e.shut(call.system, true)
 	}

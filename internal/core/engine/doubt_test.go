@@ -75,15 +75,15 @@ func TestAVoidCallThatALaterOneHasPassedFailsItsOrder(t *testing.T) {
 func TestOnlyTheOwnerCanSayWhatItNeverForwarded(t *testing.T) {
 	c := twoOut(t, et.Ordered)
 	epoch := c.Epoch("cabinet")
-	closeAs := func(owner uint64) {
+	closeAs := func(nonce uint64) {
 		c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
-			System: "cabinet", Number: epoch.Number, Owner: owner, Forwarded: new(uint64(1)),
+			System: "cabinet", Number: epoch.Number, Nonce: nonce, Forwarded: new(uint64(1)),
 		}}})
 	}
 	c.Close("cabinet")
-	closeAs(epoch.Owner + 1)
+	closeAs(epoch.Nonce + 1)
 	c.Want("second", "in_doubt")
-	closeAs(epoch.Owner)
+	closeAs(epoch.Nonce)
 	c.Want("first", "in_doubt")
 	c.Want("second", "pending")
 
@@ -93,12 +93,12 @@ func TestOnlyTheOwnerCanSayWhatItNeverForwarded(t *testing.T) {
 	c.WantSent("cabinet", "second")
 }
 
-func TestAnEpochOpensOnlyOnTopOfTheLastOneAndOnlyWithAnOwner(t *testing.T) {
+func TestAnEpochOpensOnlyOnTopOfTheLastOneAndOnlyWithANonce(t *testing.T) {
 	c := et.New(t)
-	for _, open := range []*wire.OpenEpoch{{Number: 1, Owner: 7}, {Number: 3, Owner: 7}, {Number: 2, Owner: 0}} {
+	for _, open := range []*wire.OpenEpoch{{Number: 1, Nonce: 7}, {Number: 3, Nonce: 7}, {Number: 2, Nonce: 0}} {
 		open.System = "cabinet"
 		c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
-		if epoch := c.Epoch("cabinet"); epoch.Number != 1 || epoch.Owner != 1 {
+		if epoch := c.Epoch("cabinet"); epoch.Number != 1 || epoch.Nonce != 1 {
 			t.Fatalf("%v opened %v", open, epoch)
 		}
 	}

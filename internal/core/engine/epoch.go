@@ -58,13 +58,13 @@ func (e *Engine) callsTo(system *system) iter.Seq[*call] {
 func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	system := e.system(open.System)
 	// Zero is what a shim with no epoch says that it holds, so nobody would find
-	// such an owner silent.
-	if system == nil || open.Number != system.Number+1 || open.Owner == 0 {
+	// an epoch with that nonce silent.
+	if system == nil || open.Number != system.Number+1 || open.Nonce == 0 {
 		return
 	}
 	e.shut(system, true)
 	system.Epoch = &wire.Epoch{
-		Number: open.Number, Owner: open.Owner, Shim: open.Shim, Open: true,
+		Number: open.Number, Nonce: open.Nonce, Shim: open.Shim, Open: true,
 		Ordered: open.Ordered, Settle: open.Settle, Health: system.Health,
 	}
 	for call := range e.callsTo(system) {
@@ -84,8 +84,8 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 	case close.Number == system.Number+1:
 		// It has overtaken its own OpenEpoch, which must now fail.
 		e.shut(system, true)
-		system.Number, system.Owner = close.Number, close.Owner
-	case close.Owner == system.Owner:
+		system.Number, system.Nonce = close.Number, close.Nonce
+	case close.Nonce == system.Nonce:
 		e.shut(system, !close.Draining)
 		if !close.Draining {
 			e.putOnProbation(system)
@@ -95,7 +95,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		return
 	}
 	for call := range e.callsTo(system) {
-		if b := call.Binding; b != nil && b.Owner == close.Owner && b.Number > *close.Forwarded {
+		if b := call.Binding; b != nil && b.Nonce == close.Nonce && b.Number > *close.Forwarded {
 			call.void()
 		}
 	}
@@ -118,7 +118,7 @@ func (e *Engine) shut(system *system, doubt bool) {
 
 func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 	system := e.system(forwarded.System)
-	if system == nil || !system.Open || system.Owner != forwarded.Owner {
+	if system == nil || !system.Open || system.Nonce != forwarded.Nonce {
 		return
 	}
 	if forwarded.Through > system.Forwarded && forwarded.Through < system.nextNumber() {

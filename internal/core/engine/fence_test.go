@@ -114,10 +114,10 @@ func TestAStrandedOrderNeitherCallsTheCabinetNorFailsByItself(t *testing.T) {
 func TestAStrandedOrderThatReleasedNothingFailsAndIsNotTriedAgain(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o", "ann", "morphine"), et.Controlled)
-	owner := c.Epoch("cabinet").Owner
+	nonce := c.Epoch("cabinet").Nonce
 	forgetAndGoOn(t, c)
 	// The shim never forwarded this attempt, but the lost history may have made the next.
-	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "cabinet", Owner: owner, Forwarded: new(uint64(0))}}})
+	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "cabinet", Nonce: nonce, Forwarded: new(uint64(0))}}})
 	c.Want("o", "in_doubt")
 
 	resolveOnlyDoubt(t, c, et.Void)

@@ -69,7 +69,7 @@ func FuzzRestoringMidFlightChangesNothing(f *testing.F) {
 					out = append(out, call{system, vote})
 				}
 				c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-					System: system, Owner: epoch.Owner, Through: epoch.Forwarded + uint64(len(epoch.Stream)),
+					System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream)),
 				}}})
 			default:
 				i := random.IntN(len(out))

@@ -64,7 +64,7 @@ func (e *Engine) expectReply(s *system) {
 // the open epoch, or if its call was made on probation.
 func (e *Engine) hear(call *call) {
 	s, b := call.system, call.Binding
-	fresh := b.OnProbation || s.Open && (b.Owner == s.Owner || b.SettleEpoch == s.Number)
+	fresh := b.OnProbation || s.Open && (b.Nonce == s.Nonce || b.SettleEpoch == s.Number)
 	if h := s.Health; fresh || !h.Probation {
 		h.Probation, h.Probe, h.Unheard, h.Staked = false, 0, 0, 0
 	}

@@ -23,8 +23,8 @@ type attempt struct {
 	spec    *declaredCall
 }
 
-// A witness brings proof. It is either a shim or a person.
-type witness struct{ shim, person string }
+// An informant brings proof of what became of an attempt. It is either a shim or a person.
+type informant struct{ shim, person string }
 
 // attemptNumber returns 0 for an id that has none.
 func attemptNumber(id string) uint32 {
@@ -99,7 +99,7 @@ func (a attempt) contradiction(truth []byte) string {
 	return ""
 }
 
-func (a attempt) incident(kind string, truth []byte, from witness) *wire.Incident {
+func (a attempt) incident(kind string, truth []byte, from informant) *wire.Incident {
 	believed, _ := a.believed()
 	incident := &wire.Incident{
 		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
@@ -118,7 +118,7 @@ func (a attempt) incident(kind string, truth []byte, from witness) *wire.Inciden
 }
 
 // weigh raises an incident if the truth contradicts what was believed of the attempt.
-func (e *Engine) weigh(a attempt, truth []byte, from witness) {
+func (e *Engine) weigh(a attempt, truth []byte, from informant) {
 	kind := a.contradiction(truth)
 	if kind == "" {
 		return
@@ -178,7 +178,7 @@ func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 		return Receipt{Refusal: Malformed}
 	case !made:
 	case len(evidence.Replies) == 0:
-		e.weigh(a, nil, witness{person: evidence.By})
+		e.weigh(a, nil, informant{person: evidence.By})
 	default:
 		e.weighPerformances(a, evidence)
 	}
@@ -194,7 +194,7 @@ const MaxEvidenceReplies = 16
 // weighPerformances holds one performance against what was believed: the one that the
 // cell has the reply of, or else the first. Any other is a repeat.
 func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
-	from := witness{person: evidence.By}
+	from := informant{person: evidence.By}
 	believed, _ := a.believed()
 	own := max(0, slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) }))
 	e.weigh(a, evidence.Replies[own], from)

@@ -64,7 +64,7 @@ func (e *Engine) settleAsVoid(call *call, shim string) {
 	}
 	call.Binding.Stopped = true
 	if stopped, made := e.findAttempt(call.attemptID()); made {
-		e.raise(stopped.incident(RepeatedVoids, nil, witness{shim: shim}))
+		e.raise(stopped.incident(RepeatedVoids, nil, informant{shim: shim}))
 	}
 }
 
@@ -81,7 +81,7 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	} else if !e.secondReply(attempt, reply) {
 		return Accepted
 	}
-	e.weigh(attempt, e.readable(attempt, reply.Body), witness{shim: reply.Shim})
+	e.weigh(attempt, e.readable(attempt, reply.Body), informant{shim: reply.Shim})
 	return Accepted
 }
 

@@ -10,7 +10,7 @@ import (
 
 func openAs(c *et.Cell, shim string) {
 	number := c.Epoch("cabinet").Number + 1
-	open := &wire.OpenEpoch{System: "cabinet", Number: number, Owner: number, Shim: shim, Settle: true}
+	open := &wire.OpenEpoch{System: "cabinet", Number: number, Nonce: number, Shim: shim, Settle: true}
 	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
 }
 
@@ -78,7 +78,7 @@ func TestCallsThatTheirOwnShimNeverForwardedAreNotRepeatedVoids(t *testing.T) {
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
 	for range 20 {
 		epoch := c.Epoch("cabinet")
-		closing := &wire.CloseEpoch{System: "cabinet", Number: epoch.Number, Owner: epoch.Owner, Forwarded: new(uint64(0))}
+		closing := &wire.CloseEpoch{System: "cabinet", Number: epoch.Number, Nonce: epoch.Nonce, Forwarded: new(uint64(0))}
 		c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})
 		c.Open("cabinet", et.Settle)
 	}

@@ -30,7 +30,7 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 		}
 	}
 	for i, name := range Systems(rules) {
-		epoch := &wire.Epoch{Health: &wire.Health{}}
+		epoch := &wire.Epoch{Health: &wire.SystemHealth{}}
 		if i < len(e.state.Epochs) {
 			epoch = e.state.Epochs[i]
 		}

@@ -28,7 +28,7 @@ func BenchmarkAnOrder(b *testing.B) {
 	const dayMS = 86_400_000
 	e.Begin(&wire.Entry{TickMs: now.UnixMilli(), Settings: &wire.Settings{MaxInFlight: 1 << 15, WindowMs: dayMS, DeadlineMs: dayMS, RetentionMs: 7 * dayMS}})
 	for _, system := range []string{"formulary", "cabinet", "billing"} {
-		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Owner: 1, Ordered: true}}})
+		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})
 	}
 	tokens := &wire.Tokens{}
 	for n := range 140 {
@@ -76,7 +76,7 @@ func BenchmarkAnOrder(b *testing.B) {
 				at := (entry + quickestCall + rand.IntN(slowestCall-quickestCall)) % slowestCall
 				due[at] = append(due[at], &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(reply)}}})
 			}
-			forwarded := &wire.Forwarded{System: system, Owner: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream))}
+			forwarded := &wire.Forwarded{System: system, Nonce: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream))}
 			e.Apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
 		}
 		b.StartTimer()

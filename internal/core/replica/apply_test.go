@@ -18,14 +18,14 @@ func TestAllReplicasRunTheEngineAtTheSamePlacesInALongProposal(t *testing.T) {
 	for range 60 {
 		submit(&wire.Command{})
 	}
-	submit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "formulary", Number: 1, Owner: 1}}})
+	submit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "formulary", Number: 1, Nonce: 1}}})
 	orderedAt := time.Unix(1_800_000_000, 0).Add(c.now / 2).Format(time.RFC3339Nano)
 	for i := range 10 {
 		id := fmt.Sprint("o", i)
 		admit, _ := pharmacy.Order{Hospital: "h1", OrderID: id, Patient: id, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: orderedAt}.Admit()
 		submit(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 	}
-	submit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "formulary", Number: 1, Owner: 1}}})
+	submit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "formulary", Number: 1, Nonce: 1}}})
 	c.run(100 * time.Millisecond)
 
 	for _, r := range c.replicas[1:] {

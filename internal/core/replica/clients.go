@@ -42,8 +42,8 @@ type Request struct {
 	OwnedOnly bool
 	// EvenHalted lets the Read of a halted cell be answered. It must read no patient's data.
 	EvenHalted bool
-	// Owner is for whoever submitted it.
-	Owner any
+	// AnswerTo is where the shell should deliver the answer. The core never looks at it.
+	AnswerTo any
 
 	position                                      uint64
 	watching, reading, hurried, answered, created bool

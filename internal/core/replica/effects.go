@@ -7,7 +7,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// Effects is what a replica asks of its owner. Messages may be sent at once, and
+// Effects is what a replica asks of its shell. Messages may be sent at once, and
 // may be lost, repeated or reordered: none is given out before it is safe.
 type Effects struct {
 	Peers   []ToPeer

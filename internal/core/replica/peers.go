@@ -140,7 +140,7 @@ func (r *Replica) heartbeat() {
 	r.watchForks()
 	r.askToRejoin()
 
-	last, silent, shims, reach := r.log.last(), r.silentOwners(), r.linkedShims(), r.reach()
+	last, silent, shims, reach := r.log.last(), r.silentEpochs(), r.linkedShims(), r.reach()
 	digests, point := slices.Clone(r.applier.digests), r.engine.Point()
 	barred := r.barredTokens()
 	for _, peer := range r.others() {
@@ -151,7 +151,7 @@ func (r *Replica) heartbeat() {
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
 			Build: r.Build, Stopping: r.stopping(), Joined: r.joined, Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), BarredTokens: barred,
-			SilentOwners: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach, QuickDisk: r.quickDisk(),
+			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach, QuickDisk: r.quickDisk(),
 		}
 	}
 }

@@ -2,7 +2,7 @@
 // peers, feeds the committed entries to the engine, votes for the engine's calls
 // and answers clients.
 //
-// It has no I/O, clock or goroutine. Its owner tells it the time with Advance
+// It has no I/O, clock or goroutine. Its shell tells it the time with Advance
 // and what has happened with the other methods, then calls Flush and carries out
 // the Effects. Package replicad does that with sockets and disks, and package
 // sim with a seed.
@@ -151,7 +151,7 @@ func (r *Replica) Advance(now time.Duration, clock time.Time) {
 	r.now, r.clockUS = now, clock.UnixMicro()
 }
 
-// Flush does all the work that is due, and returns what the owner must now do.
+// Flush does all the work that is due, and returns what the shell must now do.
 // The effects are valid until the next call of any method.
 func (r *Replica) Flush() Effects {
 	r.watchLeader()

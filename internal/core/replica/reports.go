@@ -62,14 +62,14 @@ func (l *shimLink) mayGive(command *wire.Command) bool {
 
 type aboutEpoch interface {
 	GetSystem() string
-	GetOwner() uint64
+	GetNonce() uint64
 	GetSecret() uint64
 }
 
 // owns goes by the epoch's secret and not by the shim's name, which a second
 // connection with an old key would have too.
 func (l *shimLink) owns(command aboutEpoch) bool {
-	return command.GetSystem() == l.system && command.GetOwner() == wire.OwnerOf(command.GetSecret())
+	return command.GetSystem() == l.system && command.GetNonce() == wire.NonceOf(command.GetSecret())
 }
 
 func (r *Replica) refuse(shim string, command *wire.Command) {

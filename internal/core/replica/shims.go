@@ -16,9 +16,9 @@ type shimLink struct {
 	name, system string
 	heardAt      time.Duration
 	hearsUs      bool
-	// owner names the epoch that the shim holds, and voted is the last number of
+	// nonce names the epoch that the shim holds, and voted is the last number of
 	// that epoch which it has been sent.
-	owner, voted uint64
+	nonce, voted uint64
 	committed    []uint64
 	// told is what it last heard from us, apart from votes.
 	told shimNews
@@ -27,7 +27,7 @@ type shimLink struct {
 }
 
 func (l *shimLink) holds(epoch *wire.Epoch) bool {
-	return l.owner == epoch.Owner && l.name == epoch.Shim
+	return l.nonce == epoch.Nonce && l.name == epoch.Shim
 }
 
 type shimNews struct {
@@ -44,8 +44,8 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 	}
 	link := r.shims[i]
 	link.heardAt, link.hearsUs = r.now, message.HearsYou
-	if link.owner != message.Owner {
-		link.owner, link.voted = message.Owner, 0
+	if link.nonce != message.Nonce {
+		link.nonce, link.voted = message.Nonce, 0
 	}
 	if message.RevoteFrom != 0 {
 		link.voted = min(link.voted, message.RevoteFrom-1)
@@ -86,7 +86,7 @@ func (r *Replica) vote(heartbeat bool) {
 		lineage := r.engine.Lineage()
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
-			Epoch: epoch.Number, Owner: epoch.Owner, Shim: epoch.Shim, Open: epoch.Open,
+			Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open,
 			First: link.voted + 1, Votes: votes, Committed: link.committed, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(),
@@ -97,36 +97,36 @@ func (r *Replica) vote(heartbeat bool) {
 	}
 }
 
-// silentOwners lists the open epochs whose shims this replica does not hear.
-func (r *Replica) silentOwners() (owners []uint64) {
+// silentEpochs lists the open epochs whose shims this replica does not hear.
+func (r *Replica) silentEpochs() (nonces []uint64) {
 	for system := range r.engine.Systems() {
 		epoch := r.engine.Epoch(system)
 		heard := slices.ContainsFunc(r.shims, func(link *shimLink) bool {
 			return link.holds(epoch) && r.now-link.heardAt <= r.Silence
 		})
 		if epoch.Open && !heard && r.now > r.Silence {
-			owners = append(owners, epoch.Owner)
+			nonces = append(nonces, epoch.Nonce)
 		}
 	}
-	return owners
+	return nonces
 }
 
 // closeSilentEpochs stops binding calls to a shim that can't get three votes.
 // Each would only end up in doubt.
 func (r *Replica) closeSilentEpochs() {
-	silent := r.silentOwners()
+	silent := r.silentEpochs()
 	for _, peer := range r.heard() {
-		silent = append(silent, peer.heartbeat.SilentOwners...)
+		silent = append(silent, peer.heartbeat.SilentEpochs...)
 	}
 	for system := range r.engine.Systems() {
 		epoch, deaf := r.engine.Epoch(system), 0
-		for _, owner := range silent {
-			if owner == epoch.Owner {
+		for _, nonce := range silent {
+			if nonce == epoch.Nonce {
 				deaf++
 			}
 		}
 		if epoch.Open && deaf > Size-quorum {
-			closing := &wire.CloseEpoch{System: system, Number: epoch.Number, Owner: epoch.Owner}
+			closing := &wire.CloseEpoch{System: system, Number: epoch.Number, Nonce: epoch.Nonce}
 			r.enqueue(r.newProposal([]*wire.Command{{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}}}))
 		}
 	}

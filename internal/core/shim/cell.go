@@ -13,7 +13,7 @@ type cell struct {
 	replicas [cellSize + 1]replica
 	// latest is the furthest that any replica has seen the system's epochs get.
 	latest struct {
-		number, owner uint64
+		number, nonce uint64
 		shim          string
 		open          bool
 	}
@@ -46,10 +46,10 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 		return
 	}
 	if latest := &c.latest; message.Epoch > latest.number || message.Epoch == latest.number && !message.Open {
-		latest.number, latest.owner, latest.shim, latest.open = message.Epoch, message.Owner, message.Shim, message.Open
+		latest.number, latest.nonce, latest.shim, latest.open = message.Epoch, message.Nonce, message.Shim, message.Open
 	}
 	s.relay(message.Relays)
-	if c.epoch != nil && message.Open && message.Owner == c.epoch.owner {
+	if c.epoch != nil && message.Open && message.Nonce == c.epoch.nonce {
 		c.count(id, message.First, message.Votes)
 	}
 }
@@ -82,7 +82,7 @@ func (c *cell) tendEpoch() {
 	s, latest := c.shim, c.latest
 	able := !s.leaving && s.outside.current != nil && c.hearsQuorum()
 	if e := c.epoch; e != nil {
-		superseded := latest.number > e.number || latest.number == e.number && (latest.owner != e.owner || !latest.open)
+		superseded := latest.number > e.number || latest.number == e.number && (latest.nonce != e.nonce || !latest.open)
 		if able && !superseded {
 			return
 		}
@@ -96,9 +96,9 @@ func (c *cell) tendEpoch() {
 	}
 	c.opened, c.announce = latest.number+1, true
 	secret := s.random.Uint64()
-	c.epoch = &epoch{number: c.opened, owner: wire.OwnerOf(secret), secret: secret, next: 1}
+	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, next: 1}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-		System: s.System, Number: c.epoch.number, Owner: c.epoch.owner, Secret: secret, Shim: s.Name,
+		System: s.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: secret, Shim: s.Name,
 		Ordered: s.Ordered, Settle: s.Settle,
 	}}})
 }
@@ -110,7 +110,7 @@ func (c *cell) closeEpoch(repliesExpected bool) {
 		return
 	}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
-		System: c.shim.System, Number: c.epoch.number, Owner: c.epoch.owner, Secret: c.epoch.secret,
+		System: c.shim.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: c.epoch.secret,
 		Forwarded: new(c.epoch.next - 1), Draining: repliesExpected,
 	}}})
 	c.epoch = nil

@@ -32,7 +32,7 @@ func TestACellAddedLaterIsNotPutBehindAnothersBacklog(t *testing.T) {
 	for id := uint64(1); id <= 3; id++ {
 		r.FromReplica(0, id, flood)
 	}
-	hearB(&wire.ToShim{Epoch: 1, Owner: opens[0].Owner, Open: true, First: 1, Votes: []*wire.Vote{{Call: "b", Request: []byte("{}")}}})
+	hearB(&wire.ToShim{Epoch: 1, Nonce: opens[0].Nonce, Open: true, First: 1, Votes: []*wire.Vote{{Call: "b", Request: []byte("{}")}}})
 
 	var forwarded []*wire.Vote
 	for more := true; more; {

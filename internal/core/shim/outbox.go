@@ -87,7 +87,7 @@ func (c *cell) report(heartbeat bool) {
 		}
 		message := &wire.FromShim{HearsYou: c.hears(id)}
 		if c.epoch != nil {
-			message.Owner, message.RevoteFrom = c.epoch.owner, c.epoch.lostVote(id)
+			message.Nonce, message.RevoteFrom = c.epoch.nonce, c.epoch.lostVote(id)
 		}
 		if id == o.to {
 			for _, sent := range o.sent[from:] {
@@ -130,7 +130,7 @@ func (c *cell) seal(heartbeat bool) {
 	// binding calls, so these can't pile up either.
 	if e := c.epoch; e != nil && e.reported < e.next-1 && heartbeat {
 		e.reported = e.next - 1
-		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: s.System, Owner: e.owner, Secret: e.secret, Through: e.reported}}})
+		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: s.System, Nonce: e.nonce, Secret: e.secret, Through: e.reported}}})
 	}
 	if len(o.unsent) == 0 || !heartbeat && !c.announce && len(o.sent) > 0 && o.pacer.Holds(s.now, reportsInFlight) {
 		return

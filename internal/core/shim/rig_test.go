@@ -71,7 +71,7 @@ func (r *rig) news(id uint64) *wire.ToShim {
 	return &wire.ToShim{
 		Leading: id == 1, Term: 1, Fresh: true, Fenced: r.fenced,
 		Stretch: r.lineage.Stretch, Index: r.lineage.Index, Parent: r.lineage.Parent, ParentEnd: r.lineage.ParentEnd,
-		Epoch: r.epoch.GetNumber(), Owner: r.epoch.GetOwner(), Shim: r.epoch.GetShim(), Open: r.epoch != nil,
+		Epoch: r.epoch.GetNumber(), Nonce: r.epoch.GetNonce(), Shim: r.epoch.GetShim(), Open: r.epoch != nil,
 	}
 }
 

@@ -40,10 +40,10 @@ type Config struct {
 	Silence, Call time.Duration
 }
 
-// Effects is what a shim asks of its owner.
+// Effects is what a shim asks of its shell.
 type Effects struct {
 	// Dial, unless zero, numbers a connection to make to the outside system. The
-	// owner then calls Connected or Disconnected.
+	// shell then calls Connected or Disconnected.
 	Dial uint64
 	// Forward is to be written to connection On, in order and at most once.
 	On      uint64
@@ -115,7 +115,7 @@ func (s *Shim) AddCell(name string) {
 // and then Flush, every few milliseconds.
 func (s *Shim) Advance(now time.Duration) { s.now = now }
 
-// Flush does all the work that is due, and returns what the owner must now do.
+// Flush does all the work that is due, and returns what the shell must now do.
 func (s *Shim) Flush() Effects {
 	heartbeat := s.now >= s.heartbeatAt
 	if heartbeat {

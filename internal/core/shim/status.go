@@ -24,7 +24,7 @@ func (s *Shim) Status() Status {
 		status.Unanswered += len(conn.unanswered)
 	}
 	for i, c := range s.cells {
-		holds := c.epoch != nil && c.latest.open && c.latest.owner == c.epoch.owner
+		holds := c.epoch != nil && c.latest.open && c.latest.nonce == c.epoch.nonce
 		status.Cells = append(status.Cells, CellStatus{s.Cells[i], c.hearsQuorum(), holds})
 	}
 	return status

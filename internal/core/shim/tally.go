@@ -22,8 +22,8 @@ const (
 
 // An epoch is the right to forward one numbered stream of calls.
 type epoch struct {
-	number, owner uint64
-	// secret is what owner is made from. Only the replicas are shown it.
+	number, nonce uint64
+	// secret is what nonce is made from. Only the replicas are shown it.
 	secret uint64
 	// next is the lowest number not yet forwarded, and ballots[0] its ballot.
 	next    uint64

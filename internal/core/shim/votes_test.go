@@ -94,7 +94,7 @@ func FuzzFromReplica(f *testing.F) {
 				return
 			}
 			if knowsTheEpoch {
-				message.Epoch, message.Owner, message.Open = r.epoch.Number, r.epoch.Owner, true
+				message.Epoch, message.Nonce, message.Open = r.epoch.Number, r.epoch.Nonce, true
 			}
 			r.FromReplica(0, id, message)
 			r.wait(heartbeat)

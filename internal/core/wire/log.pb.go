@@ -1017,11 +1017,11 @@ type OpenEpoch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	System  string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
 	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Owner   uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Nonce   uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Shim    string                 `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
 	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
-	// See wire.OwnerOf. A replica checks it, here and in the next two messages.
+	// See wire.NonceOf. A replica checks it, here and in the next two messages.
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1071,9 +1071,9 @@ func (x *OpenEpoch) GetNumber() uint64 {
 	return 0
 }
 
-func (x *OpenEpoch) GetOwner() uint64 {
+func (x *OpenEpoch) GetNonce() uint64 {
 	if x != nil {
-		return x.Owner
+		return x.Nonce
 	}
 	return 0
 }
@@ -1110,10 +1110,11 @@ type CloseEpoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	System string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
 	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Owner  uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	// Set only by the owner, who alone knows: no higher number was or will be forwarded.
+	Nonce  uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Set only by the shim that holds the epoch, which alone can know it: no call with a
+	// higher number was or will be forwarded.
 	Forwarded *uint64 `protobuf:"varint,4,opt,name=forwarded,proto3,oneof" json:"forwarded,omitempty"`
-	// The owner still expects the replies, so the calls are not yet in doubt.
+	// The shim still expects the replies, so the calls are not yet in doubt.
 	Draining      bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1164,9 +1165,9 @@ func (x *CloseEpoch) GetNumber() uint64 {
 	return 0
 }
 
-func (x *CloseEpoch) GetOwner() uint64 {
+func (x *CloseEpoch) GetNonce() uint64 {
 	if x != nil {
-		return x.Owner
+		return x.Nonce
 	}
 	return 0
 }
@@ -1196,7 +1197,7 @@ func (x *CloseEpoch) GetSecret() uint64 {
 type Forwarded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Owner         uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	Secret        uint64                 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1240,9 +1241,9 @@ func (x *Forwarded) GetSystem() string {
 	return ""
 }
 
-func (x *Forwarded) GetOwner() uint64 {
+func (x *Forwarded) GetNonce() uint64 {
 	if x != nil {
-		return x.Owner
+		return x.Nonce
 	}
 	return 0
 }
@@ -1415,7 +1416,7 @@ const file_log_proto_rawDesc = "" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x12\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04shim\x18\x04 \x01(\tR\x04shim\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x16\n" +
@@ -1424,7 +1425,7 @@ const file_log_proto_rawDesc = "" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12!\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\tforwarded\x18\x04 \x01(\x04H\x00R\tforwarded\x88\x01\x01\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
@@ -1432,7 +1433,7 @@ const file_log_proto_rawDesc = "" +
 	"_forwarded\"k\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x18\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"f\n" +
 	"\aResolve\x12$\n" +

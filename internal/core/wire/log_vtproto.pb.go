@@ -807,7 +807,7 @@ func (this *OpenEpoch) EqualVT(that *OpenEpoch) bool {
 	if this.Number != that.Number {
 		return false
 	}
-	if this.Owner != that.Owner {
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	if this.Shim != that.Shim {
@@ -844,7 +844,7 @@ func (this *CloseEpoch) EqualVT(that *CloseEpoch) bool {
 	if this.Number != that.Number {
 		return false
 	}
-	if this.Owner != that.Owner {
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	if p, q := this.Forwarded, that.Forwarded; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -875,7 +875,7 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 	if this.System != that.System {
 		return false
 	}
-	if this.Owner != that.Owner {
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	if this.Through != that.Through {
@@ -2059,9 +2059,9 @@ func (m *OpenEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Owner))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -2133,9 +2133,9 @@ func (m *CloseEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Owner))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -2197,9 +2197,9 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Owner))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -2783,7 +2783,7 @@ func (m *OpenEpoch) SizeVT() (n int) {
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		n += 9
 	}
 	l = len(m.Shim)
@@ -2816,7 +2816,7 @@ func (m *CloseEpoch) SizeVT() (n int) {
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		n += 9
 	}
 	if m.Forwarded != nil {
@@ -2842,7 +2842,7 @@ func (m *Forwarded) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		n += 9
 	}
 	if m.Through != 0 {
@@ -5167,13 +5167,13 @@ func (m *OpenEpoch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 2 {
@@ -5361,13 +5361,13 @@ func (m *CloseEpoch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
@@ -5504,13 +5504,13 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
@@ -8058,13 +8058,13 @@ func (m *OpenEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 2 {
@@ -8260,13 +8260,13 @@ func (m *CloseEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
@@ -8407,13 +8407,13 @@ func (m *Forwarded) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {

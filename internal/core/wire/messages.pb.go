@@ -153,8 +153,8 @@ type Heartbeat struct {
 	// The sender's round of probing, and the receiver's that this heartbeat answers.
 	Probe        uint64 `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	AnswersProbe uint64 `protobuf:"varint,8,opt,name=answers_probe,json=answersProbe,proto3" json:"answers_probe,omitempty"`
-	// The owners of the open epochs whose shims the sender does not hear.
-	SilentOwners []uint64 `protobuf:"fixed64,9,rep,packed,name=silent_owners,json=silentOwners,proto3" json:"silent_owners,omitempty"`
+	// The nonces of the open epochs whose shims the sender does not hear.
+	SilentEpochs []uint64 `protobuf:"fixed64,9,rep,packed,name=silent_epochs,json=silentEpochs,proto3" json:"silent_epochs,omitempty"`
 	// The sender's latest checkpoints.
 	Digests []*Digest `protobuf:"bytes,10,rep,name=digests,proto3" json:"digests,omitempty"`
 	// The sender is about to stop, and should not be made leader.
@@ -282,9 +282,9 @@ func (x *Heartbeat) GetAnswersProbe() uint64 {
 	return 0
 }
 
-func (x *Heartbeat) GetSilentOwners() []uint64 {
+func (x *Heartbeat) GetSilentEpochs() []uint64 {
 	if x != nil {
-		return x.SilentOwners
+		return x.SilentEpochs
 	}
 	return nil
 }
@@ -425,7 +425,7 @@ type ToShim struct {
 	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The system's latest epoch, as far as this replica has applied.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Owner uint64 `protobuf:"fixed64,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Shim  string `protobuf:"bytes,5,opt,name=shim,proto3" json:"shim,omitempty"`
 	Open  bool   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
 	// votes[0] has the number first.
@@ -502,9 +502,9 @@ func (x *ToShim) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *ToShim) GetOwner() uint64 {
+func (x *ToShim) GetNonce() uint64 {
 	if x != nil {
-		return x.Owner
+		return x.Nonce
 	}
 	return 0
 }
@@ -671,8 +671,8 @@ func (x *Relay) GetReply() *Reply {
 // FromShim goes from a shim to a replica, with reports or just as a heartbeat.
 type FromShim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The epoch that the shim holds, or zero.
-	Owner uint64 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The nonce of the epoch that the shim holds, or zero.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Unless zero, asks for the votes from this number on once more.
 	RevoteFrom uint64    `protobuf:"varint,2,opt,name=revote_from,json=revoteFrom,proto3" json:"revote_from,omitempty"`
 	Reports    []*Report `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
@@ -712,9 +712,9 @@ func (*FromShim) Descriptor() ([]byte, []int) {
 	return file_messages_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *FromShim) GetOwner() uint64 {
+func (x *FromShim) GetNonce() uint64 {
 	if x != nil {
-		return x.Owner
+		return x.Nonce
 	}
 	return 0
 }
@@ -933,7 +933,7 @@ const file_messages_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x14\n" +
 	"\x05probe\x18\a \x01(\x04R\x05probe\x12#\n" +
 	"\ranswers_probe\x18\b \x01(\x04R\fanswersProbe\x12#\n" +
-	"\rsilent_owners\x18\t \x03(\x06R\fsilentOwners\x12)\n" +
+	"\rsilent_epochs\x18\t \x03(\x06R\fsilentEpochs\x12)\n" +
 	"\adigests\x18\n" +
 	" \x03(\v2\x0f.unidose.DigestR\adigests\x12\x18\n" +
 	"\aleaving\x18\v \x01(\bR\aleaving\x12\x14\n" +
@@ -954,7 +954,7 @@ const file_messages_proto_rawDesc = "" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x06R\x05owner\x12\x12\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04shim\x18\x05 \x01(\tR\x04shim\x12\x12\n" +
 	"\x04open\x18\x06 \x01(\bR\x04open\x12\x14\n" +
 	"\x05first\x18\a \x01(\x04R\x05first\x12#\n" +
@@ -976,7 +976,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\x89\x01\n" +
 	"\bFromShim\x12\x14\n" +
-	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x1f\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vrevote_from\x18\x02 \x01(\x04R\n" +
 	"revoteFrom\x12)\n" +
 	"\areports\x18\x03 \x03(\v2\x0f.unidose.ReportR\areports\x12\x1b\n" +

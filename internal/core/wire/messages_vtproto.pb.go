@@ -114,11 +114,11 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.AnswersProbe != that.AnswersProbe {
 		return false
 	}
-	if len(this.SilentOwners) != len(that.SilentOwners) {
+	if len(this.SilentEpochs) != len(that.SilentEpochs) {
 		return false
 	}
-	for i, vx := range this.SilentOwners {
-		vy := that.SilentOwners[i]
+	for i, vx := range this.SilentEpochs {
+		vy := that.SilentEpochs[i]
 		if vx != vy {
 			return false
 		}
@@ -229,7 +229,7 @@ func (this *ToShim) EqualVT(that *ToShim) bool {
 	if this.Epoch != that.Epoch {
 		return false
 	}
-	if this.Owner != that.Owner {
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	if this.Shim != that.Shim {
@@ -349,7 +349,7 @@ func (this *FromShim) EqualVT(that *FromShim) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Owner != that.Owner {
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	if this.RevoteFrom != that.RevoteFrom {
@@ -764,12 +764,12 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x52
 		}
 	}
-	if len(m.SilentOwners) > 0 {
-		for iNdEx := len(m.SilentOwners) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.SilentEpochs) > 0 {
+		for iNdEx := len(m.SilentEpochs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SilentOwners[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SilentEpochs[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentOwners)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentEpochs)*8))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -1021,9 +1021,9 @@ func (m *ToShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Owner))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1157,9 +1157,9 @@ func (m *FromShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Owner))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -1401,8 +1401,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.AnswersProbe != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnswersProbe))
 	}
-	if len(m.SilentOwners) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SilentOwners)*8)) + len(m.SilentOwners)*8
+	if len(m.SilentEpochs) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SilentEpochs)*8)) + len(m.SilentEpochs)*8
 	}
 	if len(m.Digests) > 0 {
 		for _, e := range m.Digests {
@@ -1482,7 +1482,7 @@ func (m *ToShim) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		n += 9
 	}
 	l = len(m.Shim)
@@ -1565,7 +1565,7 @@ func (m *FromShim) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		n += 9
 	}
 	if m.RevoteFrom != 0 {
@@ -2095,7 +2095,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.SilentOwners = append(m.SilentOwners, v)
+				m.SilentEpochs = append(m.SilentEpochs, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2124,8 +2124,8 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.SilentOwners) == 0 {
-					m.SilentOwners = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.SilentEpochs) == 0 {
+					m.SilentEpochs = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2134,10 +2134,10 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.SilentOwners = append(m.SilentOwners, v)
+					m.SilentEpochs = append(m.SilentEpochs, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentOwners", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentEpochs", wireType)
 			}
 		case 10:
 			if wireType != 2 {
@@ -2638,13 +2638,13 @@ func (m *ToShim) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 2 {
@@ -3155,13 +3155,13 @@ func (m *FromShim) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -4054,7 +4054,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.SilentOwners = append(m.SilentOwners, v)
+				m.SilentEpochs = append(m.SilentEpochs, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -4083,8 +4083,8 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.SilentOwners) == 0 {
-					m.SilentOwners = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.SilentEpochs) == 0 {
+					m.SilentEpochs = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -4093,10 +4093,10 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.SilentOwners = append(m.SilentOwners, v)
+					m.SilentEpochs = append(m.SilentEpochs, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentOwners", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentEpochs", wireType)
 			}
 		case 10:
 			if wireType != 2 {
@@ -4597,13 +4597,13 @@ func (m *ToShim) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 2 {
@@ -5122,13 +5122,13 @@ func (m *FromShim) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {

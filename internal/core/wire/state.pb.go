@@ -378,7 +378,7 @@ func (x *EngineState) GetIncidents() []*Incident {
 type Epoch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Number  uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Owner   uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Nonce   uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Shim    string                 `protobuf:"bytes,3,opt,name=shim,proto3" json:"shim,omitempty"`
 	Open    bool                   `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
 	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
@@ -387,7 +387,7 @@ type Epoch struct {
 	Forwarded uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	Stream    []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
 	// Each epoch takes this over from the last.
-	Health        *Health `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
+	Health        *SystemHealth `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,9 +429,9 @@ func (x *Epoch) GetNumber() uint64 {
 	return 0
 }
 
-func (x *Epoch) GetOwner() uint64 {
+func (x *Epoch) GetNonce() uint64 {
 	if x != nil {
-		return x.Owner
+		return x.Nonce
 	}
 	return 0
 }
@@ -478,15 +478,15 @@ func (x *Epoch) GetStream() []*Vote {
 	return nil
 }
 
-func (x *Epoch) GetHealth() *Health {
+func (x *Epoch) GetHealth() *SystemHealth {
 	if x != nil {
 		return x.Health
 	}
 	return nil
 }
 
-// Health is what a cell knows of whether an outside system is answering.
-type Health struct {
+// SystemHealth is what a cell knows of whether an outside system is answering.
+type SystemHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The calls sent since its last reply, and the count of ticks at the first of them.
 	Unheard     uint64 `protobuf:"varint,1,opt,name=unheard,proto3" json:"unheard,omitempty"`
@@ -505,20 +505,20 @@ type Health struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Health) Reset() {
-	*x = Health{}
+func (x *SystemHealth) Reset() {
+	*x = SystemHealth{}
 	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Health) String() string {
+func (x *SystemHealth) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Health) ProtoMessage() {}
+func (*SystemHealth) ProtoMessage() {}
 
-func (x *Health) ProtoReflect() protoreflect.Message {
+func (x *SystemHealth) ProtoReflect() protoreflect.Message {
 	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -530,54 +530,54 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Health.ProtoReflect.Descriptor instead.
-func (*Health) Descriptor() ([]byte, []int) {
+// Deprecated: Use SystemHealth.ProtoReflect.Descriptor instead.
+func (*SystemHealth) Descriptor() ([]byte, []int) {
 	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Health) GetUnheard() uint64 {
+func (x *SystemHealth) GetUnheard() uint64 {
 	if x != nil {
 		return x.Unheard
 	}
 	return 0
 }
 
-func (x *Health) GetUnheardTick() uint64 {
+func (x *SystemHealth) GetUnheardTick() uint64 {
 	if x != nil {
 		return x.UnheardTick
 	}
 	return 0
 }
 
-func (x *Health) GetStaked() uint32 {
+func (x *SystemHealth) GetStaked() uint32 {
 	if x != nil {
 		return x.Staked
 	}
 	return 0
 }
 
-func (x *Health) GetProbation() bool {
+func (x *SystemHealth) GetProbation() bool {
 	if x != nil {
 		return x.Probation
 	}
 	return false
 }
 
-func (x *Health) GetProbe() uint64 {
+func (x *SystemHealth) GetProbe() uint64 {
 	if x != nil {
 		return x.Probe
 	}
 	return 0
 }
 
-func (x *Health) GetLostTick() uint64 {
+func (x *SystemHealth) GetLostTick() uint64 {
 	if x != nil {
 		return x.LostTick
 	}
 	return 0
 }
 
-func (x *Health) GetBadInARow() uint32 {
+func (x *SystemHealth) GetBadInARow() uint32 {
 	if x != nil {
 		return x.BadInARow
 	}
@@ -1215,7 +1215,7 @@ func (x *Call) GetTaken() uint32 {
 // Binding ties an attempt to the one epoch that may forward it.
 type Binding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Owner     uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Number    uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Tick      uint64                 `protobuf:"varint,3,opt,name=tick,proto3" json:"tick,omitempty"`
 	InDoubt   bool                   `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
@@ -1268,9 +1268,9 @@ func (*Binding) Descriptor() ([]byte, []int) {
 	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Binding) GetOwner() uint64 {
+func (x *Binding) GetNonce() uint64 {
 	if x != nil {
-		return x.Owner
+		return x.Nonce
 	}
 	return 0
 }
@@ -1679,18 +1679,18 @@ const file_state_proto_rawDesc = "" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12\x16\n" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12/\n" +
-	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"\xfd\x01\n" +
+	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"\x83\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04shim\x18\x03 \x01(\tR\x04shim\x12\x12\n" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
 	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12%\n" +
-	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12'\n" +
-	"\x06health\x18F \x01(\v2\x0f.unidose.HealthR\x06health\"\xcf\x01\n" +
-	"\x06Health\x12\x18\n" +
+	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
+	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\"\xd5\x01\n" +
+	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
 	"\x06staked\x18\x03 \x01(\rR\x06staked\x12\x1c\n" +
@@ -1766,7 +1766,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05BOUND\x10\x03\x12\f\n" +
 	"\bANSWERED\x10\x04\"\x8f\x03\n" +
 	"\aBinding\x12\x14\n" +
-	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x16\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04tick\x18\x03 \x01(\x04R\x04tick\x12\x19\n" +
 	"\bin_doubt\x18\x04 \x01(\bR\ainDoubt\x12\x1d\n" +
@@ -1825,7 +1825,7 @@ var file_state_proto_goTypes = []any{
 	(*Checkpoint)(nil),     // 1: unidose.Checkpoint
 	(*EngineState)(nil),    // 2: unidose.EngineState
 	(*Epoch)(nil),          // 3: unidose.Epoch
-	(*Health)(nil),         // 4: unidose.Health
+	(*SystemHealth)(nil),   // 4: unidose.SystemHealth
 	(*Vote)(nil),           // 5: unidose.Vote
 	(*Task)(nil),           // 6: unidose.Task
 	(*History)(nil),        // 7: unidose.History
@@ -1859,7 +1859,7 @@ var file_state_proto_depIdxs = []int32{
 	22, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
 	23, // 9: unidose.EngineState.incidents:type_name -> unidose.Incident
 	5,  // 10: unidose.Epoch.stream:type_name -> unidose.Vote
-	4,  // 11: unidose.Epoch.health:type_name -> unidose.Health
+	4,  // 11: unidose.Epoch.health:type_name -> unidose.SystemHealth
 	10, // 12: unidose.Task.calls:type_name -> unidose.Call
 	24, // 13: unidose.Task.resolutions:type_name -> unidose.Resolve
 	9,  // 14: unidose.Task.settled:type_name -> unidose.Settled

@@ -208,7 +208,7 @@ func (this *Epoch) EqualVT(that *Epoch) bool {
 	if this.Number != that.Number {
 		return false
 	}
-	if this.Owner != that.Owner {
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	if this.Shim != that.Shim {
@@ -256,7 +256,7 @@ func (this *Epoch) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Health) EqualVT(that *Health) bool {
+func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -286,8 +286,8 @@ func (this *Health) EqualVT(that *Health) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Health) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Health)
+func (this *SystemHealth) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SystemHealth)
 	if !ok {
 		return false
 	}
@@ -607,7 +607,7 @@ func (this *Binding) EqualVT(that *Binding) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Owner != that.Owner {
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	if this.Number != that.Number {
@@ -1182,9 +1182,9 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Owner))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -1196,7 +1196,7 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Health) MarshalVT() (dAtA []byte, err error) {
+func (m *SystemHealth) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1209,12 +1209,12 @@ func (m *Health) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Health) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SystemHealth) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1988,9 +1988,9 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Owner))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -2371,7 +2371,7 @@ func (m *Epoch) SizeVT() (n int) {
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		n += 9
 	}
 	l = len(m.Shim)
@@ -2404,7 +2404,7 @@ func (m *Epoch) SizeVT() (n int) {
 	return n
 }
 
-func (m *Health) SizeVT() (n int) {
+func (m *SystemHealth) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2683,7 +2683,7 @@ func (m *Binding) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Owner != 0 {
+	if m.Nonce != 0 {
 		n += 9
 	}
 	if m.Number != 0 {
@@ -3696,13 +3696,13 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -3879,7 +3879,7 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Health == nil {
-				m.Health = &Health{}
+				m.Health = &SystemHealth{}
 			}
 			if err := m.Health.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3907,7 +3907,7 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Health) UnmarshalVT(dAtA []byte) error {
+func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3930,10 +3930,10 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Health: wiretype end group for non-group")
+			return fmt.Errorf("proto: SystemHealth: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Health: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SystemHealth: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5711,13 +5711,13 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -7480,13 +7480,13 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -7667,7 +7667,7 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Health == nil {
-				m.Health = &Health{}
+				m.Health = &SystemHealth{}
 			}
 			if err := m.Health.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7695,7 +7695,7 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Health) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *SystemHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7718,10 +7718,10 @@ func (m *Health) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Health: wiretype end group for non-group")
+			return fmt.Errorf("proto: SystemHealth: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Health: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SystemHealth: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9536,13 +9536,13 @@ func (m *Binding) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
-			m.Owner = 0
+			m.Nonce = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {

@@ -28,7 +28,7 @@ func (w *world) ask(r *replicaNode, request *replica.Request, wait time.Duration
 		}
 	}
 	w.unanswered++
-	request.Owner = func(answer replica.Answer) {
+	request.AnswerTo = func(answer replica.Answer) {
 		if answered {
 			w.fail("%s answered a request twice", r)
 		}

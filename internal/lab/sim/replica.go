@@ -110,7 +110,7 @@ func (r *replicaNode) flush() {
 		r.w.fail("%s refused an honest shim's report: %+v", r, effects.Refused[0])
 	}
 	for _, answer := range effects.Answers {
-		answer.Request.Owner.(func(replica.Answer))(answer)
+		answer.Request.AnswerTo.(func(replica.Answer))(answer)
 	}
 	if effects.Log != nil {
 		r.writeLog(effects.Log)

@@ -176,7 +176,7 @@ func (n *Node) flush() (more bool, err error) {
 	status := n.core.Status()
 	n.publish(status.Serving) // Whoever gets an answer may look.
 	for _, answer := range effects.Answers {
-		answer.Request.Owner.(chan replica.Answer) <- answer
+		answer.Request.AnswerTo.(chan replica.Answer) <- answer
 	}
 	for _, write := range effects.Checkpoints {
 		select {

@@ -22,7 +22,7 @@ func (n *Node) Do(ctx context.Context, request *replica.Request, wait time.Durat
 		return replica.Answer{Request: request, Refusal: engine.Overloaded}
 	}
 	answers := make(chan replica.Answer, 1)
-	request.Owner = answers
+	request.AnswerTo = answers
 	n.loop.Post(func() {
 		n.unseen.release(share)
 		n.core.Submit(request)

@@ -57,9 +57,9 @@ func keepVoting(t *testing.T, d *config.Deployment, replica config.Replica, requ
 	go transport.Serve(t.Context(), listenAt(t, replica.Peer), identity, func(conn *transport.Conn) {
 		for heard := new(wire.FromShim); conn.Receive(heard) == nil; heard = new(wire.FromShim) {
 			news := &wire.ToShim{}
-			if heard.Owner != 0 {
+			if heard.Nonce != 0 {
 				vote := &wire.Vote{Call: "a:1:h:o:cabinet:1", Request: []byte(request)}
-				news = &wire.ToShim{Epoch: 1, Owner: heard.Owner, Shim: conn.Name, Open: true, First: 1, Votes: []*wire.Vote{vote}}
+				news = &wire.ToShim{Epoch: 1, Nonce: heard.Nonce, Shim: conn.Name, Open: true, First: 1, Votes: []*wire.Vote{vote}}
 			}
 			conn.Send(news)
 		}

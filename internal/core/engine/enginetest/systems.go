@@ -33,12 +33,12 @@ const (
 	Settle  Abilities = 2
 )
 
-// Open opens the system's next epoch, whose owner is its number.
+// Open opens the system's next epoch, whose nonce is its number.
 func (c *Cell) Open(system string, abilities Abilities) {
 	c.t.Helper()
 	number := c.Epoch(system).Number + 1
 	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-		System: system, Number: number, Owner: number, Ordered: abilities&Ordered != 0, Settle: abilities&Settle != 0,
+		System: system, Number: number, Nonce: number, Ordered: abilities&Ordered != 0, Settle: abilities&Settle != 0,
 	}}})
 }
 
@@ -46,7 +46,7 @@ func (c *Cell) Open(system string, abilities Abilities) {
 func (c *Cell) Close(system string) {
 	c.t.Helper()
 	epoch := c.Epoch(system)
-	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: system, Number: epoch.Number, Owner: epoch.Owner}}})
+	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: system, Number: epoch.Number, Nonce: epoch.Nonce}}})
 }
 
 // WantSent checks the votes for a system since the last check, and returns their
@@ -66,7 +66,7 @@ func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 		c.t.Fatalf("%s was sent %q, want %q", system, got, want)
 	}
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: system, Owner: epoch.Owner, Through: epoch.Forwarded + uint64(len(got)),
+		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(got)),
 	}}})
 	return requests
 }

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 )
 
-// OwnerOf returns the number that names an epoch, which is never zero. Replicas tell
-// that number to every shim, so knowing it proves nothing. The shim that opened the
+// NonceOf returns an epoch's nonce, which names it and is never zero. Replicas tell
+// the nonce to every shim, so knowing it proves nothing. The shim that opened the
 // epoch proves that it did by showing the secret, which no other shim is ever told.
-func OwnerOf(secret uint64) uint64 {
+func NonceOf(secret uint64) uint64 {
 	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, secret))
 	return binary.BigEndian.Uint64(hash[:]) | 1
 }
