@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 )
@@ -16,36 +17,45 @@ import (
 // A cell is one engine with an open epoch for each system. It is restored from its own
 // checkpoint before every command, so each scenario also checks a restart at each step.
 type cell[R any] struct {
-	t      *testing.T
+	t    *testing.T
+	name string
+	// tickMS is how long the cell has run.
+	tickMS int64
 	rules  engine.Rules
 	engine *engine.Engine
-	disk   disk
+	disk   enginetest.Disk
 	saved  []byte
 }
 
-type disk map[string][]byte
+const hourMS = 3_600_000
 
-func (d disk) Get(key string) ([]byte, error) { return d[key], nil }
+func start[R any](t *testing.T, app once.App[R]) *cell[R] { return startAs(t, "a", app) }
 
-func start[R any](t *testing.T, app once.App[R]) *cell[R] {
+// startAs starts one of two cells. The tenant begins in cell a.
+func startAs[R any](t *testing.T, name string, app once.App[R]) *cell[R] {
 	app.Name = "test"
-	c := &cell[R]{t: t, rules: app.Definition().Rules, disk: disk{}}
-	const hourMS = 3_600_000
-	nowMS := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli()
-	c.apply(&wire.Entry{
-		Settings: &wire.Settings{WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, MaxInFlight: 100, CallTicks: 100},
-		Timebase: 1, TickMs: 1, ClocksMs: slices.Repeat([]int64{nowMS}, 5),
-	}, nil)
+	c := &cell[R]{t: t, name: name, rules: app.Definition().Rules, disk: enginetest.Disk{}}
+	c.wait(1)
 	for _, system := range engine.Systems(c.rules) {
 		c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})
 	}
 	return c
 }
 
+func (c *cell[R]) wait(ms int64) {
+	c.tickMS += ms
+	nowMS := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli() + c.tickMS
+	c.apply(&wire.Entry{
+		Settings:  &wire.Settings{WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, MaxInFlight: 100, CallTicks: 100},
+		Placement: &wire.Placement{Cells: []string{"a"}},
+		Timebase:  1, TickMs: c.tickMS, ClocksMs: slices.Repeat([]int64{nowMS}, 5),
+	}, nil)
+}
+
 func (c *cell[R]) apply(entry *wire.Entry, command *wire.Command) (receipt engine.Receipt) {
 	c.t.Helper()
 	var err error
-	if c.engine, err = engine.Restore("a", c.rules, c.disk, c.saved); err != nil {
+	if c.engine, err = engine.Restore(c.name, c.rules, c.disk, c.saved); err != nil {
 		c.t.Fatal(err)
 	}
 	if c.engine.Begin(entry); command != nil {
@@ -54,9 +64,7 @@ func (c *cell[R]) apply(entry *wire.Entry, command *wire.Command) (receipt engin
 	c.engine.End()
 	var writes []engine.Write
 	c.saved, writes = c.engine.Save()
-	for _, write := range writes {
-		c.disk[write.Key] = write.Value
-	}
+	c.disk.Write(writes)
 	return receipt
 }
 

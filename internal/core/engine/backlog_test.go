@@ -18,7 +18,8 @@ type backlog struct {
 	orders int
 }
 
-func (*backlog) Get(string) ([]byte, error) { return nil, nil }
+func (*backlog) Get(string) ([]byte, error)  { return nil, nil }
+func (*backlog) Next(string) (string, error) { return "", nil }
 
 func (b *backlog) apply(command *wire.Command) {
 	b.Begin(&wire.Entry{})

@@ -135,9 +135,16 @@ func (e *Engine) stateKey(tenant string, claim Claim) []byte {
 }
 
 func appendStateKey(key []byte, tenant string, claim Claim) []byte {
-	key = append(append(append(key, 's'), tenant...), '/')
+	kind := byte('s')
+	if claim.History {
+		kind = 'h'
+	}
+	key = append(append(append(key, kind), tenant...), '/')
 	return append(append(append(key, claim.State...), '/'), claim.Key...)
 }
+
+// valuesPrefix begins the keys of a tenant's plain values, and no others.
+func valuesPrefix(tenant string) string { return "s" + tenant + "/" }
 
 func (e *Engine) stored(tenant string, claim Claim) []byte {
 	return e.table.getRecent(e.stateKey(tenant, claim))

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,13 +34,13 @@ func (v *View) scan(after uint64, visit func(slot uint64, record *wire.Task, enc
 // BlankPage begins the next page of a tenant's records for its destination, which a
 // view of this same moment must Fill. It returns nil unless this cell is the source of
 // a move of that tenant.
-func (e *Engine) BlankPage(name string, after uint64) *wire.Page {
+func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte) *wire.Page {
 	tenant := e.outgoing(e.tenant(name).GetMove())
 	if tenant == nil || after > e.state.LastSlot {
 		return nil
 	}
 	page := &wire.Page{
-		Move: proto.CloneOf(tenant.Move), After: after, Last: e.drained(name), AsOf: e.state.Lineage.Index,
+		Move: proto.CloneOf(tenant.Move), After: after, SweptAfter: sweptAfter, Last: e.drained(name), AsOf: e.state.Lineage.Index,
 		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.WindowStartMS(e.state.NowMs),
 	}
 	if page.Last {
@@ -62,14 +61,14 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 		}
 		return len(page.Records) < maxPageRecords && bytes < maxPageBytes
 	})
-	if page.Last = page.Last && page.Through == v.lastSlot; !page.Last {
+	v.sweep(page, maxPageBytes)
+	if page.Last = page.Last && page.Through == v.lastSlot && string(page.SweptThrough) == SweepEnd; !page.Last {
 		page.Incidents = nil
 	}
 	return page
 }
 
-// addValues adds the stored values that a record claims, and returns their size. A value
-// that a task in flight changes later is sent again with that task's record.
+// addValues adds the stored values that a record claims, and returns their size.
 func (v *View) addValues(page *wire.Page, record *wire.Task) (bytes int) {
 	program, err := v.rules.Start(record.Request)
 	if err != nil {
@@ -77,11 +76,7 @@ func (v *View) addValues(page *wire.Page, record *wire.Task) (bytes int) {
 		return 0
 	}
 	for _, claim := range program.Plan().Claims {
-		if !slices.ContainsFunc(page.Values, func(sent *wire.StoredValue) bool { return sent.State == claim.State && sent.Key == claim.Key }) {
-			value := v.get(string(appendStateKey(nil, record.Tenant, claim)))
-			page.Values = append(page.Values, &wire.StoredValue{State: claim.State, Key: claim.Key, History: claim.History, Value: value})
-			bytes += len(claim.Key) + len(value)
-		}
+		bytes += v.addValue(page, claim)
 	}
 	return bytes
 }
@@ -131,20 +126,20 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 		TooFarAhead(e.WindowStartMS(e.state.NowMs), page.WindowStartMs) {
 		return OutOfStep
 	}
+	swept := sweptBefore(tenant, page, copied)
+	if string(page.SweptAfter) > string(swept) {
+		return OutOfStep
+	}
 	if page.AsOf < asOf {
 		// It was delayed, and its values may be older than those that this cell has.
-		if page.Through > copied || page.Last && tenant.Move.GetStage() != wire.Move_COPIED {
+		if page.Through > copied || string(page.SweptThrough) > string(swept) || page.Last && tenant.Move.GetStage() != wire.Move_COPIED {
 			return OutOfStep
 		}
 		return Accepted
 	}
 	records, programs, ok := e.decodePage(page)
-	values, sound := adoptedValues(page)
-	if !ok || !sound || !soundIncidents(page) {
+	if !ok || !soundIncidents(page) || !e.adoptValues(page) {
 		return Malformed
-	}
-	for i, value := range page.Values {
-		e.setStored(move.Tenant, Claim{State: value.State, Key: value.Key}, values[i])
 	}
 	for i, record := range records {
 		e.adopt(tenant, record, programs[i])
@@ -153,6 +148,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	e.adoptIncidents(page.Incidents)
 
 	tenant.CopiedFrom, tenant.CopiedThrough, tenant.CopiedAsOf = move.From, max(copied, page.Through), page.AsOf
+	tenant.SweptThrough = []byte(max(string(swept), string(page.SweptThrough)))
 	tenant.ForgottenMs = max(tenant.ForgottenMs, page.ForgottenMs)
 	if page.Last {
 		tenant.Move = atStage(move, wire.Move_COPIED)
@@ -177,27 +173,6 @@ func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []P
 		records, programs = append(records, record), append(programs, program)
 	}
 	return records, programs, true
-}
-
-// adoptedValues returns a page's values as this cell will store them. Another cell's
-// positions mean nothing here, and all its entries come before any of this cell's tasks.
-func adoptedValues(page *wire.Page) (values [][]byte, sound bool) {
-	for _, stored := range page.Values {
-		value := stored.Value
-		if stored.History {
-			value = nil
-			for history := stored.Value; len(history) > 0; {
-				entry, rest, err := CutEntry(history)
-				if err != nil {
-					return nil, false
-				}
-				entry.position = 0
-				value, history = appendEntry(value, entry), rest
-			}
-		}
-		values = append(values, value)
-	}
-	return values, true
 }
 
 // adopt stores another cell's record, unless this cell has it already.

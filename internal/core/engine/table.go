@@ -6,6 +6,8 @@ import "slices"
 type Disk interface {
 	// Get returns nil for a key that is not there.
 	Get(key string) ([]byte, error)
+	// Next returns the first key after that one, or "" if there is none.
+	Next(key string) (string, error)
 }
 
 // Write sets a key, or deletes it if the value is nil.
@@ -59,6 +61,35 @@ func (t *table) getRecent(key []byte) []byte {
 		t.recent[kept] = value
 	}
 	return value
+}
+
+// keys returns, in order, the keys after one and up to another that have a value. It
+// stops at the limit, unless that is negative.
+func (t *table) keys(after, through string, limit int) (keys []string) {
+	for _, layer := range t.layers {
+		for _, write := range layer.writes {
+			if after < write.Key && write.Key <= through && t.get(write.Key) != nil {
+				keys = append(keys, write.Key)
+			}
+		}
+	}
+	for found := 0; found != limit; {
+		var err error
+		if after, err = t.disk.Next(after); err != nil {
+			t.fail(err)
+		}
+		if after == "" || after > through {
+			break
+		}
+		if t.get(after) != nil { // A layer may have deleted it.
+			keys, found = append(keys, after), found+1
+		}
+	}
+	slices.Sort(keys)
+	if keys = slices.Compact(keys); limit >= 0 && len(keys) > limit {
+		keys = keys[:limit]
+	}
+	return keys
 }
 
 func (t *table) set(key string, value []byte) {

@@ -33,6 +33,11 @@ func (e *Engine) View(disk Disk) *View {
 
 // get returns nil for a key that is not there.
 func (v *View) get(key string) []byte {
+	v.indexOpenWrites()
+	return v.table.get(key)
+}
+
+func (v *View) indexOpenWrites() {
 	if len(v.open) > 0 {
 		indexed := layer{v.open, make(map[string]int, len(v.open))}
 		for i, write := range v.open {
@@ -40,7 +45,6 @@ func (v *View) get(key string) []byte {
 		}
 		v.table.layers, v.open = append(v.table.layers, indexed), nil
 	}
-	return v.table.get(key)
 }
 
 // Err returns the first failure to read the disk. After one, nothing that the view

@@ -288,6 +288,8 @@ type Tenant struct {
 	CopiedThrough uint64 `protobuf:"varint,5,opt,name=copied_through,json=copiedThrough,proto3" json:"copied_through,omitempty"`
 	// The as_of of the latest page from that cell.
 	CopiedAsOf uint64 `protobuf:"varint,8,opt,name=copied_as_of,json=copiedAsOf,proto3" json:"copied_as_of,omitempty"`
+	// How far the sweep of the current move has come.
+	SweptThrough []byte `protobuf:"bytes,9,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`
 	// The cell's last position when it last became the owner.
 	SincePosition uint64 `protobuf:"varint,6,opt,name=since_position,json=sincePosition,proto3" json:"since_position,omitempty"`
 	// The latest date of any request of the tenant whose record another cell forgot.
@@ -368,6 +370,13 @@ func (x *Tenant) GetCopiedAsOf() uint64 {
 	return 0
 }
 
+func (x *Tenant) GetSweptThrough() []byte {
+	if x != nil {
+		return x.SweptThrough
+	}
+	return nil
+}
+
 func (x *Tenant) GetSincePosition() uint64 {
 	if x != nil {
 		return x.SincePosition
@@ -394,9 +403,14 @@ type Page struct {
 	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	// The stored values that those records claim, as the source had them after it had
 	// applied as_of entries.
-	Values      []*StoredValue `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
-	AsOf        uint64         `protobuf:"varint,8,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	ForgottenMs int64          `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	Values []*StoredValue `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
+	AsOf   uint64         `protobuf:"varint,8,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The values include all the plain ones in this range of keys. See engine/sweep.go.
+	SweptAfter   []byte `protobuf:"bytes,9,opt,name=swept_after,json=sweptAfter,proto3" json:"swept_after,omitempty"`
+	SweptThrough []byte `protobuf:"bytes,10,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`
+	// The source's newest slot whose record has expired.
+	Expired     uint64 `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
+	ForgottenMs int64  `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// Where the source's window began when the page was read.
 	WindowStartMs int64 `protobuf:"varint,40,opt,name=window_start_ms,json=windowStartMs,proto3" json:"window_start_ms,omitempty"`
 	// The last page has all of the tenant's incidents.
@@ -484,6 +498,27 @@ func (x *Page) GetAsOf() uint64 {
 	return 0
 }
 
+func (x *Page) GetSweptAfter() []byte {
+	if x != nil {
+		return x.SweptAfter
+	}
+	return nil
+}
+
+func (x *Page) GetSweptThrough() []byte {
+	if x != nil {
+		return x.SweptThrough
+	}
+	return nil
+}
+
+func (x *Page) GetExpired() uint64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
 func (x *Page) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
@@ -508,7 +543,7 @@ func (x *Page) GetIncidents() []*Incident {
 type StoredValue struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	State   string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Key     []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	History bool                   `protobuf:"varint,3,opt,name=history,proto3" json:"history,omitempty"`
 	// Empty if there is none.
 	Value         []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
@@ -553,11 +588,11 @@ func (x *StoredValue) GetState() string {
 	return ""
 }
 
-func (x *StoredValue) GetKey() string {
+func (x *StoredValue) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
-	return ""
+	return nil
 }
 
 func (x *StoredValue) GetHistory() bool {
@@ -856,7 +891,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xa3\x02\n" +
+	"\x06COPIED\x10\x04\"\xc8\x02\n" +
 	"\x06Tenant\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -866,9 +901,10 @@ const file_placement_proto_rawDesc = "" +
 	"copiedFrom\x12%\n" +
 	"\x0ecopied_through\x18\x05 \x01(\x04R\rcopiedThrough\x12 \n" +
 	"\fcopied_as_of\x18\b \x01(\x04R\n" +
-	"copiedAsOf\x12%\n" +
+	"copiedAsOf\x12#\n" +
+	"\rswept_through\x18\t \x01(\fR\fsweptThrough\x12%\n" +
 	"\x0esince_position\x18\x06 \x01(\x04R\rsincePosition\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\"\xc6\x02\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\"\xa6\x03\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -876,13 +912,18 @@ const file_placement_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12,\n" +
 	"\x06values\x18\a \x03(\v2\x14.unidose.StoredValueR\x06values\x12\x13\n" +
-	"\x05as_of\x18\b \x01(\x04R\x04asOf\x12!\n" +
+	"\x05as_of\x18\b \x01(\x04R\x04asOf\x12\x1f\n" +
+	"\vswept_after\x18\t \x01(\fR\n" +
+	"sweptAfter\x12#\n" +
+	"\rswept_through\x18\n" +
+	" \x01(\fR\fsweptThrough\x12\x18\n" +
+	"\aexpired\x18\v \x01(\x04R\aexpired\x12!\n" +
 	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12&\n" +
 	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMs\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"e\n" +
 	"\vStoredValue\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\bR\ahistory\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\"\x91\x02\n" +
 	"\bMoveStep\x12%\n" +

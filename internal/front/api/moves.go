@@ -36,7 +36,7 @@ func (a *api) getPage(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err != nil {
 		return err
 	}
-	page, err := a.service.Page(r.Context(), grant, r.PathValue("hospital"), after)
+	page, err := a.service.Page(r.Context(), grant, r.PathValue("hospital"), after, []byte(r.URL.Query().Get("swept_after")))
 	if err != nil {
 		return err
 	}

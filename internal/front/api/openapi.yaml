@@ -449,6 +449,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Hospital"
         - $ref: "#/components/parameters/After"
+        - {name: swept_after, in: query, schema: {type: string}, description: The last key of stored state that earlier pages have covered.}
       responses:
         "200":
           description: The protobuf JSON of a Page, of internal/core/wire.

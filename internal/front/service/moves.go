@@ -41,12 +41,12 @@ func (s Service) Standing(ctx context.Context, grant access.Grant, hospital stri
 }
 
 // Page returns the next records of a hospital that is moving away from this cell.
-func (s Service) Page(ctx context.Context, grant access.Grant, hospital string, after uint64) (*wire.Page, error) {
+func (s Service) Page(ctx context.Context, grant access.Grant, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error) {
 	if err := AllowMove(grant, hospital); err != nil {
 		return nil, err
 	}
 	var page *wire.Page
-	err := s.scan(ctx, grant, "", func(e *engine.Engine) { page = e.BlankPage(hospital, after) }, func(view *engine.View) error {
+	err := s.scan(ctx, grant, "", func(e *engine.Engine) { page = e.BlankPage(hospital, after, sweptAfter) }, func(view *engine.View) error {
 		page = view.Fill(page)
 		return nil
 	})

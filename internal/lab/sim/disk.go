@@ -29,6 +29,16 @@ func (d *disk) clone() *disk {
 // Get implements engine.Disk.
 func (d *disk) Get(key string) ([]byte, error) { return d.stored[key], nil }
 
+// Next implements engine.Disk.
+func (d *disk) Next(after string) (next string, err error) {
+	for key := range d.stored {
+		if key > after && (next == "" || key < next) {
+			next = key
+		}
+	}
+	return next, nil
+}
+
 func (d *disk) writeLog(write *replica.LogWrite) {
 	d.beganBlank = d.beganBlank && write.Marker == nil
 	keepThrough := write.Head.LastIndex

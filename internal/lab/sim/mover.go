@@ -124,12 +124,12 @@ func (m *moverRun) Standing(ctx context.Context, cell, hospital string) (*wire.S
 }
 
 // Page implements mover.Cells.
-func (m *moverRun) Page(ctx context.Context, cell, hospital string, after uint64) (*wire.Page, error) {
+func (m *moverRun) Page(ctx context.Context, cell, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error) {
 	page := &wire.Page{}
 	err := m.read(ctx, cell, page, func(e *engine.Engine) []byte {
 		replicas := m.w.cell(cell).replicas
 		reader := replicas[slices.IndexFunc(replicas, func(r *replicaNode) bool { return r.up && r.core.Engine() == e })]
-		return wire.Marshal(e.View(reader.disk).Fill(e.BlankPage(hospital, after)))
+		return wire.Marshal(e.View(reader.disk).Fill(e.BlankPage(hospital, after, sweptAfter)))
 	})
 	if err == nil && page.Move == nil {
 		err = mover.ErrOutOfStep

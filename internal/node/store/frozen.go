@@ -50,6 +50,19 @@ func (f *Frozen) Get(key string) ([]byte, error) {
 	return append([]byte{}, value...), blame(err)
 }
 
+// Next implements engine.Disk.
+func (f *Frozen) Next(key string) (string, error) {
+	f.store.swap.RLock()
+	defer f.store.swap.RUnlock()
+	if f.err != nil {
+		return "", f.err
+	}
+	if !f.iter.SeekGE([]byte(key + "\x00")) {
+		return "", blame(f.iter.Error())
+	}
+	return string(f.iter.Key()), nil
+}
+
 // Close lets go of the files and the memory that were kept for it.
 func (f *Frozen) Close() {
 	f.store.swap.RLock()

@@ -22,6 +22,16 @@ func TestAFrozenStateIgnoresLaterCheckpoints(t *testing.T) {
 	}
 }
 
+func TestNextGoesThroughTheKeysInOrder(t *testing.T) {
+	d := newDisk(t)
+	d.checkpoint(1, engine.Write{Key: "z1", Value: []byte("v")}, engine.Write{Key: "z10", Value: []byte("v")})
+	for after, want := range map[string]string{"z": "z1", "z1": "z10", "z10": ""} {
+		if next, err := d.Next(after); err != nil || next != want {
+			t.Errorf("after %s comes %q, %v", after, next, err)
+		}
+	}
+}
+
 func TestAScanDoesNotHoldUpASnapshotButIsToldOfIt(t *testing.T) {
 	d := newDisk(t)
 	d.checkpoint(1)

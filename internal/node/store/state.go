@@ -24,6 +24,13 @@ func (s *Store) Get(key string) ([]byte, error) {
 	return get(s.state, []byte(key))
 }
 
+// Next implements engine.Disk.
+func (s *Store) Next(key string) (string, error) {
+	frozen := s.Freeze()
+	defer frozen.Close()
+	return frozen.Next(key)
+}
+
 // Generation changes when a snapshot is installed.
 func (s *Store) Generation() uint64 { return s.generation }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -28,6 +29,13 @@ type copier struct {
 	Mover
 	move     *wire.Move
 	progress Progress
+	// swept is the last key of stored state that the pages have covered.
+	swept []byte
+}
+
+// caughtUp reports whether the pages have reached the end of both the records and the state.
+func (c *copier) caughtUp() bool {
+	return c.progress.Slot >= c.progress.LastSlot && string(c.swept) == engine.SweepEnd
 }
 
 // copyAll returns nil once the hospital is frozen and every record is copied.
@@ -50,7 +58,7 @@ func (c *copier) copyAll(ctx context.Context) error {
 		if last, err := c.copyPage(ctx); last || err != nil {
 			return err
 		}
-		if c.progress.Slot < c.progress.LastSlot {
+		if !c.caughtUp() {
 			continue
 		}
 		if err := errors.Join(c.Cells.Pause(ctx, drainGap), c.look(ctx)); err != nil {
@@ -65,8 +73,8 @@ func (c *copier) copyBulk(ctx context.Context) error {
 		if err := c.look(ctx); err != nil {
 			return err
 		}
-		short := c.progress.LastSlot <= c.progress.Slot+shortPass
-		for c.progress.Slot < c.progress.LastSlot {
+		short := c.progress.LastSlot <= c.progress.Slot+shortPass && string(c.swept) == engine.SweepEnd
+		for !c.caughtUp() {
 			if _, err := c.copyPage(ctx); err != nil {
 				return err
 			}
@@ -94,7 +102,7 @@ func (c *copier) look(ctx context.Context) error {
 }
 
 func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
-	page, err := c.Cells.Page(ctx, c.move.From, c.Hospital, c.progress.Slot)
+	page, err := c.Cells.Page(ctx, c.move.From, c.Hospital, c.progress.Slot, c.swept)
 	if err != nil {
 		return false, err
 	}
@@ -104,6 +112,7 @@ func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
 	if err := c.step(ctx, c.move.To, &wire.MoveStep{Kind: &wire.MoveStep_Copy{Copy: page}}); err != nil {
 		return false, err
 	}
+	c.swept = page.SweptThrough
 	p := &c.progress
 	p.Records, p.Slot, p.LastSlot = p.Records+len(page.Records), page.Through, max(p.LastSlot, page.Through)
 	c.Copied(*p)

@@ -29,7 +29,7 @@ var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's
 type Cells interface {
 	Names() []string
 	Standing(ctx context.Context, cell, hospital string) (*wire.Standing, error)
-	Page(ctx context.Context, cell, hospital string, after uint64) (*wire.Page, error)
+	Page(ctx context.Context, cell, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error)
 	Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error
 	Pause(ctx context.Context, d time.Duration) error
 }

@@ -29,7 +29,7 @@ func (c cells) Standing(_ context.Context, cell, hospital string) (*wire.Standin
 	return standing, standing.UnmarshalVT(c.byName[cell].Standing(hospital))
 }
 
-func (c cells) Page(_ context.Context, cell, hospital string, after uint64) (*wire.Page, error) {
+func (c cells) Page(_ context.Context, cell, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error) {
 	return c.byName[cell].Page(hospital, after), nil
 }
 

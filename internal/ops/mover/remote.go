@@ -36,9 +36,9 @@ func (r Remote) Standing(ctx context.Context, cell, hospital string) (*wire.Stan
 }
 
 // Page implements Cells.
-func (r Remote) Page(ctx context.Context, cell, hospital string, after uint64) (*wire.Page, error) {
+func (r Remote) Page(ctx context.Context, cell, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error) {
 	page := &wire.Page{}
-	return page, r.get(ctx, cell, fmt.Sprintf("%s/records?after=%d", movePath(hospital), after), page)
+	return page, r.get(ctx, cell, fmt.Sprintf("%s/records?after=%d&swept_after=%s", movePath(hospital), after, url.QueryEscape(string(sweptAfter))), page)
 }
 
 // Step implements Cells. It refuses to offer a hospital to a cell that has other

@@ -26,6 +26,16 @@ type Disk map[string][]byte
 // Get implements engine.Disk.
 func (d Disk) Get(key string) ([]byte, error) { return d[key], nil }
 
+// Next implements engine.Disk.
+func (d Disk) Next(after string) (next string, err error) {
+	for key := range d {
+		if key > after && (next == "" || key < next) {
+			next = key
+		}
+	}
+	return next, nil
+}
+
 // Write puts a checkpoint's writes on the disk.
 func (d Disk) Write(writes []engine.Write) {
 	for _, write := range writes {
@@ -170,7 +180,7 @@ func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Rec
 
 // Page returns the next page of a move, as of now.
 func (c *Cell) Page(tenant string, after uint64) *wire.Page {
-	return c.View(c.Disk).Fill(c.BlankPage(tenant, after))
+	return c.View(c.Disk).Fill(c.BlankPage(tenant, after, nil))
 }
 
 // Export returns the records after that slot, as of now.

@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A tenant's state moves as state, and is never worked out again from its records.
+//
+// Each page of records brings the values that those records claim. That is enough for
+// histories, which records outlast, but a plain value may be older than every record. So
+// the pages also sweep through all of the tenant's plain values, a range of keys at a
+// time, and the destination makes its own range the same. If a task changes a value after
+// the sweep has passed it, that value comes again with the task's record.
+//
+// That fails only if the record expires before it is copied. The sweep then starts again.
+
+// SweepEnd is beyond every key, since a key begins with the name of its state.
+const SweepEnd = "\xff"
+
+const maxSweptValues = 1024
+
+// sweep adds to a page the plain values after its SweptAfter, for as long as it has room.
+func (v *View) sweep(page *wire.Page, room int) {
+	if page.Expired = v.expiredSlot; page.After < v.expiredSlot {
+		page.SweptAfter = nil
+	}
+	v.indexOpenWrites()
+	prefix := valuesPrefix(page.Move.Tenant)
+	keys := v.table.keys(prefix+string(page.SweptAfter), prefix+SweepEnd, maxSweptValues+1)
+	page.SweptThrough = page.SweptAfter
+	for i, key := range keys {
+		if i == maxSweptValues || room <= 0 {
+			return
+		}
+		page.SweptThrough = []byte(key[len(prefix):])
+		state, name, _ := strings.Cut(key[len(prefix):], "/")
+		room -= v.addValue(page, Claim{State: state, Key: name})
+	}
+	page.SweptThrough = []byte(SweepEnd)
+}
+
+// addValue returns the bytes that it added to the page.
+func (v *View) addValue(page *wire.Page, claim Claim) int {
+	if slices.ContainsFunc(page.Values, func(sent *wire.StoredValue) bool { return sent.State == claim.State && string(sent.Key) == claim.Key }) {
+		return 0
+	}
+	value := v.get(string(appendStateKey(nil, page.Move.Tenant, claim)))
+	page.Values = append(page.Values, &wire.StoredValue{State: claim.State, Key: []byte(claim.Key), History: claim.History, Value: value})
+	return len(claim.Key) + len(value)
+}
+
+// sweptBefore returns how much of the sweep still counts when a page arrives.
+func sweptBefore(tenant *wire.Tenant, page *wire.Page, copiedSlot uint64) []byte {
+	if !sameMove(tenant.Move, page.Move) || page.Expired > copiedSlot {
+		return nil
+	}
+	return tenant.SweptThrough
+}
+
+// adoptValues makes this cell's values those of the page. It reports false, and changes
+// nothing, if the page is malformed.
+func (e *Engine) adoptValues(page *wire.Page) (sound bool) {
+	values := make([][]byte, len(page.Values))
+	for i, stored := range page.Values {
+		if values[i] = stored.Value; stored.History {
+			if values[i], sound = withoutPositions(stored.Value); !sound {
+				return false
+			}
+		}
+	}
+	// The tenant may have been here before, with values that it has since deleted.
+	if prefix := valuesPrefix(page.Move.Tenant); bytes.Compare(page.SweptAfter, page.SweptThrough) < 0 {
+		for _, key := range e.table.keys(prefix+string(page.SweptAfter), prefix+string(page.SweptThrough), -1) {
+			e.table.set(key, nil)
+		}
+	}
+	for i, stored := range page.Values {
+		e.setStored(page.Move.Tenant, Claim{State: stored.State, Key: string(stored.Key), History: stored.History}, values[i])
+	}
+	return true
+}
+
+// withoutPositions is for another cell's history. Its positions mean nothing here, and
+// all its entries come before any of this cell's tasks.
+func withoutPositions(history []byte) (adopted []byte, sound bool) {
+	for len(history) > 0 {
+		entry, rest, err := CutEntry(history)
+		if err != nil {
+			return nil, false
+		}
+		entry.position = 0
+		adopted, history = appendEntry(adopted, entry), rest
+	}
+	return adopted, true
+}
