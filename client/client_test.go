@@ -1,26 +1,55 @@
 package client
 
 import (
-	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
-
-	"larchfield.example/unidose/client/h2"
 )
+
+var anOrder = Order{
+	Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d0001", Quantity: 2,
+	OrderedAt: time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC),
+}
+
+// connect returns a client of one replica, and that replica's URL.
+func connect(t testing.TB, handle http.HandlerFunc) (*Client, string) {
+	replica := httptest.NewUnstartedServer(handle)
+	replica.EnableHTTP2 = true
+	replica.StartTLS()
+	t.Cleanup(replica.Close)
+	trust := &tls.Config{RootCAs: x509.NewCertPool()}
+	trust.RootCAs.AddCert(replica.Certificate())
+	c, err := New(Options{Cells: [][]string{{replica.URL}}, Token: "secret", TLS: trust, Silence: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	c.Warm(t.Context())
+	return c, replica.URL
+}
+
+func answering(t testing.TB, status int, body string) *Client {
+	c, _ := connect(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		fmt.Fprint(w, body)
+	})
+	return c
+}
 
 func TestRequestsFollowTheContract(t *testing.T) {
 	seen := make(chan string, 1)
-	replica := newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
+	c, url := connect(t, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		seen <- strings.TrimSpace(fmt.Sprintln(r.Method, r.RequestURI, r.Header.Get("Authorization"), r.Header.Get("Content-Type"), string(body)))
-		fmt.Fprint(w, `{"state":"dispensed","role":"leader","doses":[{"order_id":"o1"}]}`)
+		fmt.Fprint(w, `{"state":"dispensed","role":"leader","doses":[{"order_id":"o1"}],"orders":[{}]}`)
 	})
-	c := connect(t, []*fakeReplica{replica})
 	want := func(decoded bool, err error, request string) {
 		t.Helper()
 		if got := <-seen; got != request || !decoded || err != nil {
@@ -34,142 +63,40 @@ func TestRequestsFollowTheContract(t *testing.T) {
 	want(record.State == Dispensed, err, "GET /v1/hospitals/h1/orders/a%2Fb Bearer secret")
 	doses, err := c.Doses(t.Context(), "h1", "p1")
 	want(len(doses.Doses) == 1, err, "GET /v1/hospitals/h1/patients/p1/doses Bearer secret")
-	status, err := c.Status(t.Context(), replica.URL)
+	status, err := c.Status(t.Context(), url)
 	want(status.Role == "leader", err, "GET /v1/status Bearer secret")
-}
-
-func TestOrdersAreSpreadOverTheReplicas(t *testing.T) {
-	cell := []*fakeReplica{newFakeReplica(t, dispense), newFakeReplica(t, dispense), newFakeReplica(t, dispense)}
-	c := connect(t, cell)
-	for range 30 {
-		place(t, c)
-	}
-	for _, replica := range cell {
-		if got := replica.requests.Load(); got != 10 {
-			t.Errorf("a replica got %d of 30 orders", got)
-		}
-	}
-}
-
-func TestAnOrderIsResentUntilItIsFinal(t *testing.T) {
-	crash := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
-	replica := newFakeReplica(t, inTurn(crash, answer(503, ""), answer(202, `{"state":"in_doubt"}`), dispense))
-	wantStatuses(t, place(t, connect(t, []*fakeReplica{replica})), 0, 503, 202, 200)
+	export, err := c.Export(t.Context(), url, 7)
+	want(len(export.Orders) == 1, err, "GET /v1/export?after=7 Bearer secret")
 }
 
 func TestAFailedOrderIsFinalAndABadOneIsAProblem(t *testing.T) {
-	c := connect(t, []*fakeReplica{newFakeReplica(t, inTurn(
-		answer(424, `{"order":{"state":"failed","reason":"deadline"}}`), answer(422, `{"detail":"id taken"}`), dispense))})
-	if record, err := c.Place(t.Context(), anOrder); err != nil || record.State != Failed || record.Reason != "deadline" {
+	record, err := answering(t, 424, `{"order":{"state":"failed","reason":"deadline"}}`).Place(t.Context(), anOrder)
+	if err != nil || record.State != Failed || record.Reason != "deadline" {
 		t.Errorf("got %+v, %v", record, err)
 	}
-	_, err := c.Place(t.Context(), anOrder)
+	_, err = answering(t, 422, `{"detail":"id taken"}`).Place(t.Context(), anOrder)
 	if problem, ok := errors.AsType[*Problem](err); !ok || problem.Status != 422 || problem.Detail != "id taken" {
 		t.Errorf("got %v", err)
 	}
 }
 
-func TestRetryAfterIsHonouredOnlyForOverload(t *testing.T) {
-	refuse := func(status int, seconds string) http.HandlerFunc {
-		return func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Retry-After", seconds)
-			w.WriteHeader(status)
+func TestDoubtsAndIncidentsHaveTheirOrders(t *testing.T) {
+	c := answering(t, 200, `[{"call":"a:1:h1:o1:cabinet:1","drug":"d0001","extra_dose":true}]`)
+	if doubts, err := c.Doubts(t.Context(), ""); err != nil || len(doubts) != 1 || doubts[0].Drug != "d0001" {
+		t.Errorf("got %+v, %v", doubts, err)
+	}
+	if incidents, err := c.Incidents(t.Context(), false); err != nil || len(incidents) != 1 || incidents[0].Drug != "d0001" || !incidents[0].ExtraDose {
+		t.Errorf("got %+v, %v", incidents, err)
+	}
+}
+
+// The allocations that it reports include the fake replica's.
+func BenchmarkPlace(b *testing.B) {
+	c := answering(b, 200, `{"state":"dispensed","position":7}`)
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := c.Place(b.Context(), anOrder); err != nil {
+			b.Fatal(err)
 		}
 	}
-	handle := inTurn(refuse(503, "3600"), refuse(429, "2"), refuse(429, "2"), dispense)
-	attempts := place(t, connect(t, []*fakeReplica{newFakeReplica(t, handle), newFakeReplica(t, handle), newFakeReplica(t, handle)}))
-	wantStatuses(t, attempts, 503, 429, 429, 200)
-	if attempts[0].Replica == attempts[1].Replica {
-		t.Error("a 503 was resent to the same replica")
-	}
-	if waited := attempts[3].Start.Sub(attempts[2].End); waited < 2*time.Second {
-		t.Errorf("resent %v after a 429", waited)
-	}
-}
-
-func TestAHospitalsCellIsRemembered(t *testing.T) {
-	home := newFakeReplica(t, dispense)
-	other := newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
-		http.Redirect(w, r, home.URL+r.URL.Path, http.StatusTemporaryRedirect)
-	})
-	c := connect(t, []*fakeReplica{other}, []*fakeReplica{home})
-	wantStatuses(t, place(t, c), 307, 200)
-	wantStatuses(t, place(t, c), 200)
-
-	if _, err := connect(t, []*fakeReplica{other}).Place(t.Context(), anOrder); err == nil || home.requests.Load() != 2 {
-		t.Errorf("the token went to an unlisted host: %v", err)
-	}
-}
-
-func TestADeadCellDoesNotHideTheOthers(t *testing.T) {
-	dead := newFakeReplica(t, dispense)
-	dead.Close()
-	wantStatuses(t, place(t, connect(t, []*fakeReplica{dead}, []*fakeReplica{newFakeReplica(t, dispense)})), 0, 200)
-}
-
-func TestASlowAnswerIsNotSilence(t *testing.T) {
-	slow := newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
-		time.Sleep(3 * time.Second)
-		dispense(w, r)
-	})
-	wantStatuses(t, place(t, connectWith(t, 1500*time.Millisecond, []*fakeReplica{slow})), 200)
-}
-
-func TestAFrozenReplicaIsLeftUntilItAnswersAgain(t *testing.T) {
-	frozen, healthy := newFakeReplica(t, dispense), newFakeReplica(t, dispense)
-	c := connectWith(t, time.Second, []*fakeReplica{frozen, healthy})
-	func() {
-		frozen.frozen.Lock()
-		defer frozen.frozen.Unlock()
-		attempts := append(place(t, c), place(t, c)...)
-		if len(attempts) != 3 {
-			t.Errorf("two orders, one to each replica, took %d attempts", len(attempts))
-		}
-		for _, a := range attempts {
-			if a.Err != nil && !errors.Is(a.Err, h2.ErrSilent) {
-				t.Errorf("the freeze was not noticed as silence: %v", a.Err)
-			}
-		}
-		time.Sleep(2 * shunFor)
-		for range 10 {
-			wantStatuses(t, place(t, c), 200)
-		}
-	}()
-	for before, began := frozen.requests.Load(), time.Now(); frozen.requests.Load() == before; place(t, c) {
-		if time.Since(began) > time.Minute {
-			t.Fatal("the thawed replica is still avoided")
-		}
-	}
-}
-
-func TestAPostIsNotRepeated(t *testing.T) {
-	handle := inTurn(answer(503, ""), dispense)
-	c := connect(t, []*fakeReplica{newFakeReplica(t, handle), newFakeReplica(t, handle)})
-	if err := c.Do(t.Context(), http.MethodPost, "/v1/something", struct{}{}, nil); err == nil {
-		t.Error("it was sent again")
-	}
-}
-
-func TestResendingEndsWithTheContextOrTheClient(t *testing.T) {
-	c := connect(t, []*fakeReplica{newFakeReplica(t, answer(503, ""))})
-	ctx, cancel := context.WithCancel(t.Context())
-	if _, err := c.Place(WithObserver(ctx, func(Attempt) { cancel() }), anOrder); !errors.Is(err, context.Canceled) {
-		t.Errorf("got %v", err)
-	}
-	c.Close()
-	if _, err := c.Place(t.Context(), anOrder); !errors.Is(err, ErrClosed) {
-		t.Errorf("got %v", err)
-	}
-}
-
-func FuzzAnswer(f *testing.F) {
-	f.Add(200, `{"state":"dispensed","ordered_at":"2030-01-02T03:04:05Z","replies":{"cabinet":{}}}`, "1")
-	f.Add(424, `{"status":200,"order":{"state":"failed"}}`, "-1")
-	f.Fuzz(func(t *testing.T, status int, body, retryAfter string) {
-		a := Attempt{HTTP: status, Body: []byte(body), retryAfterSeconds: retryAfter}
-		problem, isProblem := errors.AsType[*Problem](a.decode(&Record{}))
-		if isProblem == (status/100 == 2) || (isProblem && problem.Status != status) || a.retryAfter() < minBackoff {
-			t.Errorf("got %v, and a wait of %v", problem, a.retryAfter())
-		}
-	})
 }

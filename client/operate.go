@@ -3,13 +3,29 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"net/http"
-	"net/url"
-	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"larchfield.example/unidose/once/onceclient"
+)
+
+// These are the same in every application.
+type (
+	Status       = onceclient.Status
+	Fence        = onceclient.Fence
+	Resolution   = onceclient.Resolution
+	Resolved     = onceclient.Resolved
+	Signature    = onceclient.Signature
+	Evidence     = onceclient.Evidence
+	CallAttempt  = onceclient.CallAttempt
+	CallAttempts = onceclient.CallAttempts
+)
+
+var (
+	// ErrNotInDoubt means that a resolution changed nothing, perhaps because an
+	// earlier copy of it had already taken effect.
+	ErrNotInDoubt = onceclient.ErrNotInDoubt
+	// ErrNoIncident means that no cell has an incident of that call.
+	ErrNoIncident = onceclient.ErrNoIncident
 )
 
 // Doubt is a call that may or may not have been performed.
@@ -19,6 +35,8 @@ type Doubt struct {
 	Order
 	Cell     string `json:"cell"`
 	Position uint64 `json:"position"`
+	// Lane is the bin, for a call that keeps its order there.
+	Lane string `json:"lane,omitempty"`
 	// Behind has the first few orders that wait for it.
 	Behind []string `json:"behind"`
 	// Stranded says that a history which the cell has forgotten may have made the call,
@@ -28,67 +46,104 @@ type Doubt struct {
 	ListedUS int64 `json:"listed_us"`
 }
 
-// Resolution settles one call in doubt. It has either the reply that the call
-// got, or Void: the call never happened and never will.
-type Resolution struct {
-	Call  string          `json:"call"`
-	Reply json.RawMessage `json:"reply,omitempty"`
-	Void  bool            `json:"void,omitempty"`
-	Why   string          `json:"why"`
+// Incident is proof that an outside system did other than an order's record says.
+type Incident struct {
+	ID     string `json:"id"`
+	Kind   string `json:"kind"`
+	Call   string `json:"call"`
+	System string `json:"system"`
+	Order
+	Cell string    `json:"cell"`
+	At   time.Time `json:"at"`
+	// Believed is the reply that the order went by, and Truth the one that the system
+	// gave. Each is empty if it is that the call never happened.
+	Believed json.RawMessage `json:"believed,omitempty"`
+	Truth    json.RawMessage `json:"truth,omitempty"`
+	// ExtraDose says that a dose was released which the record does not show.
+	ExtraDose bool `json:"extra_dose"`
+	// Taken says that the proof came in time, and the order went by the true reply.
+	Taken bool `json:"taken"`
+	// Resolved is the person whose resolution was contradicted.
+	Resolved *Signature `json:"resolved,omitempty"`
+	// Either a shim brought the proof, or a person with an action log.
+	Shim     string     `json:"shim,omitempty"`
+	Reporter string     `json:"reporter,omitempty"`
+	Closed   *Signature `json:"closed,omitempty"`
 }
 
-// Resolved is a resolution as an order's record keeps it.
-type Resolved struct {
-	Call      string    `json:"call"`
-	Performed bool      `json:"performed"`
-	By        string    `json:"by"`
-	Why       string    `json:"why"`
-	At        time.Time `json:"at"`
+// Export is one page of the orders that have ended in a cell.
+type Export struct {
+	// Orders are final records, each with its "slot", in order of slot.
+	Orders []json.RawMessage `json:"orders"`
+	// Through is the slot to go on after. The export has caught up once that is Last.
+	Through uint64 `json:"through"`
+	Last    uint64 `json:"last"`
+	// Expired is the newest slot that is past retention, and gone.
+	Expired uint64 `json:"expired"`
 }
-
-// ErrNotInDoubt means that a resolution changed nothing, perhaps because an
-// earlier copy of it had already taken effect.
-var ErrNotInDoubt = errors.New("that call is not in doubt")
 
 // Doubts lists a system's calls in doubt, or with "" every system's, cell by
 // cell and oldest first. It respects real time, and so waits for every cell.
 func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {
-	return gather[Doubt](ctx, c, "/v1/doubts?system="+url.QueryEscape(system))
+	return withOrders[Doubt](c.generic.Doubts(ctx, system))
 }
 
-// gather asks every cell for a list, and joins their answers.
-func gather[T any](ctx context.Context, c *Client, path string) ([]T, error) {
-	r, err := c.newRequest(http.MethodGet, path, nil)
+// Incidents lists the open incidents of every cell, oldest first, and if asked the
+// closed ones too. One that two cells hold, after a move, is listed once.
+func (c *Client) Incidents(ctx context.Context, closedToo bool) ([]Incident, error) {
+	return withOrders[Incident](c.generic.Incidents(ctx, closedToo))
+}
+
+// withOrders decodes a generic list again, this time with the order of each entry.
+func withOrders[Ours any, Generic json.Marshaler](list []Generic, err error) (ours []Ours, _ error) {
 	if err != nil {
-		return nil, err
+		return nil, translate(err)
 	}
-	cells := c.directory.Load().cells
-	byCell := make([][]T, len(cells))
-	asking, ctx := errgroup.WithContext(ctx)
-	for i, cell := range cells {
-		asking.Go(func() error { return c.resend(ctx, request{Request: r, repeatable: true, cell: cell}, &byCell[i]) })
+	encoded, err := json.Marshal(list)
+	if err == nil {
+		err = json.Unmarshal(encoded, &ours)
 	}
-	if err := asking.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.Concat(byCell...), nil
+	return ours, err
 }
 
 // Resolve settles a call of that order in the name of the client's token. It is
 // safe to repeat: an id names one attempt, which leaves doubt only once.
 func (c *Client) Resolve(ctx context.Context, hospital, orderID string, resolution Resolution) error {
-	r, err := c.newRequest(http.MethodPost, orderPath(hospital, orderID)+"/resolutions", &resolution)
-	if err != nil {
-		return err
-	}
-	err = c.resend(ctx, request{Request: r, repeatable: true}, nil)
-	if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusConflict {
-		return ErrNotInDoubt
-	}
-	return err
+	return translate(c.generic.Resolve(ctx, hospital, orderID, resolution))
+}
+
+// CloseIncidents closes a call's incidents, in every cell that has any, in the name of
+// the client's token. It is safe to repeat: the first closure is the one that is kept.
+func (c *Client) CloseIncidents(ctx context.Context, call, why string) error {
+	return translate(c.generic.CloseIncidents(ctx, call, why))
+}
+
+// Submit shows evidence to the cell of that order, which raises an incident if it
+// believed otherwise. It is safe to repeat.
+func (c *Client) Submit(ctx context.Context, hospital, orderID string, evidence Evidence) error {
+	return translate(c.generic.SubmitEvidence(ctx, hospital, orderID, evidence))
+}
+
+// Export returns the page after that slot, from the cell of the replica at that URL.
+func (c *Client) Export(ctx context.Context, replicaURL string, after uint64) (Export, error) {
+	page, err := c.generic.Export(ctx, replicaURL, after)
+	return Export{Orders: page.Records, Through: page.Through, Last: page.Last, Expired: page.Expired}, translate(err)
+}
+
+// CallAttempts returns the page after that slot, from the cell of the replica at that
+// URL. The page after slot 0 also covers the orders in flight.
+func (c *Client) CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (CallAttempts, error) {
+	page, err := c.generic.CallAttempts(ctx, replicaURL, system, after)
+	return page, translate(err)
+}
+
+// Status asks the replica at the given URL, once, for its own view.
+func (c *Client) Status(ctx context.Context, replicaURL string) (Status, error) {
+	status, err := c.generic.Status(ctx, replicaURL)
+	return status, translate(err)
 }
 
 // Vouch tells the running replica at that URL, once, that its disk is current.
 func (c *Client) Vouch(ctx context.Context, replicaURL string) error {
-	return c.DoAt(ctx, replicaURL, http.MethodPost, "/v1/vouch", nil, nil)
+	return translate(c.generic.Vouch(ctx, replicaURL))
 }

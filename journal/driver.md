@@ -9,8 +9,8 @@ All figures are single 6 to 8 s runs on a 32-core machine that was busy with oth
 | `net/http`, four runs | 30,000 | 7.5, 12, 4,529, 4,718 | 94, 89, 9,502, 11,142 |
 | `net/http`, `GOGC=800` | 30,000 | 2.8 | 115 |
 | `net/http`, no collector | 30,000 | 4.8 | 20 |
-| `client/h2` | 30,000 | 2.7 | 16 |
-| **`client/h2`, `GOGC=400`** | 30,000 | 2.3 | 13 |
+| `once/onceclient/h2` | 30,000 | 2.7 | 16 |
+| **`once/onceclient/h2`, `GOGC=400`** | 30,000 | 2.3 | 13 |
 | the same | 60,000 | 11 | 69 |
 | the same | 3,000 | 1.3 | 1.8 |
 
@@ -19,7 +19,7 @@ by scanning and growing stacks. In two runs of four it collapsed: most orders me
 Our reading is that it judges a ping by the clock, and so took its own pauses for the replicas' silence. Reusing the
 player's goroutines did not cure it.
 
-**Chosen.** `client/h2` keeps streams and flow control on top of `x/net`'s framer, with three goroutines a
+**Chosen.** `once/onceclient/h2` keeps streams and flow control on top of `x/net`'s framer, with three goroutines a
 connection. It counts silence in ticks, which a pause of our own drops. With two replicas frozen, all their orders
 had been moved elsewhere 309 ms later. At 60,000/s the driver is still a large part of the wait; `load` prints how late
 it sent orders so that this shows.

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
+	"net/url"
 	"time"
+
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // Order is one release of doses. Hospital and OrderID name it: to send it
@@ -76,48 +79,35 @@ type Dose struct {
 	AdmittedAt time.Time `json:"admitted_at"`
 }
 
-// Status is one replica's own view.
-type Status struct {
-	Name     string `json:"name"`
-	Cell     string `json:"cell"`
-	Role     string `json:"role"` // "leader", "follower" or "recovering"
-	InFlight int    `json:"in_flight"`
-	InDoubt  int    `json:"in_doubt"`
-	// Halt, unless empty, says why the cell serves nobody until its operator acts.
-	Halt string `json:"halt,omitempty"`
-	// DiskLoss is "set_aside", "blank" or "rolled_back" until a replica that has lost its disk has caught up.
-	DiskLoss string `json:"disk_loss,omitempty"`
-	// Fence is nil unless the cell has forgotten something.
-	Fence *Fence `json:"fence,omitempty"`
+// Place sends an order, again and again if need be, and returns its final
+// record: dispensed, rejected or failed. A *Problem means that the order was
+// not admitted by this request. After any other error the order's fate is
+// unknown: place the same order again.
+func (c *Client) Place(ctx context.Context, order Order) (Record, error) {
+	body := struct {
+		Patient   string    `json:"patient"`
+		Cabinet   string    `json:"cabinet"`
+		Drug      string    `json:"drug"`
+		Quantity  int       `json:"quantity"`
+		OrderedAt time.Time `json:"ordered_at"`
+	}{order.Patient, order.Cabinet, order.Drug, order.Quantity, order.OrderedAt}
+	record, err := onceclient.SubmitAs(ctx, c.generic, order.Hospital, order.OrderID, &body, stateOf)
+	return record, translate(err)
 }
 
-// Fence is the evidence that a cell has forgotten something.
-type Fence struct {
-	// Position is that of the newest order that the cell had when it was fenced.
-	Position uint64 `json:"position"`
-	// Witnesses has the last that each saw of the history which the cell lacks.
-	Witnesses []struct {
-		Name     string    `json:"name"`
-		Entry    uint64    `json:"entry"`
-		Position uint64    `json:"position"`
-		At       time.Time `json:"at"`
-	} `json:"witnesses"`
+func stateOf(record *Record) onceclient.State { return onceclient.State(record.State) }
+
+// Get returns an order's record, in any state. An unknown order is a *Problem
+// with status 404.
+func (c *Client) Get(ctx context.Context, hospital, orderID string) (Record, error) {
+	record, err := onceclient.GetAs[Record](ctx, c.generic, hospital, orderID)
+	return record, translate(err)
 }
 
-// Problem is an error that a replica answered with (RFC 9457).
-type Problem struct {
-	Status int    `json:"status"`
-	Type   string `json:"type"`
-	Title  string `json:"title"`
-	Detail string `json:"detail"`
-	// Order is the record of a failed order.
-	Order *Record `json:"order,omitempty"`
-}
-
-func (p *Problem) Error() string {
-	text := fmt.Sprintf("%d %s", p.Status, http.StatusText(p.Status))
-	if p.Detail != "" {
-		text += ": " + p.Detail
-	}
-	return text
+// Doses returns a patient's doses of the last 24 hours.
+func (c *Client) Doses(ctx context.Context, hospital, patient string) (Doses, error) {
+	var doses Doses
+	path := "/v1/hospitals/" + url.PathEscape(hospital) + "/patients/" + url.PathEscape(patient) + "/doses"
+	err := c.Do(ctx, http.MethodGet, path, nil, &doses)
+	return doses, err
 }

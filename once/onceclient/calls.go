@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"context"
@@ -7,10 +7,18 @@ import (
 	"net/url"
 )
 
+// The stages of a CallAttempt.
+const (
+	Sent     = "sent"
+	Answered = "answered"
+	// Void is that of an attempt which is believed never to have happened.
+	Void = "void"
+)
+
 // CallAttempt is what a cell knows of one attempt at an outside call.
 type CallAttempt struct {
 	Call string `json:"call"`
-	// Stage is "sent", "answered" or "void".
+	// Stage is Sent, Answered or Void.
 	Stage string `json:"stage"`
 	// Why is a person's reason, if it was a person who gave the answer.
 	Why string `json:"why"`
@@ -32,7 +40,7 @@ type CallAttempts struct {
 }
 
 // CallAttempts returns the page after that slot, from the cell of the replica at that
-// URL. The page after slot 0 also covers the orders in flight.
+// URL. The page after slot 0 also covers the tasks in flight.
 func (c *Client) CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (CallAttempts, error) {
 	var page CallAttempts
 	path := fmt.Sprintf("/v1/attempts?system=%s&after=%d", url.QueryEscape(system), after)

@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"context"
@@ -13,22 +13,19 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// Incident is proof that an outside system did other than an order's record says.
+// Incident is proof that an outside system did other than a task's record says.
 type Incident struct {
-	ID     string `json:"id"`
-	Kind   string `json:"kind"`
-	Call   string `json:"call"`
-	System string `json:"system"`
-	Order
-	Cell string    `json:"cell"`
-	At   time.Time `json:"at"`
-	// Believed is the reply that the order went by, and Truth the one that the system
+	ID     string    `json:"id"`
+	Kind   string    `json:"kind"`
+	Call   string    `json:"call"`
+	System string    `json:"system"`
+	Cell   string    `json:"cell"`
+	At     time.Time `json:"at"`
+	// Believed is the reply that the task went by, and Truth the one that the system
 	// gave. Each is empty if it is that the call never happened.
 	Believed json.RawMessage `json:"believed,omitempty"`
 	Truth    json.RawMessage `json:"truth,omitempty"`
-	// ExtraDose says that a dose was released which the record does not show.
-	ExtraDose bool `json:"extra_dose"`
-	// Taken says that the proof came in time, and the order went by the true reply.
+	// Taken says that the proof came in time, and the task went by the true reply.
 	Taken bool `json:"taken"`
 	// Resolved is the person whose resolution was contradicted.
 	Resolved *Signature `json:"resolved,omitempty"`
@@ -36,6 +33,8 @@ type Incident struct {
 	Shim     string     `json:"shim,omitempty"`
 	Reporter string     `json:"reporter,omitempty"`
 	Closed   *Signature `json:"closed,omitempty"`
+	// JSON is the whole incident as the cell listed it, with the members of its request.
+	JSON json.RawMessage `json:"-"`
 }
 
 // Signature says who did something, why and when.
@@ -58,8 +57,8 @@ func (c *Client) Incidents(ctx context.Context, closedToo bool) ([]Incident, err
 	for _, incident := range all {
 		if i, listed := places[incident.ID]; !listed {
 			places[incident.ID], incidents = len(incidents), append(incidents, incident)
-		} else if incident.Closed == nil {
-			incidents[i].Closed = nil
+		} else if incident.Closed == nil && incidents[i].Closed != nil {
+			incidents[i] = incident
 		}
 	}
 	return incidents, nil
@@ -101,10 +100,10 @@ type Evidence struct {
 	Void    bool              `json:"void,omitempty"`
 }
 
-// Submit shows evidence to the cell of that order, which raises an incident if it
+// SubmitEvidence shows evidence to the cell of that task, which raises an incident if it
 // believed otherwise. It is safe to repeat.
-func (c *Client) Submit(ctx context.Context, hospital, orderID string, evidence Evidence) error {
-	r, err := c.newRequest(http.MethodPost, orderPath(hospital, orderID)+"/evidence", &evidence)
+func (c *Client) SubmitEvidence(ctx context.Context, tenant, id string, evidence Evidence) error {
+	r, err := c.newRequest(http.MethodPost, c.taskPath(tenant, id)+"/evidence", &evidence)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"context"
@@ -10,7 +10,7 @@ const (
 	maxTurns = 4096
 )
 
-// A queue is where one hospital's requests wait to be sent again after a 429.
+// A queue is where one tenant's requests wait to be sent again after a 429.
 //
 // Were each to return after its Retry-After, a backlog of 100,000 would be 100,000
 // attempts a second, and refusing them would leave the cell no time to clear it.
@@ -23,8 +23,8 @@ type queue struct {
 	waiting      []chan struct{}
 }
 
-func (c *Client) queue(hospital string) *queue {
-	q, _ := c.queues.LoadOrStore(hospital, &queue{})
+func (c *Client) queue(tenant string) *queue {
+	q, _ := c.queues.LoadOrStore(tenant, &queue{})
 	return q.(*queue)
 }
 

@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"context"
@@ -90,7 +90,7 @@ func answer(status int, body string) http.HandlerFunc {
 	}
 }
 
-var dispense = answer(200, `{"state":"dispensed","position":7}`)
+var succeed = answer(200, `{"state":"done","position":7}`)
 
 // inTurn answers each request with the next handler, and then with the last.
 func inTurn(handlers ...http.HandlerFunc) http.HandlerFunc {
@@ -100,18 +100,23 @@ func inTurn(handlers ...http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-var anOrder = Order{
-	Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d0001", Quantity: 2,
-	OrderedAt: time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC),
+type payment struct {
+	Cents int `json:"cents"`
 }
 
-// place requires the order to be dispensed, and returns the attempts it took.
-func place(t *testing.T, c *Client) (attempts []Attempt) {
+var aPayment = payment{Cents: 2}
+
+func submit(ctx context.Context, c *Client) (Task[payment], error) {
+	return Submit(ctx, c, "h1", "o1", aPayment)
+}
+
+// complete requires the task to be done, and returns the attempts it took.
+func complete(t *testing.T, c *Client) (attempts []Attempt) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	record, err := c.Place(WithObserver(ctx, func(a Attempt) { attempts = append(attempts, a) }), anOrder)
-	if err != nil || record.State != Dispensed {
+	record, err := submit(WithObserver(ctx, func(a Attempt) { attempts = append(attempts, a) }), c)
+	if err != nil || record.State != "done" {
 		t.Fatalf("got %+v, %v", record, err)
 	}
 	return attempts

@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"context"
@@ -15,12 +15,12 @@ func refuseForAnHour(w http.ResponseWriter, _ *http.Request) {
 
 func TestOneReplicasRefusalIsPutToAnotherAtOnce(t *testing.T) {
 	full := newFakeReplica(t, refuseForAnHour)
-	c := connect(t, []*fakeReplica{full, newFakeReplica(t, dispense)})
+	c := connect(t, []*fakeReplica{full, newFakeReplica(t, succeed)})
 	for range 10 {
-		place(t, c)
+		complete(t, c)
 	}
 	if full.requests.Load() == 0 {
-		t.Error("no order met the refusal")
+		t.Error("no task met the refusal")
 	}
 }
 
@@ -29,31 +29,31 @@ func TestAFullCellGetsOnlyAsManyAppealsAsItsAnswersHaveEarned(t *testing.T) {
 	var refusals atomic.Int64
 	handle := func(w http.ResponseWriter, r *http.Request) {
 		if !full.Load() {
-			dispense(w, r)
+			succeed(w, r)
 			return
 		}
 		refusals.Add(1)
 		refuseForAnHour(w, r)
 	}
 	c := connect(t, []*fakeReplica{newFakeReplica(t, handle), newFakeReplica(t, handle), newFakeReplica(t, handle)})
-	wantAppeals := func(orders, want int) {
+	wantAppeals := func(tasks, want int) {
 		t.Helper()
 		full.Store(true)
 		defer full.Store(false)
-		order, _ := c.newRequest(http.MethodPut, orderPath("h1", "o1"), anOrder)
+		task, _ := c.newRequest(http.MethodPut, c.taskPath("h1", "o1"), aPayment)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		for range orders {
-			_, _, _ = c.round(ctx, request{Request: order, repeatable: true}, 0)
+		for range tasks {
+			_, _, _ = c.round(ctx, request{Request: task, repeatable: true}, 0)
 		}
-		if got := int(refusals.Swap(0)) - orders; got != want {
-			t.Errorf("%d refused orders made %d appeals, want %d", orders, got, want)
+		if got := int(refusals.Swap(0)) - tasks; got != want {
+			t.Errorf("%d refused tasks made %d appeals, want %d", tasks, got, want)
 		}
 	}
 	wantAppeals(1, 1)
 	wantAppeals(maxAppeals+100, maxAppeals-1)
 	for range 3 * answersPerAppeal {
-		place(t, c)
+		complete(t, c)
 	}
 	wantAppeals(100, 3)
 }

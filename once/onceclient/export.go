@@ -1,16 +1,17 @@
-package client
+package onceclient
 
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 )
 
-// Export is one page of the orders that have ended in a cell.
+// Export is one page of the tasks that have ended in a cell.
 type Export struct {
-	// Orders are final records, each with its "slot", in order of slot.
-	Orders []json.RawMessage `json:"orders"`
+	// Records are final, each with its "slot", in order of slot.
+	Records []json.RawMessage `json:"-"`
 	// Through is the slot to go on after. The export has caught up once that is Last.
 	Through uint64 `json:"through"`
 	Last    uint64 `json:"last"`
@@ -21,6 +22,10 @@ type Export struct {
 // Export returns the page after that slot, from the cell of the replica at that URL.
 func (c *Client) Export(ctx context.Context, replicaURL string, after uint64) (Export, error) {
 	var export Export
-	err := c.DoInCell(ctx, replicaURL, http.MethodGet, fmt.Sprintf("/v1/export?after=%d", after), nil, &export)
+	var body json.RawMessage
+	if err := c.DoInCell(ctx, replicaURL, http.MethodGet, fmt.Sprintf("/v1/export?after=%d", after), nil, &body); err != nil {
+		return export, err
+	}
+	err := errors.Join(json.Unmarshal(body, &export), decodeMember(body, c.options.Words.Task+"s", &export.Records))
 	return export, err
 }

@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchfield.example/unidose/client/h2"
+	"larchfield.example/unidose/once/onceclient/h2"
 )
 
 // shunFor is how long a replica that refused one request is the last choice for

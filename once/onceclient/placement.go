@@ -1,7 +1,8 @@
-package client
+package onceclient
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"larchfield.example/unidose/internal/core/placement"
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -23,8 +24,25 @@ type directory struct {
 	cells    []*cell
 	replicas map[string]*replica // by HOST:PORT
 	// placement is nil, and named empty, until a replica has been asked.
-	placement *placement.Map
+	placement *placementMap
 	named     map[string]*cell
+}
+
+// A placementMap says where the tenants are. It may be out of date, which costs a redirect.
+type placementMap struct {
+	Founding []string `json:"founding"`
+	// Cells has the URLs of every cell's replicas.
+	Cells map[string][]string `json:"cells"`
+	// listed has the cells of the tenants that are not where the hash puts them.
+	listed map[string]string
+}
+
+// Cell returns "" if the map is empty. The hash is that of the cells' own placement.
+func (m *placementMap) Cell(tenant string) string {
+	if cell, ok := m.listed[tenant]; ok || len(m.Founding) == 0 {
+		return cell
+	}
+	return m.Founding[xxhash.Sum64String(tenant)%uint64(len(m.Founding))]
 }
 
 // addCell returns the cell that has these replicas, which it adds if need be.
@@ -50,7 +68,7 @@ func (d *directory) addCell(urls []string, connections int) (*cell, error) {
 	return cell, nil
 }
 
-// LearnPlacement asks where the hospitals are, so that even their first requests
+// LearnPlacement asks where the tenants are, so that even their first requests
 // go to the right cell. It is optional: a client that is redirected does the same.
 func (c *Client) LearnPlacement(ctx context.Context) (err error) {
 	for _, cell := range c.directory.Load().cells {
@@ -66,11 +84,11 @@ func (c *Client) LearnPlacement(ctx context.Context) (err error) {
 // Cells counts the cells that the client knows.
 func (c *Client) Cells() int { return len(c.directory.Load().cells) }
 
-// CellOf returns the name of the cell that the hospital was in when the client
+// CellOf returns the name of the cell that the tenant was in when the client
 // last learnt the placement, or "" if it never has.
-func (c *Client) CellOf(hospital string) string {
+func (c *Client) CellOf(tenant string) string {
 	if where := c.directory.Load().placement; where != nil {
-		return where.Cell(hospital)
+		return where.Cell(tenant)
 	}
 	return ""
 }
@@ -80,8 +98,12 @@ func (c *Client) CellOf(hospital string) string {
 func (c *Client) learnFrom(ctx context.Context, from *replica) error {
 	ctx, cancel := context.WithTimeout(WithObserver(ctx, func(Attempt) {}), learnTimeout)
 	defer cancel()
-	where := &placement.Map{}
-	if err := c.DoAt(ctx, "https://"+from.address, http.MethodGet, "/v1/placement", nil, where); err != nil {
+	var body json.RawMessage
+	if err := c.DoAt(ctx, "https://"+from.address, http.MethodGet, "/v1/placement", nil, &body); err != nil {
+		return err
+	}
+	where := &placementMap{}
+	if err := errors.Join(json.Unmarshal(body, where), decodeMember(body, c.options.Words.Tenant+"s", &where.listed)); err != nil {
 		return err
 	}
 	c.changing.Lock()
@@ -98,8 +120,8 @@ func (c *Client) learnFrom(ctx context.Context, from *replica) error {
 	return nil
 }
 
-// follow notes the cell that a replica has sent the hospital's client to.
-func (c *Client) follow(ctx context.Context, hospital string, from *replica, location string) error {
+// follow notes the cell that a replica has sent the tenant's client to.
+func (c *Client) follow(ctx context.Context, tenant string, from *replica, location string) error {
 	c.learning.Lock()
 	defer c.learning.Unlock()
 	owner, unknown := c.replicaAt(location)
@@ -114,7 +136,7 @@ func (c *Client) follow(ctx context.Context, hospital string, from *replica, loc
 	if unknown != nil {
 		return fmt.Errorf("redirected: %w", unknown)
 	}
-	c.homes.Store(hospital, owner.cell)
+	c.homes.Store(tenant, owner.cell)
 	return nil
 }
 
@@ -123,18 +145,18 @@ func unavailable(err error) bool {
 	return !ok || problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError
 }
 
-// home is the hospital's cell, or else a guess. The guess changes each round, so
+// home is the tenant's cell, or else a guess. The guess changes each round, so
 // that one dead cell cannot hide the way to the others.
-func (c *Client) home(hospital string, rounds int) *cell {
+func (c *Client) home(tenant string, rounds int) *cell {
 	known := c.directory.Load()
-	if hospital == "" {
+	if tenant == "" {
 		return known.cells[0]
 	}
-	if home, redirected := c.homes.Load(hospital); redirected {
+	if home, redirected := c.homes.Load(tenant); redirected {
 		return home.(*cell)
 	}
 	if known.placement != nil {
-		if home := known.named[known.placement.Cell(hospital)]; home != nil {
+		if home := known.named[known.placement.Cell(tenant)]; home != nil {
 			return home
 		}
 	}

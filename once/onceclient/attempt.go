@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
-	"larchfield.example/unidose/client/h2"
+	"larchfield.example/unidose/once/onceclient/h2"
 )
 
 // attemptTimeout is for a replica that answers pings but not the request. A
@@ -70,7 +70,7 @@ func (a *Attempt) decode(out any) error {
 	case a.HTTP/100 != 2:
 		problem := &Problem{}
 		_ = json.Unmarshal(a.Body, problem) // the status alone is still worth reporting
-		problem.Status = a.HTTP
+		problem.Status, problem.JSON = a.HTTP, a.Body
 		return problem
 	case out == nil:
 		return nil

@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"context"
@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"larchfield.example/unidose/client/h2"
+	"larchfield.example/unidose/once/onceclient/h2"
 )
 
 const (

@@ -2,7 +2,7 @@
 //
 // The framing and header compression are golang.org/x/net's. net/http's client
 // gives each request a second goroutine, two system calls and some 10 KB of
-// garbage, which made it the limit at 30,000 orders a second (journal/driver.md).
+// garbage, which made it the limit at 30,000 requests a second (journal/driver.md).
 // Here a connection has three goroutines in all, and requests share writes.
 package h2
 

@@ -1,4 +1,4 @@
-package client
+package onceclient
 
 import (
 	"cmp"
@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"larchfield.example/unidose/client/h2"
+	"larchfield.example/unidose/once/onceclient/h2"
 )
 
 const (
@@ -23,7 +23,7 @@ var ErrClosed = errors.New("client: closed")
 
 // Do calls any JSON route. It sends in, unless nil, stores a 2xx answer in out,
 // unless nil, and returns any other answer as a *Problem. A path that names a
-// hospital goes to that hospital's cell, and any other to the first cell.
+// tenant goes to that tenant's cell, and any other to the first cell.
 //
 // Until ctx ends, Do resends after no answer, a 429 or a 5xx. A POST or PATCH
 // may not be safe to repeat, so it is resent only after a redirect.
@@ -64,7 +64,7 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 		// An outage that has lasted builds a backlog just as an overload does.
 		if err == nil && (overloaded || backoff == maxBackoff) {
 			leave(true)
-			leave, err = c.queue(hospitalOf(r.Path)).wait(ctx), ctx.Err()
+			leave, err = c.queue(c.tenantOf(r.Path)).wait(ctx), ctx.Err()
 		}
 		if err != nil {
 			return fmt.Errorf("%w (last attempt: %v)", err, last.decode(nil))
@@ -75,11 +75,11 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 // round offers the request to one replica after another, with no pause, until
 // it is done, the cell seems overloaded, or every connected replica has refused.
 func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt, done bool, err error) {
-	hospital := hospitalOf(r.Path)
+	tenant := c.tenantOf(r.Path)
 	var refused []*replica
 	mayAppeal := r.repeatable && rounds == 0
 	for {
-		to, conn, err := c.connect(cmp.Or(r.cell, c.home(hospital, rounds))).pick(refused)
+		to, conn, err := c.connect(cmp.Or(r.cell, c.home(tenant, rounds))).pick(refused)
 		if to == nil {
 			if len(refused) == 0 {
 				last = observed(ctx, Attempt{Start: time.Now(), Err: err})
@@ -89,7 +89,7 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 		last = send(ctx, to, conn, r.Request)
 		switch {
 		case last.HTTP == http.StatusTemporaryRedirect, last.HTTP == http.StatusServiceUnavailable && last.location != "":
-			if err := c.follow(ctx, hospital, to, last.location); err != nil {
+			if err := c.follow(ctx, tenant, to, last.location); err != nil {
 				return last, false, err
 			}
 		case last.HTTP == http.StatusTooManyRequests && mayAppeal && ctx.Err() == nil && to.cell.appeals.spend():
@@ -144,13 +144,13 @@ func (c *Client) DoAt(ctx context.Context, replicaURL, method, path string, in, 
 	return attempt.decode(out)
 }
 
-func hospitalOf(path string) string {
-	rest, found := strings.CutPrefix(path, hospitalsPath)
+func (c *Client) tenantOf(path string) string {
+	rest, found := strings.CutPrefix(path, c.tenantsPath)
 	if !found {
 		return ""
 	}
-	hospital, _, _ := strings.Cut(rest, "/")
-	return hospital
+	tenant, _, _ := strings.Cut(rest, "/")
+	return tenant
 }
 
 func (c *Client) pause(ctx context.Context, d time.Duration) error {

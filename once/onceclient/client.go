@@ -1,0 +1,105 @@
+// Package onceclient is the Go client of any application that is built on package once.
+//
+// A Client keeps HTTP/2 connections to every replica, spreads requests over them, and
+// resends a request elsewhere when its replica refuses it, dies or falls silent.
+// Resending a request never makes a second task. See [Submit].
+package onceclient
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Options says where a deployment is and how to reach it.
+type Options struct {
+	// Cells lists, for one cell or more, the https://HOST:PORT of each replica. The
+	// client learns of the others when it is redirected.
+	Cells [][]string
+	Token string
+	// TLS holds the deployment's certificate authority.
+	TLS *tls.Config
+	// Connections is how many are kept to each replica. The default is 2.
+	Connections int
+	// Silence is how long a replica may send nothing, not even the answer to a
+	// ping, before its requests go elsewhere. The default is 350 ms. Keep it
+	// above twice the round trip.
+	Silence time.Duration
+	// Words are needed only if the application has words of its own.
+	Words Words
+}
+
+// Words are the application's names for a tenant and a task, which appear in its paths
+// and its JSON. The defaults are "tenant" and "task".
+type Words struct{ Tenant, Task string }
+
+// Client is safe for use by many goroutines.
+type Client struct {
+	queues        sync.Map // of *queue, by tenant
+	authorization string
+	options       Options
+	// A task's path is tenantsPath, its tenant, tasksPath and its id.
+	tenantsPath, tasksPath string
+	directory              atomic.Pointer[directory]
+	homes                  sync.Map // tenant → *cell, as learnt from redirects
+
+	// changing is held to replace the directory, and to start or stop connecting.
+	changing sync.Mutex
+	// learning lets one redirected request ask for the placement, and others wait.
+	learning sync.Mutex
+	askedAt  time.Time
+
+	closed  context.Context
+	close   context.CancelFunc
+	keepers sync.WaitGroup
+}
+
+// New returns a client that connects in the background until it is closed.
+func New(options Options) (*Client, error) {
+	if len(options.Cells) == 0 {
+		return nil, errors.New("client: no cells")
+	}
+	options.Connections = cmp.Or(max(options.Connections, 0), 2)
+	options.Silence = cmp.Or(options.Silence, 350*time.Millisecond)
+	options.Words = Words{cmp.Or(options.Words.Tenant, "tenant"), cmp.Or(options.Words.Task, "task")}
+	given := &directory{replicas: map[string]*replica{}}
+	for _, urls := range options.Cells {
+		if _, err := given.addCell(urls, options.Connections); err != nil {
+			return nil, err
+		}
+	}
+	if len(given.replicas) != len(slices.Concat(options.Cells...)) {
+		return nil, errors.New("client: a replica is listed twice")
+	}
+	c := &Client{authorization: "Bearer " + options.Token, options: options}
+	c.tenantsPath, c.tasksPath = "/v1/"+options.Words.Tenant+"s/", "/"+options.Words.Task+"s/"
+	c.directory.Store(given)
+	c.closed, c.close = context.WithCancel(context.Background())
+	for _, cell := range given.cells {
+		c.connect(cell)
+	}
+	return c, nil
+}
+
+// Warm waits until every connection has been tried once, or ctx ends. It is
+// optional, and keeps handshakes out of the first requests' waits.
+func (c *Client) Warm(ctx context.Context) {
+	for _, cell := range c.directory.Load().cells[:len(c.options.Cells)] {
+		for _, replica := range cell.replicas {
+			replica.warm(ctx)
+		}
+	}
+}
+
+// Close ends the connections, and with them any request in progress.
+func (c *Client) Close() {
+	c.changing.Lock()
+	c.close()
+	c.changing.Unlock()
+	c.keepers.Wait()
+}

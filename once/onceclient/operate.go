@@ -1,0 +1,107 @@
+package onceclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Doubt is a call that may or may not have been performed.
+type Doubt struct {
+	Call     string `json:"call"`
+	System   string `json:"system"`
+	Cell     string `json:"cell"`
+	Position uint64 `json:"position"`
+	// Lane is the call's, from its task's plan. It is empty if the call may pass any other.
+	Lane string `json:"lane,omitempty"`
+	// Behind has the first few tasks that wait for it.
+	Behind []string `json:"behind"`
+	// Stranded says that a history which the cell has forgotten may have made the call,
+	// under this id or that of a later attempt.
+	Stranded bool `json:"stranded,omitempty"`
+	// ListedUS is when the list was made, by the leader's clock.
+	ListedUS int64 `json:"listed_us"`
+	// JSON is the whole doubt as the cell listed it, with the members of its request.
+	JSON json.RawMessage `json:"-"`
+}
+
+// Task returns the tenant and the id of the task that made the call.
+func (d Doubt) Task() (tenant, id string) {
+	// A call's id is CELL:POSITION:TENANT:ID:NAME:ATTEMPT.
+	if parts := strings.Split(d.Call, ":"); len(parts) > 3 {
+		return parts[2], parts[3]
+	}
+	return "", ""
+}
+
+// Resolution settles one call in doubt. It has either the reply that the call
+// got, or Void: the call never happened and never will.
+type Resolution struct {
+	Call  string          `json:"call"`
+	Reply json.RawMessage `json:"reply,omitempty"`
+	Void  bool            `json:"void,omitempty"`
+	Why   string          `json:"why"`
+}
+
+// Resolved is a resolution as a task's record keeps it.
+type Resolved struct {
+	Call      string    `json:"call"`
+	Performed bool      `json:"performed"`
+	By        string    `json:"by"`
+	Why       string    `json:"why"`
+	At        time.Time `json:"at"`
+}
+
+// ErrNotInDoubt means that a resolution changed nothing, perhaps because an
+// earlier copy of it had already taken effect.
+var ErrNotInDoubt = errors.New("that call is not in doubt")
+
+// Doubts lists a system's calls in doubt, or with "" every system's, cell by
+// cell and oldest first. It respects real time, and so waits for every cell.
+func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {
+	return gather[Doubt](ctx, c, "/v1/doubts?system="+url.QueryEscape(system))
+}
+
+// gather asks every cell for a list, and joins their answers.
+func gather[T any](ctx context.Context, c *Client, path string) ([]T, error) {
+	r, err := c.newRequest(http.MethodGet, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	cells := c.directory.Load().cells
+	byCell := make([][]T, len(cells))
+	asking, ctx := errgroup.WithContext(ctx)
+	for i, cell := range cells {
+		asking.Go(func() error { return c.resend(ctx, request{Request: r, repeatable: true, cell: cell}, &byCell[i]) })
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(byCell...), nil
+}
+
+// Resolve settles a call of that task in the name of the client's token. It is
+// safe to repeat: an id names one attempt, which leaves doubt only once.
+func (c *Client) Resolve(ctx context.Context, tenant, id string, resolution Resolution) error {
+	r, err := c.newRequest(http.MethodPost, c.taskPath(tenant, id)+"/resolutions", &resolution)
+	if err != nil {
+		return err
+	}
+	err = c.resend(ctx, request{Request: r, repeatable: true}, nil)
+	if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusConflict {
+		return ErrNotInDoubt
+	}
+	return err
+}
+
+// Vouch tells the running replica at that URL, once, that its disk is current.
+func (c *Client) Vouch(ctx context.Context, replicaURL string) error {
+	return c.DoAt(ctx, replicaURL, http.MethodPost, "/v1/vouch", nil, nil)
+}

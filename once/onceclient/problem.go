@@ -1,0 +1,25 @@
+package onceclient
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+)
+
+// Problem is an error that a replica answered with (RFC 9457).
+type Problem struct {
+	Status int    `json:"status"`
+	Type   string `json:"type"`
+	Title  string `json:"title"`
+	Detail string `json:"detail"`
+	// JSON is the whole answer, which need not be JSON if a proxy gave it.
+	JSON json.RawMessage `json:"-"`
+}
+
+func (p *Problem) Error() string {
+	text := fmt.Sprintf("%d %s", p.Status, http.StatusText(p.Status))
+	if p.Detail != "" {
+		text += ": " + p.Detail
+	}
+	return text
+}

@@ -1,0 +1,111 @@
+package onceclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// State is how far a task has come.
+type State string
+
+// A task is Pending or InDoubt until it reaches another state, which never changes. That
+// is Rejected, Failed or the application's word for a success, by default "done".
+const (
+	Pending  State = "pending"
+	InDoubt  State = "in_doubt"
+	Rejected State = "rejected"
+	Failed   State = "failed"
+)
+
+// Final reports whether the state will never change.
+func (s State) Final() bool { return s != "" && s != Pending && s != InDoubt }
+
+// Record says what became of a task.
+type Record struct {
+	Cell     string `json:"cell"`
+	Position uint64 `json:"position"`
+	// Moves counts the tenant's moves between cells before this task. Its tasks are in
+	// serial order by this, and then by Position.
+	Moves uint64 `json:"moves,omitempty"`
+	// AdmittedAt is the cell's time when it admitted the request.
+	AdmittedAt time.Time `json:"admitted_at"`
+	State      State     `json:"state"`
+	Reason     string    `json:"reason,omitempty"`
+	// PlacedBy is the name of the token that first sent the request.
+	PlacedBy string `json:"placed_by,omitempty"`
+	// Replies holds, by the call's name, each reply as the outside system gave it.
+	Replies map[string]json.RawMessage `json:"replies"`
+	// Resolutions holds what people said of this task's calls in doubt.
+	Resolutions []Resolved `json:"resolutions,omitempty"`
+	// JSON is the whole record, with the members of the request and the rules' notes.
+	JSON json.RawMessage `json:"-"`
+}
+
+// Task is an admitted request and what became of it.
+type Task[R any] struct {
+	Record
+	Request R
+}
+
+// UnmarshalJSON decodes both parts from one record.
+func (t *Task[R]) UnmarshalJSON(record []byte) error {
+	return errors.Join(t.Record.UnmarshalJSON(record), json.Unmarshal(record, &t.Request))
+}
+
+// Submit sends a request, again and again if need be, and returns its task once that is
+// final. The tenant and the id name the task, so to send it again keep them and the
+// request the same.
+//
+// A *Problem means that the request was not admitted this time. After any other error
+// its fate is unknown: submit the same request again.
+func Submit[R any](ctx context.Context, c *Client, tenant, id string, request R) (Task[R], error) {
+	return SubmitAs(ctx, c, tenant, id, &request, func(task *Task[R]) State { return task.State })
+}
+
+// SubmitAs is Submit for an application that has a type of its own for its records.
+func SubmitAs[T any](ctx context.Context, c *Client, tenant, id string, request any, stateOf func(*T) State) (none T, _ error) {
+	for {
+		began := time.Now()
+		var record T
+		err := c.Do(ctx, http.MethodPut, c.taskPath(tenant, id), request, &record)
+		if problem, ok := errors.AsType[*Problem](err); ok && decodeMember(problem.JSON, c.options.Words.Task, &record) == nil && stateOf(&record) == Failed {
+			return record, nil
+		}
+		if err != nil {
+			return none, err
+		}
+		if stateOf(&record).Final() {
+			return record, nil
+		}
+		// A replica that is shutting down may answer "pending" without waiting.
+		if err := c.pause(ctx, minBackoff-time.Since(began)); err != nil {
+			return none, fmt.Errorf("the %s is still %s: %w", c.options.Words.Task, stateOf(&record), err)
+		}
+	}
+}
+
+// Get returns a task in any state. An unknown one is a *Problem with status 404.
+func Get[R any](ctx context.Context, c *Client, tenant, id string) (Task[R], error) {
+	return GetAs[Task[R]](ctx, c, tenant, id)
+}
+
+// GetAs is Get for an application that has a type of its own for its records.
+func GetAs[T any](ctx context.Context, c *Client, tenant, id string) (T, error) {
+	var record T
+	err := c.Do(ctx, http.MethodGet, c.taskPath(tenant, id), nil, &record)
+	return record, err
+}
+
+// Record is Get for a caller that does not know the type of the request.
+func (c *Client) Record(ctx context.Context, tenant, id string) (Record, error) {
+	return GetAs[Record](ctx, c, tenant, id)
+}
+
+func (c *Client) taskPath(tenant, id string) string {
+	return c.tenantsPath + url.PathEscape(tenant) + c.tasksPath + url.PathEscape(id)
+}
