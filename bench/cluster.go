@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/lab/bench"
-	"larchfield.example/unidose/internal/lab/cluster"
 	"larchfield.example/unidose/internal/lab/usage"
+	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 )
 

@@ -1,5 +1,5 @@
 // Command bench measures the same order on Restate, with the driver, stand-ins and
-// trace of `unidose bench`. Start it with ./run.
+// trace of `unidose-lab bench`. Start it with ./run.
 package main
 
 import (
@@ -40,7 +40,7 @@ func measure(ctx context.Context) error {
 	flag.Float64Var(&options.Rate, "rate", 1000, "new orders a second")
 	flag.DurationVar(&options.Duration, "duration", 30*time.Second, "how long to measure for")
 	flag.DurationVar(&options.WarmUp, "warm-up", 10*time.Second, "how long to play before measuring")
-	flag.Uint64Var(&options.Seed, "seed", 0, "play the trace that unidose bench plays with this seed (default: a fresh one)")
+	flag.Uint64Var(&options.Seed, "seed", 0, "play the trace that unidose-lab bench plays with this seed (default: a fresh one)")
 	flag.StringVar(&options.Dir, "dir", os.TempDir(), "make the deployment in `DIR`, which should be on a real disk")
 	flag.BoolVar(&options.Keep, "keep", false, "keep the deployment, as is always done after an error")
 	plot := flag.String("plot", "", "draw the added wait by the second in `FILE`.svg")

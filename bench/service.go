@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/lab/direct"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // serviceCommand, with a deployment's folder and an address, runs the handlers.
@@ -19,7 +20,7 @@ const serviceCommand = "service"
 
 func serve(dir, address string) error {
 	debug.SetGCPercent(400) // the heap is small, and a collection delays orders
-	deployment, err := config.Load(dir)
+	deployment, err := config.Load(pharmacy.Definition, dir)
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/lab/audit"
-	"larchfield.example/unidose/internal/lab/cluster"
-	"larchfield.example/unidose/internal/lab/cluster/clustertest"
+	"larchfield.example/unidose/internal/lab/clustertest"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
 )

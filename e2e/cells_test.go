@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/lab/cluster"
+	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
 )
@@ -25,7 +25,7 @@ func (c *cell) grow() *cluster.Cluster {
 	basePort, release, err := cluster.ReservePorts(1)
 	must(c.t, err)
 	c.t.Cleanup(release)
-	grown, err := config.Load(c.deployment.Dir)
+	grown, err := config.Load(c.deployment.App, c.deployment.Dir)
 	must(c.t, err)
 	_, err = layout.Grow(grown, layout.Growth{BasePort: basePort})
 	must(c.t, err)

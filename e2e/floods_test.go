@@ -40,7 +40,7 @@ func (c *cell) mostGoroutines(replica string) (most int) {
 	return most
 }
 
-// Each flood is run alone here. `unidose chaos --floods` runs them all at once, under load.
+// Each flood is run alone here. `unidose-lab chaos --floods` runs them all at once, under load.
 func TestNoFloodKeepsAnHonestClientOut(t *testing.T) {
 	var hostile string
 	c := startCell(t, func(d *config.Deployment) {

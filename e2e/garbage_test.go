@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/node/transport"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func noise(random *rand.Rand) []byte {
@@ -141,7 +142,7 @@ func TestGarbageUnderAReplicasCertificateCrashesNothing(t *testing.T) {
 
 func TestACertificateFromAnotherAuthorityIsRefused(t *testing.T) {
 	c := startCell(t)
-	elsewhere, err := layout.Init(t.TempDir(), layout.Options{})
+	elsewhere, err := layout.Init(pharmacy.Definition, t.TempDir(), layout.Options{})
 	must(t, err)
 	// In TLS 1.3 a client learns of the verdict on its certificate when it reads.
 	greet := func(dir, name string) error {

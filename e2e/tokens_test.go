@@ -105,7 +105,7 @@ func TestOneCommandIssuesOrRevokesAtReplicasThatNeverSeeItsFile(t *testing.T) {
 	eventually(t, func() error { _, err := c.command("move", "h900", "b"); return err })
 	ward.wantRead(http.StatusOK, "a1")
 	c.revoke(c.laptop(), "ward")
-	grown, err := config.Load(c.deployment.Dir)
+	grown, err := config.Load(c.deployment.App, c.deployment.Dir)
 	must(t, err)
 	for _, url := range grown.Cells[1].URLs() {
 		for _, token := range []string{old, ward.token} {

@@ -1,4 +1,4 @@
-# How `unidose bench` measures
+# How `unidose-lab bench` measures
 
 **Auditing a soak.** `audit.Check` holds a run's evidence in memory, and a soak's is about 9 GB of JSON. No order spans
 hospitals, so `audit.Parts` takes a few hospitals at a time. Auditing each part alone would have lost the checks of

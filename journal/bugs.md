@@ -37,7 +37,7 @@ leader hands over to a peer with a greater reach (`replica/reach.go`).
 
 ## A healthy billing system was called unavailable
 
-Found by reading why orders had failed in `unidose chaos --seed 101 --rate 3000 --count 200`, which passed: 370
+Found by reading why orders had failed in `unidose-lab chaos --seed 101 --rate 3000 --count 200`, which passed: 370
 ended `billing_unavailable` in seconds when billing and its shim had no fault. The cabinet had stalled for 6 s, and
 the burst that followed filled billing's window. The rule that keeps one system's waiters from filling the cell took
 a full window for an outage. Now it fails an order only if the epoch is closed or on probation.
@@ -70,7 +70,7 @@ order timely answers 503.
 
 ## A full cell was too slow to be reconciled
 
-Found by `unidose chaos --seed 102 --rate 3000 --count 200 --abilities neither --standby`, on a machine with three
+Found by `unidose-lab chaos --seed 102 --rate 3000 --count 200 --abilities neither --standby`, on a machine with three
 times more work than cores. After fault 75, `reconcile` had settled 4,117 calls and was not done when its minute ran
 out. Three things made a backlog feed on itself:
 
@@ -185,7 +185,7 @@ three replicas left, the epoch stood still. It now also asks again wherever the 
 
 ## A replica with 14 million orders took 1.5 GiB
 
-Found by `unidose bench stored`. Go's heap and Pebble's cache are limited to about 850 MiB together, but the cache is in
+Found by `unidose-lab bench stored`. Go's heap and Pebble's cache are limited to about 850 MiB together, but the cache is in
 C's heap, where glibc keeps an arena for each thread. A store driven alone from 40 threads grew steadily to 398 MiB in
 3 million orders, and with one arena it stayed near 240. The soak had not shown this, since its data hardly outgrows the cache.
 

@@ -1,6 +1,6 @@
 # Chaos: real processes under faults
 
-`unidose chaos` attacks what the simulator replaces: sockets, Pebble, TLS, signals and the scheduler.
+`unidose-lab chaos` attacks what the simulator replaces: sockets, Pebble, TLS, signals and the scheduler.
 
 ## Decisions
 
@@ -22,7 +22,7 @@ Not covered: writes that a power cut drops before their sync, and wrong clocks. 
 All were on one shared 32-core machine. "Load" is its load average, the run's own included. Every audit kept all five
 promises. Runs 3 and 4 were stopped before theirs.
 
-| | `unidose chaos` | commit | load | faults | orders | result |
+| | `unidose-lab chaos` | commit | load | faults | orders | result |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | `--seed 101 --rate 3000 --count 200` | 303954f | 30-55 | 200 | 732,329 | passed; 11,103 orders failed; doubts outlived 8 healings by at most 1.2 s |
 | 2 | `--seed 102 --rate 3000 --count 200 --abilities neither --standby` | 8c028ff | 100 | 75 | 461,345 | **failed**: doubts not cleared in a minute |

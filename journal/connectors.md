@@ -19,7 +19,7 @@ Over MLLP, calls are pipelined on one socket, so `ordered` can hold. Each gets a
 longer than the 20 characters allowed, and only MSA-2 says whose an ACK is. A bare AA is not a reply, because an interface
 engine gives one for a message that it has merely queued.
 
-`unidose chaos --protocol P`, once each, on a machine that was oversubscribed. Every run passed, with a clean audit:
+`unidose-lab chaos --protocol P`, once each, on a machine that was oversubscribed. Every run passed, with a clean audit:
 
 | flags | `http`: orders, failed | `mllp`: orders, failed |
 | --- | --- | --- |

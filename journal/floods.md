@@ -67,7 +67,7 @@ turn rest for three times its wall time without limit: on a starved machine that
 
 ## Before and after
 
-`unidose chaos --floods 15s` runs every flood at once against the leader and two followers, with about 13,000 connections, beside 500
+`unidose-lab chaos --floods 15s` runs every flood at once against the leader and two followers, with about 13,000 connections, beside 500
 honest orders a second. It kills and restarts the cabinet's shim meanwhile. The honest FHIR and HL7 clients dial anew for every order.
 An honest request fails if it has not been served in 10 s. Without floods an order takes about 330 ms.
 

@@ -17,7 +17,7 @@ The first two are in commit `d8cd47f`.
 ## Numbers
 
 Added wait of all orders in ms, as p50 / p99. Each is an audited run on a fresh seed:
-`unidose bench peak slow-calls --ordering NAME --duration 15s`, with `--rate 2` for serial. The 32-core machine was busy
+`unidose-lab bench peak slow-calls --ordering NAME --duration 15s`, with `--rate 2` for serial. The 32-core machine was busy
 with other work. Runs 1 to 3 alternated, beside each other, at a load average of 60 to 145. Run 4 was at 17 to 47.
 
 | `peak` | run 1 | run 2 | run 3 | run 4 |

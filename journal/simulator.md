@@ -5,8 +5,8 @@ Faults on real processes come a few to a second and never replay. The cores have
 leaders tick Raft, so its crypto/rand jitter decides nothing. Messages cross as bytes. A seed costs about 0.12 s of
 one core for 8 simulated seconds.
 
-    unidose sim --seeds 100000          # prints what the runs reached, and each seed that fails
-    unidose sim --seed 4711 --trace
+    unidose-lab sim --seeds 100000          # prints what the runs reached, and each seed that fails
+    unidose-lab sim --seed 4711 --trace
     go test ./internal/lab/sim -plant       # the planted bugs too; -story traces the scenarios
 
 **Each seed draws its own setup**: which faults are on, abilities, ordering, standbys, limits, one cell or two.

@@ -40,6 +40,9 @@ type App[R any] struct {
 	// Amend is called when there is proof that a call did other than its task believes,
 	// so that it can add the missing entries with [History.Amend].
 	Amend func(incident *Incident, request R)
+
+	// Standins play the outside systems in tests and demos.
+	Standins []Standin
 }
 
 // Incident is proof that a call did other than its task believes. That happens when a

@@ -29,7 +29,7 @@ type FieldError = app.FieldError
 func (a *App[R]) Definition() *app.Definition {
 	w := a.Words
 	return &app.Definition{
-		Name: a.Name, Rules: a.rules(), Parse: a.parse, Show: a.show,
+		Name: a.Name, Rules: a.rules(), Parse: a.parse, Show: a.show, Standins: a.standins(),
 		Words: app.Words{
 			Tenant: cmp.Or(w.Tenant, "tenant"), Task: cmp.Or(w.Task, "task"), Subject: cmp.Or(w.Subject, "subject"),
 			Submitter: cmp.Or(w.Submitter, "submitting"), Resolver: cmp.Or(w.Resolver, "resolving"),

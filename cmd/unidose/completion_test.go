@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func TestTheShellIsOfferedNodesSystemsAndCells(t *testing.T) {
 	dir := t.TempDir()
-	if _, err := layout.Init(dir, layout.Options{}); err != nil {
+	if _, err := layout.Init(pharmacy.Definition, dir, layout.Options{}); err != nil {
 		t.Fatal(err)
 	}
 	for typed, want := range map[string]string{

@@ -1,72 +1,31 @@
-// Command unidose runs and operates a replicated pharmacy ordering service. This
-// package holds flags and wiring only, one file a command.
+// Command unidose runs and operates a replicated pharmacy ordering service.
 package main
 
 import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/ops/cli"
+	"larchfield.example/unidose/pharmacy"
 )
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal asks for a clean end, and a second one ends the process.
-	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "unidose:", err)
-		os.Exit(1)
-	}
-}
+func main() { cli.Main(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:   "unidose",
-		Short: "Replicated pharmacy ordering that never releases a dose twice",
-		Example: `  unidose init run
-  unidose up run`,
-		SilenceErrors: true,
-		SilenceUsage:  true,
+	p := &cli.Program{App: pharmacy.Definition, Summary: "Replicated pharmacy ordering that never releases a dose twice", Weights: weighAsLoadDoes}
+	return p.Root(append(cli.InGroup(cli.GroupUse, newOrderCommand(p)),
+		cli.InGroup(cli.GroupTest, newStandinCommand(), newDemoCommand(), newLoadCommand(), newAuditCommand(), newWaitsCommand(), newMergeCommand())...)...)
+}
+
+func weighAsLoadDoes(flags *pflag.FlagSet) func() (map[string]float64, error) {
+	traffic := load.FreshTraffic()
+	flags.IntVar(&traffic.Hospitals, "hospitals", traffic.Hospitals, "spread h001 up to this one evenly over the cells, as load weighs them")
+	flags.Float64Var(&traffic.Skew, "skew", traffic.Skew, "the Zipf exponent of those hospitals")
+	return func() (map[string]float64, error) {
+		if err := traffic.Validate(); err != nil {
+			return nil, err
+		}
+		return traffic.Weights(), nil
 	}
-	root.AddCommand(
-		newActsCommand(),
-		newConfirmTimeCommand(),
-		newAuditCommand(),
-		newAuthorityCommand(),
-		newBenchCommand(),
-		newBundleCommand(),
-		newChaosCommand(),
-		newDemoCommand(),
-		newDoubtsCommand(),
-		newExportCommand(),
-		newGrowCommand(),
-		newIncidentsCommand(),
-		newInitCommand(),
-		newKeysCommand(),
-		newLoadCommand(),
-		newMergeCommand(),
-		newMoveCommand(),
-		newNodesCommand(),
-		newOrderCommand(),
-		newReconcileCommand(),
-		newReplicaCommand(),
-		newResolveCommand(),
-		newRevokeCommand(),
-		newSettingsCommand(),
-		newShimCommand(),
-		newSimCommand(),
-		newStandinCommand(),
-		newStatusCommand(),
-		newTokenCommand(), newTrailCommand(),
-		newUnfenceCommand(),
-		newUpCommand(),
-		newVouchCommand(),
-		newWaitsCommand(),
-	)
-	offerProfiling(root)
-	offerCompletion(root)
-	return root
 }

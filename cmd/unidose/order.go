@@ -10,10 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/cli"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-func newOrderCommand() *cobra.Command {
+func newOrderCommand(p *cli.Program) *cobra.Command {
 	var order client.Order
 	cmd := &cobra.Command{
 		Use:   "order DIR",
@@ -34,12 +35,12 @@ was acknowledged, whether it was dispensed or rejected.`,
 	for _, name := range []string{"hospital", "patient", "drug"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
-	operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *client.Client) error {
+	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *client.Client) error {
 		record, err := placeOrder(ctx, replicas, order)
 		if err != nil {
 			return err
 		}
-		if err := printIndented(cmd.OutOrStdout(), record); err != nil || record.State != client.Failed {
+		if err := cli.PrintIndented(cmd.OutOrStdout(), record); err != nil || record.State != client.Failed {
 			return err
 		}
 		return fmt.Errorf("the order failed (%s), and no dose was released", record.Reason)

@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/lab/standin"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func newStandinCommand() *cobra.Command {
@@ -21,7 +22,7 @@ drops a duplicate. Its protocol, abilities, latency and stock are set in unidose
 		Example: "  unidose standin run standin-cabinet",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			deployment, err := config.Load(args[0])
+			deployment, err := config.Load(pharmacy.Definition, args[0])
 			if err != nil {
 				return err
 			}

@@ -13,11 +13,12 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // A host's bundle is such a folder.
 func TestAFolderWithNoTokenServesForStatusAndNodes(t *testing.T) {
-	d, err := layout.Init(t.TempDir(), layout.Options{})
+	d, err := layout.Init(pharmacy.Definition, t.TempDir(), layout.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

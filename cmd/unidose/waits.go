@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/waits"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func newWaitsCommand() *cobra.Command {
@@ -40,7 +41,7 @@ func newWaitsCommand() *cobra.Command {
 
 // loadPart loads a deployment, cut down to those cells if any are named.
 func loadPart(dir string, cells []string) (*config.Deployment, error) {
-	deployment, err := config.Load(dir)
+	deployment, err := config.Load(pharmacy.Definition, dir)
 	if err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, sites ...config.Site) *fixture {
-	return newConfiguredFixture(t, &config.Deployment{Sites: sites})
+	return newConfiguredFixture(t, &config.Deployment{App: pharmacy.Definition, Sites: sites})
 }
 
 func newConfiguredFixture(t testing.TB, deployment *config.Deployment) *fixture {

@@ -70,7 +70,7 @@ func TestWhatTellsANextDoseFromAResendIsKeptWithTheOrder(t *testing.T) {
 }
 
 func TestASitesOrdinaryOrderPassesWithOnlyItsConfiguration(t *testing.T) {
-	f := newConfiguredFixture(t, &config.Deployment{
+	f := newConfiguredFixture(t, &config.Deployment{App: pharmacy.Definition,
 		Sites: []config.Site{{
 			Facility: "ST MARY", Hospital: "h1", TimeZone: "America/New_York", RequireOrderedAt: true,
 			OrderControls: []string{"NW", "RE"}, OrderStatuses: []string{"ORDERED"}, Fields: map[string][]string{"order_id": {"ORC-3"}},

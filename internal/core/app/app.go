@@ -17,6 +17,10 @@ type Definition struct {
 	// Show appends to a JSON object the members that show a stored request, each
 	// followed by a comma.
 	Show func(object, request []byte) ([]byte, error)
+
+	// Standins has, by the name of an outside system, what makes a fresh model of it.
+	// A system may have none.
+	Standins map[string]func(StandinSettings) Model
 }
 
 // Words are the application's own names for things, as they appear in paths, JSON

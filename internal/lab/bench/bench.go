@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/lab/cluster"
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/usage"
+	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 )
 

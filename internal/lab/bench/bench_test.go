@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func shortRun(t *testing.T) Options {
@@ -68,7 +69,7 @@ func TestTheAuditInPartsAgreesWithTheWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	kept, _ := filepath.Glob(filepath.Join(options.Dir, "*"))
-	deployment, err := config.Load(kept[0])
+	deployment, err := config.Load(pharmacy.Definition, kept[0])
 	if err != nil {
 		t.Fatal(err)
 	}

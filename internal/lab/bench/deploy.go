@@ -14,9 +14,10 @@ import (
 	"strings"
 	"time"
 
-	"larchfield.example/unidose/internal/lab/cluster"
 	"larchfield.example/unidose/internal/lab/usage"
+	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 const (
@@ -46,7 +47,7 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 	if err := r.moveReplicas(dir); err != nil {
 		return err
 	}
-	if r.deployment, err = config.Load(dir); err != nil {
+	if r.deployment, err = config.Load(pharmacy.Definition, dir); err != nil {
 		return err
 	}
 	profiled, err := r.profiledBinaries(ctx)
@@ -77,12 +78,12 @@ func (r *run) replicaFolder(dir string) string {
 var replicaData = regexp.MustCompile(`data = "data/(a\d)"`)
 
 func (r *run) moveReplicas(dir string) error {
-	text, err := os.ReadFile(config.File(dir))
+	text, err := os.ReadFile(config.File(pharmacy.Definition, dir))
 	folder, absErr := filepath.Abs(r.replicaFolder(dir))
 	if err := errors.Join(err, absErr); err != nil || r.ReplicaDir == "" {
 		return err
 	}
-	return os.WriteFile(config.File(dir), replicaData.ReplaceAll(text, []byte(`data = "`+folder+`/$1"`)), 0o600)
+	return os.WriteFile(config.File(pharmacy.Definition, dir), replicaData.ReplaceAll(text, []byte(`data = "`+folder+`/$1"`)), 0o600)
 }
 
 func (r *run) profiledBinaries(ctx context.Context) (map[string]bool, error) {
@@ -132,7 +133,7 @@ func (r *run) waitServing(ctx context.Context) error {
 
 // edit changes lines of the deployment's file, and leaves the rest as it is.
 func edit(dir string, settings ...setting) error {
-	bytes, err := os.ReadFile(config.File(dir))
+	bytes, err := os.ReadFile(config.File(pharmacy.Definition, dir))
 	if err != nil {
 		return err
 	}
@@ -142,7 +143,7 @@ func edit(dir string, settings ...setting) error {
 			return err
 		}
 	}
-	return os.WriteFile(config.File(dir), []byte(text), 0o600)
+	return os.WriteFile(config.File(pharmacy.Definition, dir), []byte(text), 0o600)
 }
 
 func (s setting) apply(text string) (string, error) {

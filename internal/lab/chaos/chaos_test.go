@@ -9,7 +9,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-// With settle, a run asserts on speed, so that is left to `unidose chaos`.
+// With settle, a run asserts on speed, so that is left to `unidose-lab chaos`.
 func TestPromisesHoldUnderFaultsWithNoHelpFromTheOutsideSystems(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a whole deployment")

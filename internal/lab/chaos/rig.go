@@ -12,11 +12,12 @@ import (
 
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/replica"
-	"larchfield.example/unidose/internal/lab/cluster"
 	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/internal/sys/sleep"
+	"larchfield.example/unidose/pharmacy"
 )
 
 const pollGap = 50 * time.Millisecond
@@ -61,7 +62,7 @@ func newRig(options Options, abort context.CancelCauseFunc) (*rig, error) {
 }
 
 func (r *rig) deploy(basePort int) (err error) {
-	r.deployment, err = layout.Init(r.Dir, layout.Options{BasePort: basePort, Cells: r.Cells, Ordering: r.Ordering, Standby: r.Standby, Protocol: r.Protocol})
+	r.deployment, err = layout.Init(pharmacy.Definition, r.Dir, layout.Options{BasePort: basePort, Cells: r.Cells, Ordering: r.Ordering, Standby: r.Standby, Protocol: r.Protocol})
 	if err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func (r *rig) markerDir(name string) string { return filepath.Join(r.machine(nam
 
 // furnish writes a configuration in which all that the node dials is a proxy.
 func (r *rig) furnish(node config.Node) error {
-	own, err := config.Load(r.deployment.Dir)
+	own, err := config.Load(r.deployment.App, r.deployment.Dir)
 	if err != nil {
 		return err
 	}
@@ -133,7 +134,7 @@ func (r *rig) shareFiles(machine string) error {
 	errs := []error{err, os.MkdirAll(machine, 0o700)}
 	for _, file := range files {
 		path := filepath.Join(r.deployment.Dir, file.Name())
-		if path != config.File(r.deployment.Dir) && path != filepath.Dir(machine) {
+		if path != r.deployment.File() && path != filepath.Dir(machine) {
 			errs = append(errs, os.Symlink(path, filepath.Join(machine, file.Name())))
 		}
 	}

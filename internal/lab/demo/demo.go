@@ -12,10 +12,11 @@ import (
 	"time"
 
 	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/lab/cluster"
 	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
 )
 
 const (
@@ -68,7 +69,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer release()
 
 	d := &demo{Options: options}
-	if d.deployment, err = layout.Init(dir, layout.Options{BasePort: basePort}); err != nil {
+	if d.deployment, err = layout.Init(pharmacy.Definition, dir, layout.Options{BasePort: basePort}); err != nil {
 		return err
 	}
 	d.deployment.MarkerDir = filepath.Join(dir, "markers") // so that they go with the rest

@@ -7,6 +7,7 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // A setup is all that is fixed before a run starts.
@@ -51,7 +52,7 @@ type systemSetup struct {
 
 // defaultSetup is a deployment as init writes it, with no faults and no traffic.
 func defaultSetup() setup {
-	defaults := config.Defaults()
+	defaults := config.Defaults(pharmacy.Definition)
 	orders, timing, standin := defaults.Orders, defaults.Timing, config.DefaultStandin(0)
 	s := setup{
 		cells: 1, stock: standin.Stock, maxInFlight: orders.MaxInFlight, keepLogBytes: 1 << 20,

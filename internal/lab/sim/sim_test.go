@@ -22,7 +22,7 @@ func TestFreshSeeds(t *testing.T) {
 	Sweep(t.Context(), first, *seeds, func(result Result) {
 		reached.Add(result.Reached)
 		if result.Err != nil {
-			t.Errorf("seed %[1]d failed %[2]v\nreplay it with: unidose sim --seed %[1]d --trace", result.Seed, result.Err)
+			t.Errorf("seed %[1]d failed %[2]v\nreplay it with: unidose-lab sim --seed %[1]d --trace", result.Seed, result.Err)
 		}
 	})
 	t.Logf("%d seeds from %d reached:\n%v", *seeds, first, reached)

@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func must(t *testing.T, err error) {
@@ -66,7 +67,7 @@ func isBad(err error) bool {
 
 // startFormulary runs a stand-in that asks for a client certificate.
 func startFormulary(t *testing.T, protocol string) config.System {
-	d, err := layout.Init(t.TempDir(), layout.Options{Protocol: protocol, TLS: true})
+	d, err := layout.Init(pharmacy.Definition, t.TempDir(), layout.Options{Protocol: protocol, TLS: true})
 	must(t, err)
 	system := d.Systems[0]
 	identity, err := keys.Load(d.Dir, system.Standin.Name)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/cluster/clustertest"
+	"larchfield.example/unidose/internal/lab/clustertest"
 	"larchfield.example/unidose/internal/node/transport"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"

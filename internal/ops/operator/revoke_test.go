@@ -5,10 +5,11 @@ import (
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func TestARevocationMustLeaveThreeWorkingReplicas(t *testing.T) {
-	deployment, err := layout.Init(t.TempDir(), layout.Options{Cells: 2}) // Cell b is down, and is not concerned.
+	deployment, err := layout.Init(pharmacy.Definition, t.TempDir(), layout.Options{Cells: 2}) // Cell b is down, and is not concerned.
 	if err != nil {
 		t.Fatal(err)
 	}

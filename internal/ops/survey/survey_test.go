@@ -11,10 +11,11 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func TestAskKeepsWholeAnswersAndReportsTheSilent(t *testing.T) {
-	d, err := layout.Init(t.TempDir(), layout.Options{})
+	d, err := layout.Init(pharmacy.Definition, t.TempDir(), layout.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

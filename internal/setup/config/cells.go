@@ -44,15 +44,15 @@ func (c Cell) URLs() (urls []string) {
 func (d *Deployment) Watch(ctx context.Context, changed func(*Deployment)) {
 	var seen os.FileInfo
 	for sleep.For(ctx, watchInterval) {
-		info, err := os.Stat(File(d.Dir))
+		info, err := os.Stat(d.File())
 		if err != nil || seen != nil && info.ModTime().Equal(seen.ModTime()) && info.Size() == seen.Size() {
 			continue
 		}
 		seen = info
-		if latest, err := Load(d.Dir); err == nil && latest.ID == d.ID {
+		if latest, err := Load(d.App, d.Dir); err == nil && latest.ID == d.ID {
 			changed(latest)
 		} else {
-			slog.Warn("the configuration changed, and is left unread", "path", File(d.Dir), "error", err)
+			slog.Warn("the configuration changed, and is left unread", "path", d.File(), "error", err)
 		}
 	}
 }

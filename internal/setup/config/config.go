@@ -5,6 +5,7 @@ package config
 import (
 	"time"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
@@ -14,6 +15,8 @@ const CellSize = 5
 
 // Deployment is the contents of unidose.toml.
 type Deployment struct {
+	// App is the application that the deployment runs.
+	App *app.Definition `toml:"-"`
 	// Dir is the absolute path of the folder that holds the file.
 	Dir string `toml:"-"`
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"larchfield.example/unidose/pharmacy"
 )
 
 // minimal is a file with every required setting and no other.
@@ -46,10 +48,10 @@ shim = [{name = "shim-r", data = "data/shim-r"}]
 func load(t *testing.T, text string) (*Deployment, error) {
 	t.Helper()
 	dir := t.TempDir()
-	if err := os.WriteFile(File(dir), []byte(text), 0o600); err != nil {
+	if err := os.WriteFile(File(pharmacy.Definition, dir), []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return Load(dir)
+	return Load(pharmacy.Definition, dir)
 }
 
 func mustLoad(t *testing.T, text string) *Deployment {
@@ -72,7 +74,7 @@ func TestOmittedSettingsGetDefaults(t *testing.T) {
 	d := mustLoad(t, minimal+"[orders]\ndeadline = '5s'\n")
 	equal(t, "the deadline", d.Orders.Deadline.Duration, 5*time.Second)
 	equal(t, "the window", d.Orders.Window.Duration, 24*time.Hour)
-	equal(t, "the timing", d.Timing, Defaults().Timing)
+	equal(t, "the timing", d.Timing, Defaults(pharmacy.Definition).Timing)
 	equal(t, "the stock", d.Systems[1].Standin.Stock, 100_000)
 	equal(t, "the least latency", d.Systems[1].Standin.MinLatency.Duration, 20*time.Millisecond)
 	equal(t, "a relative folder", d.Cells[0].Replicas[0].Data, filepath.Join(d.Dir, "data/a1"))
@@ -91,13 +93,13 @@ func TestSaveKeepsEverySettingIncludingZeroes(t *testing.T) {
 	if err := d.Save(); err != nil {
 		t.Fatal(err)
 	}
-	again, err := Load(d.Dir)
+	again, err := Load(pharmacy.Definition, d.Dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	equal(t, "the reloaded deployment", again, d)
 
-	text, _ := os.ReadFile(File(d.Dir))
+	text, _ := os.ReadFile(File(pharmacy.Definition, d.Dir))
 	if strings.Contains(string(text), d.Dir) {
 		t.Error("the file names its own folder, so the folder cannot be moved")
 	}
@@ -167,7 +169,7 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(minimal))
 	f.Add([]byte(minimal + "[orders]\nwindow = '1h'\n[timing]\ncall = '10m'\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		d, err := parse("/srv/unidose", text)
+		d, err := parse(pharmacy.Definition, "/srv/unidose", text)
 		if err != nil {
 			return
 		}
@@ -175,7 +177,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		again, err := parse(d.Dir, saved)
+		again, err := parse(pharmacy.Definition, d.Dir, saved)
 		if err != nil {
 			t.Fatal(err)
 		}

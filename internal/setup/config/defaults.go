@@ -1,6 +1,10 @@
 package config
 
-import "time"
+import (
+	"time"
+
+	"larchfield.example/unidose/internal/core/app"
+)
 
 // The values of Deployment.Ordering.
 const (
@@ -16,10 +20,11 @@ func SystemNames() []string {
 
 // Defaults returns the settings that apply where the file is silent. It has no
 // id, cells or systems.
-func Defaults() Deployment {
+func Defaults(a *app.Definition) Deployment {
 	return Deployment{
+		App:          a,
 		Ordering:     OrderingLanes,
-		MarkerDir:    "/dev/shm/unidose",
+		MarkerDir:    "/dev/shm/" + a.Name,
 		KeepLogBytes: 24 << 20,
 		Orders: Orders{
 			Window:      Duration{24 * time.Hour},

@@ -11,34 +11,39 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"larchfield.example/unidose/internal/core/app"
 )
 
 // File returns the path of the configuration file of the deployment in dir.
-func File(dir string) string { return filepath.Join(dir, "unidose.toml") }
+func File(a *app.Definition, dir string) string { return filepath.Join(dir, a.Name+".toml") }
+
+// File returns the path of the deployment's configuration file.
+func (d *Deployment) File() string { return File(d.App, d.Dir) }
 
 // Load reads and validates the deployment in dir. Settings that the file omits
 // get their defaults, and every path in the result is absolute.
-func Load(dir string) (*Deployment, error) {
+func Load(a *app.Definition, dir string) (*Deployment, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(File(dir))
+	text, err := os.ReadFile(File(a, dir))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no deployment here, `unidose init` makes one: %w", err)
+		return nil, fmt.Errorf("no deployment here, `%s init` makes one: %w", a.Name, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	d, err := parse(dir, text)
+	d, err := parse(a, dir, text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", File(dir), err)
+		return nil, fmt.Errorf("%s: %w", File(a, dir), err)
 	}
 	return d, nil
 }
 
-func parse(dir string, text []byte) (*Deployment, error) {
-	d := Defaults()
+func parse(a *app.Definition, dir string, text []byte) (*Deployment, error) {
+	d := Defaults(a)
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&d); err != nil {
 		return nil, explain(err, text)
 	}

@@ -53,7 +53,7 @@ func (d *Deployment) System(name string) (*System, error) {
 }
 
 func (d *Deployment) missing(kind, name string) error {
-	return fmt.Errorf("%s has no %s named %q", File(d.Dir), kind, name)
+	return fmt.Errorf("%s has no %s named %q", d.File(), kind, name)
 }
 
 // URL returns the root of the replica's client API, with no trailing slash.

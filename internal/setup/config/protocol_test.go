@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
@@ -15,7 +16,7 @@ func TestProtocolsAndSitesSurviveSaving(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d, err := layout.Init(t.TempDir(), layout.Options{Protocol: config.ProtocolMLLP, TLS: true, Outside: []layout.Outside{billing}})
+	d, err := layout.Init(pharmacy.Definition, t.TempDir(), layout.Options{Protocol: config.ProtocolMLLP, TLS: true, Outside: []layout.Outside{billing}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +29,7 @@ func TestProtocolsAndSitesSurviveSaving(t *testing.T) {
 	if err := d.Save(); err != nil {
 		t.Fatal(err)
 	}
-	loaded, err := config.Load(d.Dir)
+	loaded, err := config.Load(d.App, d.Dir)
 	if err != nil || !reflect.DeepEqual(loaded.Systems, d.Systems) || !reflect.DeepEqual(loaded.Sites, d.Sites) ||
 		!reflect.DeepEqual(loaded.Vocabularies, d.Vocabularies) {
 		t.Fatalf("loaded %+v, %v", loaded, err)

@@ -27,7 +27,7 @@ func (d *Deployment) Save() error {
 		return err
 	}
 	// Neither a node that starts meanwhile nor one after a power cut may read half a file.
-	return durable.Replace(File(d.Dir), bytes.NewReader(text))
+	return durable.Replace(d.File(), bytes.NewReader(text))
 }
 
 func (d *Deployment) render() ([]byte, error) {

@@ -189,7 +189,7 @@ func (v *validator) folders(d *Deployment) {
 	for _, f := range folders[1:] {
 		owners[d.absolute(f.path)] = f.setting
 	}
-	for _, f := range append(folders, folder{"the configuration file", File(d.Dir)}) {
+	for _, f := range append(folders, folder{"the configuration file", d.File()}) {
 		for path := d.absolute(f.path); path != filepath.Dir(path); {
 			path = filepath.Dir(path)
 			owner, inside := owners[path]

@@ -41,7 +41,7 @@ func WriteBundles(d *config.Deployment) (int, error) {
 		}
 	}
 	for host, paths := range files {
-		for _, path := range append(paths, config.File(d.Dir)) {
+		for _, path := range append(paths, d.File()) {
 			if err := copyInto(BundleDir(d.Dir, host), d.Dir, path); err != nil {
 				return 0, err
 			}

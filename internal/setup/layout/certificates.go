@@ -29,7 +29,7 @@ func IssueKeys(d *config.Deployment, names ...string) error {
 	holders := KeyHolders(d)
 	for _, name := range names {
 		if !slices.Contains(holders, name) {
-			return fmt.Errorf("%s has no replica or shim named %q", config.File(d.Dir), name)
+			return fmt.Errorf("%s has no replica or shim named %q", d.File(), name)
 		}
 	}
 	if len(names) == 0 {

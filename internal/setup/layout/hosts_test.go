@@ -11,6 +11,7 @@ import (
 
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // hostsText has that many replica machines in each zone, and one for all else.
@@ -30,7 +31,7 @@ func initHosts(t *testing.T, text string) (*config.Deployment, error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Init(t.TempDir(), Options{Regions: regions, Data: "/var/lib/unidose"})
+	return Init(pharmacy.Definition, t.TempDir(), Options{Regions: regions, Data: "/var/lib/unidose"})
 }
 
 func TestEachReplicaGetsAMachineOfItsOwnIfThereAreEnough(t *testing.T) {
@@ -79,7 +80,7 @@ func TestABundleHoldsOnlyItsOwnKeys(t *testing.T) {
 	if slices.Sort(want); !slices.Equal(got, want) {
 		t.Errorf("the bundle holds %v, want %v", got, want)
 	}
-	bundle, err := config.Load(BundleDir(d.Dir, host))
+	bundle, err := config.Load(pharmacy.Definition, BundleDir(d.Dir, host))
 	if err != nil || bundle.Cells[0].Replicas[0].Data != "/var/lib/unidose/a1" {
 		t.Fatalf("the bundle as a deployment: %+v, %v", bundle, err)
 	}
@@ -121,7 +122,7 @@ func TestANewCellSharesOneRegionsSystemsAndOwnsNothing(t *testing.T) {
 	if _, err := Grow(d, Growth{Hosts: regions[0].Hosts, Beside: "c"}); err != nil {
 		t.Fatal(err)
 	}
-	if d, err = config.Load(BundleDir(d.Dir, "new0-0")); err != nil {
+	if d, err = config.Load(pharmacy.Definition, BundleDir(d.Dir, "new0-0")); err != nil {
 		t.Fatal(err)
 	}
 	if !d.ShareSystems("c", "d") || d.ShareSystems("a", "d") || !d.ShareSystems("a", "b") {
@@ -137,8 +138,8 @@ func TestANewCellSharesOneRegionsSystemsAndOwnsNothing(t *testing.T) {
 
 func TestAnEditedOrForeignPlacementIsRefusedByName(t *testing.T) {
 	options := Options{Cells: 2, Weights: map[string]float64{"h1": 2, "h2": 1}}
-	d, err := Init(t.TempDir(), options)
-	other, otherErr := Init(t.TempDir(), options)
+	d, err := Init(pharmacy.Definition, t.TempDir(), options)
+	other, otherErr := Init(pharmacy.Definition, t.TempDir(), options)
 	if err != nil || otherErr != nil {
 		t.Fatal(err, otherErr)
 	}
@@ -158,13 +159,13 @@ func FuzzHosts(f *testing.F) {
 	f.Add(hostsText("east", 2, 1, 1, 1) + hostsText("west", 1, 2, 2, 1))
 	f.Fuzz(func(_ *testing.T, text string) {
 		if regions, err := ParseHosts([]byte(text)); err == nil {
-			_, _ = planAll("/deployment", Options{Regions: regions})
+			_, _ = planAll(pharmacy.Definition, "/deployment", Options{Regions: regions})
 		}
 	})
 }
 
 func FuzzPlacement(f *testing.F) {
-	d, err := Init(f.TempDir(), Options{Cells: 2, Weights: map[string]float64{"h1": 1}})
+	d, err := Init(pharmacy.Definition, f.TempDir(), Options{Cells: 2, Weights: map[string]float64{"h1": 1}})
 	if err != nil {
 		f.Fatal(err)
 	}

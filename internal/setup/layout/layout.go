@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/placement"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
@@ -68,15 +69,15 @@ type Options struct {
 
 // Init makes a deployment in dir, which may exist but must not hold one. Options
 // that are refused leave dir untouched.
-func Init(dir string, options Options) (*config.Deployment, error) {
+func Init(a *app.Definition, dir string, options Options) (*config.Deployment, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Lstat(config.File(dir)); err == nil {
+	if _, err := os.Lstat(config.File(a, dir)); err == nil {
 		return nil, fmt.Errorf("%s already holds a deployment", dir)
 	}
-	d, err := planAll(dir, options)
+	d, err := planAll(a, dir, options)
 	if err != nil {
 		return nil, err
 	}
@@ -106,12 +107,12 @@ func Init(dir string, options Options) (*config.Deployment, error) {
 	return d, nil
 }
 
-func plan(dir string, o Options) (*config.Deployment, error) {
+func plan(a *app.Definition, dir string, o Options) (*config.Deployment, error) {
 	basePort, cells := cmp.Or(o.BasePort, DefaultBasePort)+o.firstCell*PortsPerCell, cmp.Or(o.Cells, 1)
 	if basePort < 1 || cells < 1 || cells > (math.MaxUint16-basePort)/PortsPerCell {
 		return nil, fmt.Errorf("%d cells of %d ports do not fit from base port %d", cells, PortsPerCell, basePort)
 	}
-	d := config.Defaults()
+	d := config.Defaults(a)
 	d.Dir = dir
 	d.ID = strings.ToLower(rand.Text())
 	d.Ordering = cmp.Or(o.Ordering, d.Ordering)

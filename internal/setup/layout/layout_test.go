@@ -10,11 +10,12 @@ import (
 
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func mustInit(t *testing.T, options Options) *config.Deployment {
 	t.Helper()
-	d, err := Init(t.TempDir(), options)
+	d, err := Init(pharmacy.Definition, t.TempDir(), options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,7 +24,7 @@ func mustInit(t *testing.T, options Options) *config.Deployment {
 
 func TestInitWritesWhatItReturnsWithKeysForEveryNode(t *testing.T) {
 	d := mustInit(t, Options{Cells: 2, Standby: true, Ordering: config.OrderingTotal})
-	if loaded, err := config.Load(d.Dir); err != nil || !reflect.DeepEqual(loaded, d) {
+	if loaded, err := config.Load(d.App, d.Dir); err != nil || !reflect.DeepEqual(loaded, d) {
 		t.Fatalf("loaded %+v (%v), want %+v", loaded, err, d)
 	}
 	count := map[config.Role]int{}
@@ -39,7 +40,7 @@ func TestInitWritesWhatItReturnsWithKeysForEveryNode(t *testing.T) {
 }
 
 func TestManyCellsKeepToTheirPortsAndRunOnPastZ(t *testing.T) {
-	d, err := plan("/srv/unidose", Options{BasePort: 2000, Cells: 28})
+	d, err := plan(pharmacy.Definition, "/srv/unidose", Options{BasePort: 2000, Cells: 28})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,8 +85,8 @@ func TestASystemThatIsNotOnLoopbackNeedsTLSUnlessItIsCalledInsecure(t *testing.T
 			t.Fatal(err)
 		}
 		dir := t.TempDir()
-		if _, err = Init(dir, Options{Outside: []Outside{outside}}); err == nil {
-			_, err = config.Load(dir)
+		if _, err = Init(pharmacy.Definition, dir, Options{Outside: []Outside{outside}}); err == nil {
+			_, err = config.Load(pharmacy.Definition, dir)
 		}
 		if allowed != (err == nil) || !allowed && !strings.Contains(err.Error(), "insecure") {
 			t.Errorf("%s: %v", text, err)
@@ -103,7 +104,7 @@ func TestRefusedOptionsWriteNothing(t *testing.T) {
 		"not HOST:PORT": {Outside: []Outside{{System: "cabinet", Address: "c"}}},
 	} {
 		dir := t.TempDir()
-		if _, err := Init(dir, options); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Init(pharmacy.Definition, dir, options); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got the error %v, want one that says %q", err, want)
 		}
 		if left, _ := os.ReadDir(dir); len(left) > 0 {
@@ -114,16 +115,16 @@ func TestRefusedOptionsWriteNothing(t *testing.T) {
 
 func TestInitRefusesADeploymentOrItsRemains(t *testing.T) {
 	d := mustInit(t, Options{})
-	if _, err := Init(d.Dir, Options{}); err == nil {
+	if _, err := Init(pharmacy.Definition, d.Dir, Options{}); err == nil {
 		t.Error("a deployment was overwritten")
 	}
 	if err := os.WriteFile(d.Systems[0].ActionLog(), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := os.Remove(config.File(d.Dir)); err != nil {
+	if err := os.Remove(d.File()); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Init(d.Dir, Options{}); err == nil {
+	if _, err := Init(pharmacy.Definition, d.Dir, Options{}); err == nil {
 		t.Error("an old action log was adopted")
 	}
 }

@@ -5,19 +5,20 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
 // planRegions plans each region as a deployment of its own, on the next blocks of
 // ports, and joins them.
-func planRegions(dir string, o Options) (*config.Deployment, error) {
+func planRegions(a *app.Definition, dir string, o Options) (*config.Deployment, error) {
 	if len(o.Regions) > 1 && len(o.Outside) > 0 {
 		return nil, errors.New("each region has its own outside systems: name them in the hosts file")
 	}
 	var whole *config.Deployment
 	seats, firstCell := roster{}, 0
 	for _, region := range o.Regions {
-		d, err := planRegion(dir, o, region, firstCell, seats)
+		d, err := planRegion(a, dir, o, region, firstCell, seats)
 		if err != nil {
 			return nil, err
 		}
@@ -30,7 +31,7 @@ func planRegions(dir string, o Options) (*config.Deployment, error) {
 	return whole, nil
 }
 
-func planRegion(dir string, o Options, region Region, firstCell int, seats roster) (*config.Deployment, error) {
+func planRegion(a *app.Definition, dir string, o Options, region Region, firstCell int, seats roster) (*config.Deployment, error) {
 	for _, text := range region.Outside {
 		outside, err := ParseOutside(text)
 		if err != nil {
@@ -42,7 +43,7 @@ func planRegion(dir string, o Options, region Region, firstCell int, seats roste
 	if len(o.Regions) > 1 {
 		o.suffix = "-" + region.Name
 	}
-	d, err := plan(dir, o)
+	d, err := plan(a, dir, o)
 	if err != nil {
 		return nil, err
 	}
@@ -63,11 +64,11 @@ func planRegion(dir string, o Options, region Region, firstCell int, seats roste
 }
 
 // planAll plans for this machine, or for the regions' hosts if there are any.
-func planAll(dir string, o Options) (d *config.Deployment, err error) {
+func planAll(a *app.Definition, dir string, o Options) (d *config.Deployment, err error) {
 	if len(o.Regions) > 0 {
-		d, err = planRegions(dir, o)
+		d, err = planRegions(a, dir, o)
 	} else {
-		d, err = plan(dir, o)
+		d, err = plan(a, dir, o)
 	}
 	if err != nil {
 		return nil, err

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/lab/bench"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+type benchFlags struct {
+	bench.Options
+	plot string
+	json bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench [ROW...]",
+		Short: "Measure the added wait, CPU and memory on this machine",
+		Long: `Run each row on a fresh deployment with a fresh seed, audit it, and report the
+added wait, where it goes, and each node's CPU and memory. A run whose audit is
+not clean has no figures, and the exit status is 1. A missed target is reported,
+and is no error. The default row is peak.
+
+` + bench.DescribeRows(),
+		Example: `  unidose-lab bench peak floor --plot waits.svg
+  unidose-lab bench capacity --rate 20000 --profile profiles
+  unidose-lab bench kill-leader --binary ./unidose-baseline --json`,
+		ValidArgs: bench.RowNames(),
+		Args:      cobra.OnlyValidArgs,
+		RunE:      f.run,
+	}
+	flags := cmd.Flags()
+	flags.Float64Var(&f.Rate, "rate", 0, "new orders a second (default: the row's)")
+	flags.DurationVar(&f.Duration, "duration", 0, "how long to measure for (default: the row's)")
+	flags.DurationVar(&f.WarmUp, "warm-up", bench.DefaultWarmUp, "how long to play before measuring")
+	flags.Uint64Var(&f.Seed, "seed", 0, "repeat the traffic and latencies of an earlier run (default: a fresh seed a row)")
+	flags.IntVar(&f.Orders, "orders", 14_000_000, "how many orders the row stored preloads")
+	flags.Float64Var(&f.PreloadRate, "preload-rate", 15_000, "how fast it does so, in orders a second")
+	flags.IntVar(&f.Rounds, "rounds", 1, "how often it then measures the peak and wipes a replica")
+	flags.StringVar(&f.Turns, "turns", "", "take those rounds in turn with other runs that lock the same `FILE`")
+	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
+	flags.IntVar(&f.Connections, "connections", 4, "connections to each replica")
+	flags.StringVar(&f.Binary, "binary", "", "run the replicas, shims and init from the build at `PATH`")
+	flags.StringVar(&f.ProfileDir, "profile", "", "write a CPU profile of each node's whole life into `DIR`")
+	flags.StringVar(&f.Dir, "dir", os.TempDir(), "make the deployments in `DIR`, which should be on a real disk")
+	flags.StringVar(&f.ReplicaDir, "replica-dir", "", "put the replicas' data in `DIR`, so that only this need be a real disk")
+	flags.BoolVar(&f.Keep, "keep", false, "keep the deployments, as is always done after an error")
+	flags.StringVar(&f.plot, "plot", "", "draw the added wait by the second in `FILE`.svg")
+	flags.BoolVar(&f.json, "json", false, "print each row as a line of JSON, and the summary on standard error")
+	return cmd
+}
+
+func (f *benchFlags) run(cmd *cobra.Command, rows []string) (err error) {
+	if f.Self, err = findUnidose(cmd); err != nil {
+		return err
+	}
+	f.Binary, f.Log = cmp.Or(f.Binary, f.Self), cmd.ErrOrStderr()
+	if len(rows) == 0 {
+		rows = []string{"peak"}
+	}
+	var results []*bench.Result
+	var summary strings.Builder
+	var errs []error
+	for _, row := range rows {
+		result, err := bench.Run(cmd.Context(), row, f.Options)
+		if err != nil {
+			fmt.Fprintf(f.Log, "%s: %v\n", row, err)
+			fmt.Fprintf(&summary, "%-13s FAILED, no figures\n", row)
+			errs = append(errs, fmt.Errorf("the row %s failed", row))
+			if cmd.Context().Err() != nil {
+				break
+			}
+			continue
+		}
+		results = append(results, result)
+		fmt.Fprintln(&summary, result.Summary())
+		errs = append(errs, f.print(cmd, result))
+	}
+	if f.plot != "" {
+		errs = append(errs, os.WriteFile(f.plot, bench.Plot(results), 0o644))
+	}
+	if f.json {
+		fmt.Fprint(f.Log, &summary)
+	} else {
+		fmt.Fprint(cmd.OutOrStdout(), &summary)
+	}
+	return errors.Join(errs...)
+}
+
+func (f *benchFlags) print(cmd *cobra.Command, result *bench.Result) error {
+	if f.json {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), result)
+	return err
+}

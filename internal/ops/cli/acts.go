@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newActsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "acts DIR",
+		Short:   "List the commands that people have given to each cell, with who, when and why",
+		Example: "  unidose acts run",
+		Args:    cobra.ExactArgs(1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print a JSON array, with all that each act holds")
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "CELL\tAT\tBY\tACT\tWHY")
+		whole := []map[string]any{}
+		for _, cell := range deployment.Cells {
+			acts, err := operator.Acts(ctx, replicas, &cell)
+			if err != nil {
+				return err
+			}
+			for _, act := range acts {
+				at := time.UnixMilli(act.AtMs).UTC().Format(time.RFC3339)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%q\n", cell.Name, at, act.By, wire.KindOfAct(act), act.Why)
+				whole = append(whole, map[string]any{"cell": cell.Name, "act": json.RawMessage(protojson.Format(act))})
+			}
+		}
+		if *asJSON {
+			return PrintIndented(cmd.OutOrStdout(), whole)
+		}
+		return table.Flush()
+	})
+	return cmd
+}
+
+// requireWhy gives cmd the --why flag that every act needs.
+func requireWhy(cmd *cobra.Command) *string {
+	why := cmd.Flags().String("why", "", "the reason, which the cell records with your token's name (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired("why"))
+	return why
+}

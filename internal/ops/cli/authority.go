@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
+)
+
+func (p *Program) newAuthorityCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "authority",
+		Short: "Replace the certificate authority, while orders flow",
+		Long: `The authority is replaced in three steps: add, switch and drop. After each one, hand
+out the bundles if the nodes are on separate machines. Nothing restarts.
+
+Switch and drop first make sure that every replica and shim has the files of the
+step before. They cannot see clients, so give those the new keys/ca.pem yourself,
+between add and switch.`,
+		Example: `  unidose authority add run
+  unidose authority switch run
+  unidose authority drop run`,
+	}
+	cmd.AddCommand(
+		rotationStep{
+			name: "add", short: "Make a second authority, and trust both",
+			take: func(_ *config.Deployment, authority *keys.Authority) error { return authority.Add() },
+			next: "keys/ca.pem now has both authorities. Give it to every node and every client, and then switch.",
+		}.command(p),
+		rotationStep{
+			name: "switch", short: "Issue every node a certificate from the new authority",
+			ready: func(node *wire.Holding, newer string) bool { return slices.Contains(node.Trusts, newer) },
+			take:  layout.SwitchAuthority,
+			next:  "The new authority has issued every certificate and signed placement.json. Give them to every node, and then drop.",
+		}.command(p),
+		rotationStep{
+			name: "drop", short: "Stop trusting the old authority, which cuts the connections of its keys",
+			ready: func(node *wire.Holding, newer string) bool { return node.Authority == newer },
+			take:  func(_ *config.Deployment, authority *keys.Authority) error { return authority.Drop() },
+			next:  "keys/ca.pem now has only the new authority. Each node and client trusts the old one until it has that file.",
+		}.command(p),
+	)
+	return cmd
+}
+
+type rotationStep struct {
+	name, short string
+	// ready, unless nil, says whether a node would go on working after the step.
+	ready func(node *wire.Holding, newer string) bool
+	take  func(*config.Deployment, *keys.Authority) error
+	// next tells the operator what to do afterwards.
+	next string
+}
+
+func (step rotationStep) command(p *Program) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: step.name + " DIR", Short: step.short, Example: "  unidose authority " + step.name + " run", Args: cobra.ExactArgs(1),
+	}
+	awaitNodes := step.offerAwaiting(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		d, err := config.Load(p.App, args[0])
+		if err != nil {
+			return err
+		}
+		authority, err := keys.LoadAuthority(d.Dir)
+		if err != nil {
+			return err
+		}
+		if err := awaitNodes(d, authority); err != nil {
+			return err
+		}
+		if err := step.take(d, authority); err != nil {
+			return err
+		}
+		if _, err := layout.WriteBundles(d); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), step.next)
+		return err
+	}
+	return cmd
+}
+
+// offerAwaiting returns what waits for every node to be ready, and gives cmd its flags.
+func (step rotationStep) offerAwaiting(cmd *cobra.Command) func(*config.Deployment, *keys.Authority) error {
+	if step.ready == nil {
+		return func(*config.Deployment, *keys.Authority) error { return nil }
+	}
+	readToken := offerTokenFile(cmd)
+	force := cmd.Flags().Bool("force", false, "do not ask the nodes; any that lacks the last step's files is cut off until it has them")
+	patience := cmd.Flags().Duration("patience", 20*time.Second, "how long to wait for the nodes to have the last step's files")
+	return func(d *config.Deployment, authority *keys.Authority) error {
+		newer, _, err := authority.Newer()
+		if err != nil || *force {
+			return err
+		}
+		token, err := readToken(d)
+		if err != nil {
+			return err
+		}
+		replicas, err := operator.Connect(d, token, 1)
+		if err != nil {
+			return err
+		}
+		defer replicas.Close()
+		return operator.AwaitEveryNode(cmd.Context(), d, replicas, *patience, func(node *wire.Holding) bool { return step.ready(node, newer) })
+	}
+}

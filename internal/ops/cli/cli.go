@@ -1,0 +1,102 @@
+// Package cli is the command line of any application. It holds flags and wiring only,
+// one file a command.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"larchfield.example/unidose/internal/core/app"
+)
+
+// The groups of commands that the help shows. A command with none is listed last.
+const (
+	GroupSetUp   = "set-up"
+	GroupRun     = "run"
+	GroupUse     = "use"
+	GroupRecover = "recover"
+	GroupSecure  = "secure"
+	GroupTest    = "test"
+)
+
+// Each group lists its commands in the order in which they are usually needed.
+func init() { cobra.EnableCommandSorting = false }
+
+// Program is an application's binary.
+type Program struct {
+	App *app.Definition
+	// Summary is the first line of the help.
+	Summary string
+	// Weights, if set, adds flags to init. What it returns gives the share of the tasks
+	// that each known tenant is expected to send.
+	Weights func(*pflag.FlagSet) func() (map[string]float64, error)
+}
+
+// Root returns the whole command line, with the application's own commands in it.
+//
+// All of its help is written in the words that [app.Definition.Say] replaces.
+func (p *Program) Root(own ...*cobra.Command) *cobra.Command {
+	root := &cobra.Command{
+		Use:   p.App.Name,
+		Short: p.Summary,
+		Example: `  {name} init run
+  {name} up run`,
+	}
+	group := func(id, title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: id, Title: title})
+		root.AddCommand(InGroup(id, commands...)...)
+	}
+	group(GroupSetUp, "Set up or change a deployment:",
+		p.newInitCommand(), p.newBundleCommand(), p.newSettingsCommand(), p.newGrowCommand(), p.newMoveCommand())
+	group(GroupRun, "Run it:",
+		p.newUpCommand(), p.newNodesCommand(), p.newReplicaCommand(), p.newShimCommand(), p.newStatusCommand())
+	group(GroupUse, "Use it, and see who did what:",
+		p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())
+	group(GroupRecover, "Settle doubts, and recover from faults:",
+		p.newDoubtsCommand(), p.newResolveCommand(), p.newReconcileCommand(), p.newIncidentsCommand(),
+		p.newVouchCommand(), p.newUnfenceCommand(), p.newConfirmTimeCommand())
+	group(GroupSecure, "Manage tokens and keys:",
+		p.newTokenCommand(), p.newKeysCommand(), p.newRevokeCommand(), p.newAuthorityCommand())
+	group(GroupTest, "Test and measure it:")
+	root.AddCommand(own...)
+	p.offerCompletion(root)
+	p.reword(root)
+	return root
+}
+
+// InGroup puts the commands in one of the help's groups, and returns them.
+func InGroup(id string, commands ...*cobra.Command) []*cobra.Command {
+	for _, cmd := range commands {
+		cmd.GroupID = id
+	}
+	return commands
+}
+
+func (p *Program) reword(cmd *cobra.Command) {
+	for _, text := range []*string{&cmd.Use, &cmd.Short, &cmd.Long, &cmd.Example} {
+		*text = p.App.Say(*text)
+	}
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) { flag.Usage = p.App.Say(flag.Usage) })
+	for _, child := range cmd.Commands() {
+		p.reword(child)
+	}
+}
+
+// Main runs the command that the process was started with, and exits if it fails.
+func Main(root *cobra.Command) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean end, and a second one ends the process.
+	context.AfterFunc(ctx, stop)
+	root.SilenceErrors, root.SilenceUsage = true, true
+	offerProfiling(root)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newConfirmTimeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm-time DIR --time TIME --why TEXT",
+		Short: "Tell the cells what time it is, and end a halt for the clock",
+		Long: `A cell halts when three of its clocks are over an hour from its own time. That happens
+when a time server goes wrong, and when the cell starts after being off for over an hour.
+
+State the time by a clock that does not depend on the replicas' time servers. A cell
+takes it if it is within an hour of its own time, or within five minutes of three of its
+clocks, and records who said so and why.
+
+A later time ages doses and records only by as long as the cell was off. An earlier time
+fails the orders in flight that have released nothing, and brings back nothing that has expired.`,
+		Example: `  unidose confirm-time run --time 2027-01-04T08:30:00Z --why "back on after the move"`,
+		Args:    cobra.ExactArgs(1),
+	}
+	stated := cmd.Flags().Time("time", time.Time{}, []string{time.RFC3339}, "the time now, such as 2027-01-04T08:30:00Z (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired("time"))
+	only := cmd.Flags().String("cell", "", "tell only this cell")
+	why := requireWhy(cmd)
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+		cells, started := deployment.Cells, time.Now()
+		if *only != "" {
+			cell, err := deployment.Cell(*only)
+			if err != nil {
+				return err
+			}
+			cells = []config.Cell{*cell}
+		}
+		var errs []error
+		for _, cell := range cells {
+			// An earlier cell may have taken a while to answer.
+			confirm := &wire.ConfirmTime{TimeMs: stated.Add(time.Since(started)).UnixMilli()}
+			err := operator.Act(ctx, replicas, &cell, &wire.Act{Why: *why, Kind: &wire.Act_ConfirmTime{ConfirmTime: confirm}})
+			if errs = append(errs, err); err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "cell %s has taken the time\n", cell.Name)
+			}
+		}
+		return errors.Join(errs...)
+	})
+	return cmd
+}

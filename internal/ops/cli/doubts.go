@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newDoubtsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "doubts DIR",
+		Short: "List the calls that may or may not have been performed",
+		Example: `  unidose doubts run
+  unidose doubts run --system cabinet --json > doubts.json`,
+		Args: cobra.ExactArgs(1),
+	}
+	system := cmd.Flags().String("system", "", "list only this outside system's calls")
+	asJSON := cmd.Flags().Bool("json", false, "print a JSON array, which reconcile --void-absent takes")
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+		if _, err := deployment.System(*system); err != nil && *system != "" {
+			return err
+		}
+		doubts, err := replicas.Doubts(ctx, *system)
+		if err != nil {
+			return err
+		}
+		if !*asJSON {
+			return printDoubts(cmd.OutOrStdout(), doubts)
+		}
+		return PrintIndented(cmd.OutOrStdout(), append([]client.Doubt{}, doubts...))
+	})
+	return cmd
+}
+
+func printDoubts(w io.Writer, doubts []client.Doubt) error {
+	if len(doubts) == 0 {
+		_, err := fmt.Fprintln(w, "no call is in doubt")
+		return err
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CALL\tHOSPITAL\tPATIENT\tCABINET\tDRUG\tQUANTITY")
+	for _, d := range doubts {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", d.Call, d.Hospital, d.Patient, d.Cabinet, d.Drug, d.Quantity)
+	}
+	return table.Flush()
+}

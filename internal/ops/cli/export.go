@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newExportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export DIR [--cell CELL] [--after SLOT]",
+		Short: "Print the orders that have ended in a cell, for an archive",
+		Long: `Print the final record of each order that has ended in a cell, one JSON object a
+line, in the order that they ended. Each has a "slot": to go on where an export
+stopped, give its last slot to --after. An order is exported by the one cell that
+ran it, wherever its hospital has moved since.
+
+The exit status is 1 if orders after that slot have already passed retention.`,
+		Example: `  unidose export run > archive.jsonl
+  unidose export run --cell a --after "$(tail -1 archive.jsonl | jq .slot)" >> archive.jsonl`,
+		Args: cobra.ExactArgs(1),
+	}
+	name := cmd.Flags().String("cell", "", "the cell (default: the only one)")
+	after := cmd.Flags().Uint64("after", 0, "begin after this `SLOT`")
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+		if *name == "" && len(deployment.Cells) > 1 {
+			return errors.New("there are several cells: name one with --cell")
+		}
+		cell, err := deployment.Cell(cmp.Or(*name, deployment.Cells[0].Name))
+		if err != nil {
+			return err
+		}
+		through, err := operator.Export(cmd.OutOrStdout(), *after, func(after uint64) (client.Export, error) {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			return replicas.Export(ctx, cell.Replicas[0].URL(), after)
+		})
+		fmt.Fprintf(cmd.ErrOrStderr(), "to go on from here: --cell %s --after %d\n", cell.Name, through)
+		return err
+	})
+	return cmd
+}

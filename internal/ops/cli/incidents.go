@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newIncidentsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "incidents DIR [--close CALL --why TEXT]",
+		Short: "List or close incidents: proof that a system did other than a record says",
+		Long: `List the open incidents. An incident is proof that an outside system did something
+other than an order's record says, such as a reply to a call that a pharmacist had
+settled as never performed. The record never changes, but an extra dose counts toward
+the patient's limit.
+
+With --close, close one call's incidents instead. The cell keeps why, when, and the
+name of your token. The dose goes on counting.`,
+		Example: `  unidose incidents run
+  unidose incidents run --close a:812:h017:o-123:cabinet:1 --why "the second dose is back in the bin"`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	asJSON := flags.Bool("json", false, "print a JSON array")
+	closedToo := flags.Bool("closed", false, "list the closed ones too")
+	call := flags.String("close", "", "close the incidents of this `CALL`")
+	why := flags.String("why", "", "what was done about it")
+	cmd.MarkFlagsRequiredTogether("close", "why")
+	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *client.Client) error {
+		if flags.Changed("close") {
+			return replicas.CloseIncidents(ctx, *call, *why)
+		}
+		incidents, err := replicas.Incidents(ctx, *closedToo)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return PrintIndented(cmd.OutOrStdout(), append([]client.Incident{}, incidents...))
+		}
+		return printIncidents(cmd.OutOrStdout(), incidents)
+	})
+	return cmd
+}
+
+func printIncidents(w io.Writer, incidents []client.Incident) error {
+	if len(incidents) == 0 {
+		_, err := fmt.Fprintln(w, "no incident is open")
+		return err
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "AT\tKIND\tCALL\tPATIENT\tDRUG\tQUANTITY\tEXTRA DOSE\tSTATE")
+	for _, i := range incidents {
+		extra, state := "no", "open"
+		if i.ExtraDose {
+			extra = "yes"
+		}
+		if i.Closed != nil {
+			state = fmt.Sprintf("closed by %s: %q", i.Closed.By, i.Closed.Why)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n", i.At.Format(time.RFC3339), i.Kind, i.Call, i.Patient, i.Drug, i.Quantity, extra, state)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
+)
+
+func (p *Program) newInitCommand() *cobra.Command {
+	var (
+		options layout.Options
+		outside []string
+		hosts   string
+		weigh   = func() (map[string]float64, error) { return nil, nil }
+	)
+	cmd := &cobra.Command{
+		Use:   "init DIR",
+		Short: "Write a new deployment's configuration, keys and client token",
+		Long: `Init writes a deployment for this machine into DIR: five replicas a cell and a
+shim for each outside system, on 127.0.0.1. A system with no --outside gets a
+stand-in. One that is not on loopback needs ,tls after its address, or else
+,insecure to say that its network is trusted.
+
+With --hosts it lays the nodes out over those machines, and writes for each a
+bundle that holds only its own keys: see docs/cells.md.`,
+		Example: `  unidose init run
+  unidose init run --hosts hosts.toml --data /var/lib/unidose --hospitals 6100
+  unidose init run --base-port 9000 --outside cabinet=10.0.0.7:4100,ordered,settle,tls
+  unidose init run --outside billing=billing.example:443,http,tls --standin-protocol mllp`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if options.Cells < 1 || options.BasePort < 1 {
+				return errors.New("--cells and --base-port must be at least 1")
+			}
+			for _, text := range outside {
+				system, err := layout.ParseOutside(text)
+				if err != nil {
+					return fmt.Errorf("--outside: %w", err)
+				}
+				options.Outside = append(options.Outside, system)
+			}
+			var err error
+			if options.Weights, err = weigh(); err != nil {
+				return err
+			}
+			if options.Regions, err = readHosts(hosts); err != nil {
+				return err
+			}
+			d, err := layout.Init(p.App, args[0], options)
+			if err != nil {
+				return err
+			}
+			next := "unidose up " + args[0]
+			if hosts != "" {
+				next = fmt.Sprintf("copy %s to each host, and there: unidose up BUNDLE --host HOST", layout.BundleDir(args[0], "HOST"))
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %d nodes. To run them: %s\n", d.File(), len(d.Nodes("")), next)
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&options.BasePort, "base-port", layout.DefaultBasePort, "first port; each cell takes 100")
+	flags.IntVar(&options.Cells, "cells", 1, "number of cells of five replicas")
+	if p.Weights != nil {
+		weigh = p.Weights(flags)
+	}
+	flags.StringVar(&options.Ordering, "ordering", config.OrderingLanes, "lanes or total")
+	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `"+layout.OutsideForm+"`; repeatable")
+	flags.StringVar(&options.Protocol, "standin-protocol", config.ProtocolLines, "what the stand-ins speak: lines, http or mllp")
+	flags.BoolVar(&options.TLS, "standin-tls", false, "reach the stand-ins over TLS")
+	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby")
+	flags.StringVar(&hosts, "hosts", "", "a `FILE` of regions, and of the hosts and zones to lay them out over")
+	flags.StringVar(&options.Data, "data", "", "put the nodes' data folders under this `PATH` (default: DIR/data)")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "cells")
+	return cmd
+}

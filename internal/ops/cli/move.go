@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"log"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newMoveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "move DIR HOSPITAL CELL",
+		Short: "Move a hospital, with its records and doses, to another cell",
+		Long: `Move a hospital to another cell while it keeps ordering. Its records are copied
+first. Then its new orders are held for as long as those in flight take to end.
+
+If a move is interrupted, run it again to finish it, or with --undo to leave the
+hospital where it was. A hospital with a call in doubt does not move.`,
+		Example: `  unidose move run h017 b
+  unidose move run h017 b --undo`,
+		Args: cobra.ExactArgs(3),
+	}
+	undo := cmd.Flags().Bool("undo", false, "end an unfinished move to CELL")
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+		out := log.New(cmd.OutOrStdout(), "", log.Ltime|log.Lmicroseconds)
+		everySecond := rate.Sometimes{Interval: time.Second}
+		m := mover.Mover{
+			Cells:    mover.Remote{Deployment: deployment, Client: replicas, Patience: patience},
+			Hospital: cmd.Flags().Arg(1), Say: out.Printf,
+			Untold: func(cell string, why error) {
+				out.Printf("cell %s was not told: run this again once it is back (%v)", cell, why)
+			},
+			Copied: func(p mover.Progress) {
+				everySecond.Do(func() { out.Printf("  %d records copied, at slot %d of %d", p.Records, p.Slot, p.LastSlot) })
+			},
+		}
+		if *undo {
+			return m.Undo(ctx, cmd.Flags().Arg(2))
+		}
+		// The hospital's senders must find their tokens in the new cell, and its revocations.
+		stores := operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: tokenPatience}
+		tokens, err := stores.Merge(ctx)
+		if err != nil {
+			return err
+		}
+		if err := m.Move(ctx, cmd.Flags().Arg(2)); err != nil || tokens.Missed == nil {
+			return err
+		}
+		// The move may have waited for a cell that was missed.
+		if tokens, err = stores.Merge(ctx); tokens.Missed != nil {
+			out.Printf("run `unidose token sync` once every cell is back (%v)", tokens.Missed)
+		}
+		return err
+	})
+	return cmd
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// An operation is a command's work on the deployment named by its first argument.
+type operation func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error
+
+// Operate makes cmd run the operation, with the flags that all operations share.
+func (p *Program) Operate(cmd *cobra.Command, run operation) {
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return run(ctx, deployment, replicas)
+	})
+}
+
+// operateAtLength is Operate for work of any length, whose patience is for each request.
+func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deployment, *client.Client, time.Duration) error) {
+	readToken := offerTokenFile(cmd)
+	patience := cmd.Flags().Duration("patience", time.Minute, "how long to keep trying")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		deployment, err := config.Load(p.App, args[0])
+		if err != nil {
+			return err
+		}
+		token, err := readToken(deployment)
+		if err != nil {
+			return err
+		}
+		replicas, err := operator.Connect(deployment, token, 1)
+		if err != nil {
+			return err
+		}
+		defer replicas.Close()
+		return run(cmd.Context(), deployment, replicas, *patience)
+	}
+}
+
+// offerTokenFile gives cmd a --token-file flag, and returns what reads the token.
+func offerTokenFile(cmd *cobra.Command) func(*config.Deployment) (string, error) {
+	file := cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
+	return func(deployment *config.Deployment) (string, error) {
+		if *file != "" {
+			text, err := os.ReadFile(*file)
+			return strings.TrimSpace(string(text)), err
+		}
+		token, err := access.Token(deployment.Dir)
+		if errors.Is(err, fs.ErrNotExist) {
+			return "", fmt.Errorf("%s holds no token (a host's bundle never does): give yours with --token-file", deployment.Dir)
+		}
+		return token, err
+	}
+}

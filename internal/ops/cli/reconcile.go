@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newReconcileCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reconcile DIR --system SYSTEM --log FILE [--void-absent DOUBTS_FILE]",
+		Short: "Settle a system's calls in doubt from its action log",
+		Long: `Settle every call in doubt that the action log shows as performed or void. That
+is always safe. Wherever the log contradicts what a cell believes of a call, in doubt
+or not, raise an incident: see the incidents command.
+
+With --void-absent, the calls that DOUBTS_FILE names and the log lacks are settled
+as never performed, and are then made again. You attest that the list was taken,
+then the system was restarted, then the log was read. In any other order, a call
+could still arrive and be performed twice. A log that lacks calls which were answered
+before it was read is refused. But one that was cut after the last such call looks
+whole, so check your copy against the original.`,
+		Example: `  unidose reconcile run --system cabinet --log cabinet.jsonl
+
+  unidose doubts run --system cabinet --json > doubts.json
+  # Now restart the cabinet controller, and then fetch its log.
+  unidose reconcile run --system cabinet --log cabinet.jsonl --void-absent doubts.json`,
+		Args: cobra.ExactArgs(1),
+	}
+	system := cmd.Flags().String("system", "", "the outside system (required)")
+	cell := cmd.Flags().String("cell", "", "where regions have their own systems, any cell that this one serves")
+	logFile := cmd.Flags().String("log", "", "its whole action log (required)")
+	doubtsFile := cmd.Flags().String("void-absent", "", "the output of doubts --json from before the system's restart")
+	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
+	cobra.CheckErr(cmd.MarkFlagRequired("system"))
+	cobra.CheckErr(cmd.MarkFlagRequired("log"))
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+		logged, err := deployment.SystemOf(*system, *cell)
+		if err != nil {
+			return err
+		}
+		voidAbsent, err := readDoubts(*doubtsFile)
+		if err != nil {
+			return err
+		}
+		log, err := os.Open(*logFile)
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		reconciliation := operator.NewReconciliation(deployment, logged, log, voidAbsent)
+		reconciliation.Patience = patience
+		tally, err := reconciliation.Run(ctx, replicas)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(tally)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %v\n", *system, tally)
+		return err
+	})
+	return cmd
+}
+
+func readDoubts(file string) (doubts []client.Doubt, err error) {
+	if file == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(text, &doubts); err != nil {
+		return nil, fmt.Errorf("%s is not the output of doubts --json: %w", file, err)
+	}
+	return doubts, nil
+}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/front/server"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newReplicaCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "replica DIR NAME",
+		Short: "Run one replica",
+		Long: `Run one replica. The same command starts it the first time, after a crash, and with
+a disk that is empty, old or damaged: it catches up from its peers by itself.`,
+		Example: "  unidose replica run a1",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			deployment, err := config.Load(p.App, args[0])
+			if err != nil {
+				return err
+			}
+			spareThreads()
+			collectLazily(replicaHeapBytes)
+			err = server.Run(cmd.Context(), deployment, args[1])
+			if errors.Is(err, replica.ErrDamaged) {
+				slog.Error("starting afresh", "error", err)
+				return errors.Join(err, restart())
+			}
+			return err
+		},
+	}
+}
+
+// restart replaces this process with a new one under the same id. That is the
+// only sure way to be rid of a database that has failed.
+func restart() error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(binary, os.Args, os.Environ())
+}

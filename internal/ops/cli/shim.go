@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/node/shimd"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newShimCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "shim DIR NAME",
+		Short: "Run the shim in front of an outside system",
+		Long: `Run the shim in front of an outside system. If another shim has the system, this
+one stands by. On SIGTERM it hands over, and waits for the replies that it is owed.`,
+		Example: "  unidose shim run shim-cabinet",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			deployment, err := config.Load(p.App, args[0])
+			if err != nil {
+				return err
+			}
+			spareThreads()
+			collectLazily(shimHeapBytes)
+			return shimd.Run(cmd.Context(), deployment, args[1])
+		},
+	}
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/ops/survey"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// unreachable is the role shown for a replica that gave no status.
+const unreachable = "unreachable"
+
+func (p *Program) newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status DIR",
+		Short: "Show each replica's role and its orders in flight and in doubt",
+		Long: `Status asks every replica for its own view. It exits with 1 unless every cell
+has exactly one leader, and none is halted.`,
+		Example: `  unidose status run
+  unidose status run --json | jq -r '.[] | select(.role == "leader").name'
+  unidose status /etc/unidose --token-file mine`,
+		Args: cobra.ExactArgs(1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print a JSON array of the replicas' answers")
+	readToken := offerTokenFile(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		d, err := config.Load(p.App, args[0])
+		if err != nil {
+			return err
+		}
+		token, err := readToken(d)
+		if err != nil {
+			return err
+		}
+		reports, err := survey.AskAs(cmd.Context(), d.Dir, token, d.Nodes(""))
+		if err != nil {
+			return err
+		}
+		show := printStatusTable
+		if *asJSON {
+			show = printStatusJSON
+		}
+		errs := []error{show(cmd.OutOrStdout(), reports)}
+		for _, cell := range d.Cells {
+			_, err := survey.Leader(reports, cell.Name)
+			errs = append(errs, err)
+		}
+		for _, r := range reports {
+			if r.Status.Halt != "" {
+				errs = append(errs, fmt.Errorf("%s says that cell %s is halted: %s", r.Node.Name, r.Node.Cell, r.Status.Halt))
+			}
+		}
+		return errors.Join(errs...)
+	}
+	return cmd
+}
+
+func printStatusJSON(w io.Writer, reports []survey.Report) error {
+	answers := make([]any, len(reports))
+	for i, r := range reports {
+		answers[i] = r.Body
+		if r.Err != nil {
+			answers[i] = map[string]string{"name": r.Node.Name, "cell": r.Node.Cell, "role": unreachable, "error": r.Err.Error()}
+		}
+	}
+	return PrintIndented(w, answers)
+}
+
+func printStatusTable(w io.Writer, reports []survey.Report) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tCELL\tZONE\tROLE\tIN FLIGHT\tIN DOUBT")
+	for _, r := range reports {
+		fmt.Fprintf(table, "%s\t%s\t%s\t", r.Node.Name, r.Node.Cell, r.Node.Zone)
+		if r.Err != nil {
+			fmt.Fprintf(table, "%s\t-\t-  (%v)\n", unreachable, r.Err)
+		} else {
+			fmt.Fprintf(table, "%s\t%d\t%d%s\n", r.Status.Role, r.Status.InFlight, r.Status.InDoubt, diskNote(r.Status.DiskLoss))
+		}
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	shown := map[string]bool{}
+	for _, r := range reports {
+		if r.Status.Fence != nil && !shown[r.Node.Cell] {
+			shown[r.Node.Cell] = true
+			printFence(w, r.Node.Cell, r.Status.Fence)
+		}
+	}
+	return nil
+}
+
+func diskNote(loss string) string {
+	if loss == "" {
+		return ""
+	}
+	return "  (disk " + loss + ": nobody can vouch for it until it has caught up)"
+}

@@ -1,0 +1,242 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// tokenPatience is short because a cell that is missed is told by the next command.
+const tokenPatience = 5 * time.Second
+
+func (p *Program) newTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "token",
+		Short: "Issue, list and revoke client tokens",
+		Long: `Each cell keeps the tokens' digests in its log. These commands tell every cell, with
+a token that has the role admin at every hospital, and keep a copy in DIR/tokens.toml.
+
+A cell that is down is named, and the others are told all the same. It learns of the
+change from the next issue, revoke or sync, or from the tokens.toml of any of its
+replicas. That file is also the way back when no admin token is left.`,
+		Example: "  unidose token issue run ehr-h017 --hospital h017 --role ordering,reading",
+	}
+	command.AddCommand(p.newTokenIssueCommand(), p.newTokenListCommand(), p.newTokenRevokeCommand(), p.newTokenSyncCommand())
+	return command
+}
+
+// operateOnTokens is Operate for work that can be done in the file alone, with no token.
+func (p *Program) operateOnTokens(cmd *cobra.Command, run func(context.Context, operator.TokenStores) error) {
+	readToken := offerTokenFile(cmd)
+	patience := cmd.Flags().Duration("patience", tokenPatience, "how long to wait for a cell")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		deployment, err := config.Load(p.App, args[0])
+		if err != nil {
+			return err
+		}
+		token, err := readToken(deployment)
+		if err != nil && cmd.Flags().Changed("token-file") {
+			return err
+		}
+		replicas, err := operator.Connect(deployment, token, 1)
+		if err != nil {
+			return err
+		}
+		defer replicas.Close()
+		return run(cmd.Context(), operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: *patience})
+	}
+}
+
+// errUntold marks a change that is in tokens.toml, and that some cell has yet to hear of.
+var errUntold = errors.New("tokens.toml is up to date, but not every cell is")
+
+// mergeTokens returns once the changes are in force, or with errUntold.
+func mergeTokens(ctx context.Context, notes io.Writer, stores operator.TokenStores, changes ...*wire.Token) error {
+	merged, err := stores.Merge(ctx, changes...)
+	switch {
+	case err != nil:
+		return err
+	case merged.Unfiled != nil && (merged.Missed != nil || !errors.Is(merged.Unfiled, fs.ErrPermission)):
+		return errors.Join(merged.Missed, merged.Unfiled)
+	case merged.Missed == nil:
+		return nil // An operator may be given a folder that is only to be read.
+	case !onOneMachine(stores.Deployment):
+		return fmt.Errorf("%w. Run `unidose token sync` when these answer, or copy that file to one of their replicas:\n%w", errUntold, merged.Missed)
+	}
+	fmt.Fprintf(notes, "These will go by tokens.toml, which their replicas share:\n%v\n", merged.Missed)
+	time.Sleep(access.TakesEffect)
+	return nil
+}
+
+func onOneMachine(deployment *config.Deployment) bool {
+	for _, cell := range deployment.Cells {
+		for _, replica := range cell.Replicas {
+			if host, _, _ := net.SplitHostPort(replica.API); !config.IsLoopback(host) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (p *Program) newTokenIssueCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "issue DIR NAME --hospital ID... --role ROLE...",
+		Short: "Make a token and print it, this once",
+		Example: `  unidose token issue run ehr-h017 --hospital h017 --role ordering,reading
+  unidose token issue run asha --hospital '*' --role pharmacist,reading --expires 720h
+  unidose token issue run cpoe-h017 --hospital h017 --role ordering --certificate > cpoe.pem`,
+		Args: cobra.ExactArgs(2),
+	}
+	flags := command.Flags()
+	hospitals := flags.StringSlice("hospital", nil, "the `ID`s of the hospitals that it is good for, or * for all")
+	roleNames := flags.StringSlice("role", nil, "its `ROLE`s: ordering, reading, pharmacist or admin; none implies another")
+	lifetime := flags.Duration("expires", 0, "how long until it expires (default: never)")
+	newCertificate := flags.Bool("certificate", false, "for an HL7 sender: print a client certificate and its key in place of a token")
+	certificateFile := flags.String("certificate-file", "", "for an HL7 sender: accept its own client certificate, from this PEM `FILE`")
+	cobra.CheckErr(command.MarkFlagRequired("hospital"))
+	cobra.CheckErr(command.MarkFlagRequired("role"))
+	command.MarkFlagsMutuallyExclusive("certificate", "certificate-file")
+	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
+		token, secret, err := makeToken(flags.Arg(1), *hospitals, *roleNames, *lifetime)
+		if err == nil && (*newCertificate || *certificateFile != "") {
+			secret, err = useCertificate(token, *certificateFile)
+		}
+		if err != nil {
+			return err
+		}
+		// The secret is shown only once, so a cell that was missed must not cost it.
+		if err := mergeTokens(ctx, command.ErrOrStderr(), stores, token); errors.Is(err, errUntold) {
+			fmt.Fprintln(command.ErrOrStderr(), err)
+		} else if err != nil {
+			return err
+		}
+		_, err = fmt.Fprint(command.OutOrStdout(), secret)
+		return err
+	})
+	return command
+}
+
+func makeToken(name string, hospitals, roleNames []string, lifetime time.Duration) (token *wire.Token, secret string, err error) {
+	for _, hospital := range hospitals {
+		if err := pharmacy.CheckName("--hospital", hospital); err != nil && hospital != access.AllHospitals {
+			return nil, "", err
+		}
+	}
+	if lifetime < 0 {
+		return nil, "", errors.New("--expires must not be negative")
+	}
+	var roles []access.Role
+	for _, name := range roleNames {
+		roles = append(roles, access.Role(name))
+	}
+	token, secret = access.NewToken(name, hospitals, roles)
+	if lifetime > 0 {
+		token.ExpiresMs = time.Now().Add(lifetime).UnixMilli()
+	}
+	return token, secret + "\n", nil
+}
+
+// useCertificate binds the token to the certificate in the file. With no file it makes
+// one, and returns it with its key.
+func useCertificate(token *wire.Token, file string) (secret string, err error) {
+	if file == "" {
+		text, err := access.NewCertificate(token.Name)
+		if err != nil {
+			return "", err
+		}
+		return string(text), access.BindCertificate(token, text)
+	}
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return "", err
+	}
+	if err := access.BindCertificate(token, text); err != nil {
+		return "", fmt.Errorf("%s: %w", file, err)
+	}
+	return "", nil
+}
+
+func (p *Program) newTokenListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list DIR",
+		Short:   "List every token, with who issued and revoked it",
+		Example: "  unidose token list run --json",
+		Args:    cobra.ExactArgs(1),
+	}
+	asJSON := command.Flags().Bool("json", false, "print JSON")
+	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
+		merged, err := stores.List(ctx)
+		if err != nil {
+			return err
+		}
+		if merged.Missed != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "These were not asked, and may know more:\n%v\n", merged.Missed)
+		}
+		entries := access.Entries(merged.Tokens)
+		if *asJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(entries)
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tHOSPITALS\tROLES\tISSUED\tREVOKED\tEXPIRES")
+		for _, e := range entries {
+			roles, expires := strings.Trim(fmt.Sprint(e.Roles), "[]"), "-"
+			if !e.Expires.IsZero() {
+				expires = e.Expires.Format(time.RFC3339)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", e.Name, strings.Join(e.Hospitals, " "), roles, describeAct(&e.Issued), describeAct(e.Revoked), expires)
+		}
+		return table.Flush()
+	})
+	return command
+}
+
+func describeAct(act *access.Act) string {
+	if act == nil {
+		return "-"
+	}
+	return act.At.Format(time.RFC3339) + " by " + act.By
+}
+
+func (p *Program) newTokenRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "revoke DIR NAME",
+		Short:   "End a token or a client certificate for good",
+		Long:    "Revoke exits with 1 if some cell may still accept the token. It is safe to repeat.",
+		Example: "  unidose token revoke run ehr-h017",
+		Args:    cobra.ExactArgs(2),
+	}
+	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
+		return mergeTokens(ctx, command.ErrOrStderr(), stores, access.Revocation(command.Flags().Arg(1)))
+	})
+	return command
+}
+
+func (p *Program) newTokenSyncCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "sync DIR",
+		Short:   "Give every cell, and tokens.toml, the tokens and revocations that it has missed",
+		Example: "  unidose token sync run",
+		Args:    cobra.ExactArgs(1),
+	}
+	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
+		return mergeTokens(ctx, command.ErrOrStderr(), stores)
+	})
+	return command
+}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newTrailCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trail DIR --hospital H --patient P",
+		Short: "Show who placed, read or changed a patient's orders, and who was refused",
+		Long: `Trail asks every cell, and needs the role admin at the hospital. Reading the trail is
+itself in the trail. With no patient it shows the hospital's reads, changes and refusals,
+and with no hospital those of the whole deployment.
+
+If a cell does not answer, trail prints what the others hold and exits with 1.`,
+		Example: `  unidose trail run --hospital h017 --patient p4711
+  unidose trail run --json | jq '.[] | select(.by == "ehr-h017")'`,
+		Args: cobra.ExactArgs(1),
+	}
+	hospital := cmd.Flags().String("hospital", "", "the hospital's `ID`")
+	patient := cmd.Flags().String("patient", "", "the patient's `ID`")
+	asJSON := cmd.Flags().Bool("json", false, "print a JSON array")
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+		entries, err := operator.Trail(ctx, deployment, replicas, patience, *hospital, *patient)
+		if len(entries) == 0 { // A cell that answers has at least this very read.
+			return err
+		}
+		if *asJSON {
+			return errors.Join(PrintIndented(cmd.OutOrStdout(), entries), err)
+		}
+		return errors.Join(printTrail(cmd.OutOrStdout(), entries), err)
+	})
+	return cmd
+}
+
+func printTrail(w io.Writer, entries []trail.Entry) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "AT\tBY\tACTION\tWHAT\tHOSPITAL\tPATIENT\tORDER\tDOOR\tADDRESS\tCELL")
+	for _, e := range entries {
+		action, what := e.Action, e.What
+		if e.Status != 0 {
+			action = fmt.Sprint(action, " ", e.Status)
+		}
+		if e.Count != 0 {
+			what = fmt.Sprint(e.Count, " more requests")
+		}
+		fmt.Fprintf(table, "%s\t%q", e.At.Format("2006-01-02T15:04:05.000Z"), e.By) // A JWT's subject may be any text.
+		for _, field := range []string{action, what, e.Hospital, e.Patient, e.OrderID, e.Door, e.Address, e.Cell} {
+			fmt.Fprint(table, "\t", cmp.Or(field, "-"))
+		}
+		fmt.Fprintln(table)
+	}
+	return table.Flush()
+}

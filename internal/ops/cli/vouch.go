@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func (p *Program) newVouchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "vouch DIR NAME...",
+		Short: "Attest that replicas' disks are current, so that a cell can restart without all five",
+		Long: `Attest that these replicas' disks are current: not emptied, restored or swapped
+since they last ran. Vouching for an old disk can lose acknowledged orders.
+A replica refuses if it knows better: its disk was set aside as damaged, was blank,
+or is older than its marker, and it has not caught up since.
+
+A running replica is told at once. For a stopped one, run this on its machine.`,
+		Example: "  unidose vouch run a1 a2 a3",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+		names := cmd.Flags().Args()[1:]
+		for _, name := range names {
+			if _, _, err := deployment.Replica(name); err != nil {
+				return err
+			}
+		}
+		running, errs := make([]bool, len(names)), make([]error, len(names))
+		var vouching sync.WaitGroup
+		for i, name := range names {
+			vouching.Go(func() { running[i], errs[i] = operator.Vouch(ctx, deployment, replicas, name) })
+		}
+		vouching.Wait()
+		for i, name := range names {
+			switch {
+			case errs[i] != nil:
+				errs[i] = fmt.Errorf("%s: %w", name, errs[i])
+			case running[i]:
+				fmt.Fprintln(cmd.OutOrStdout(), name, "is trusted")
+			default:
+				fmt.Fprintln(cmd.OutOrStdout(), name, "is stopped, and will be trusted when it starts")
+			}
+		}
+		return errors.Join(errs...)
+	})
+	return cmd
+}
