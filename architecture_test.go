@@ -76,7 +76,7 @@ func reaches(t *testing.T, from, to string) bool {
 
 // A mistake in the rules must not be repeated in what checks them.
 func TestTheAuditAndTheStandinsAreNotBuiltOnTheRules(t *testing.T) {
-	for _, from := range []string{"internal/lab/audit", "internal/lab/standin"} {
+	for _, from := range []string{"internal/lab/audit", "internal/lab/systems"} {
 		for _, to := range []string{"internal/core/engine", "pharmacy"} {
 			if reaches(t, from, to) {
 				t.Errorf("%s is built on %s", from, to)

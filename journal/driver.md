@@ -30,6 +30,6 @@ the same runs gave 4.7 and 3.4. That postpones them: a run of more than a minute
 Ending idle senders, whose stacks each collection shrinks, and checking a body once took the sends' p99 at 18,000/s
 from 38 ms late to 8, in one pair of runs. The stand-ins take up to 1.3 cores each at 30,000/s, and needed no change.
 
-**Stand-ins.** Replies and sends are timed by `timerfd` (`internal/lab/alarm`), as an idle Go program sleeps in whole
+**Stand-ins.** Replies and sends are timed by `timerfd` (`internal/sys/alarm`), as an idle Go program sleeps in whole
 milliseconds. The action log is synced in groups every 5 ms, well before a reply is due. Without `ordered`, a call is
 therefore never performed in the last half of the least latency (10 ms) before its reply.

@@ -4,14 +4,14 @@ import (
 	"encoding/json"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 )
 
 // Standin plays one outside system, in the simulator and in a local deployment.
 type Standin struct {
 	system   string
-	newModel func(app.StandinSettings) app.Model
+	newModel func(outside.Settings) outside.Model
 }
 
 // NewStandin declares a stand-in for the named system. start is called each time that the
@@ -33,14 +33,14 @@ type Standin struct {
 // Like a real system, a stand-in sees only the request, and not which [Call] sent it. Where
 // there are several calls to one system, Q needs the fields of them all, and A likewise.
 func NewStandin[Q, A any](system string, start func() func(request Q) A) Standin {
-	return Standin{system, func(app.StandinSettings) app.Model {
+	return Standin{system, func(outside.Settings) outside.Model {
 		perform := start()
-		return func(text []byte) (app.Action, error) {
+		return func(text []byte) (outside.Request, error) {
 			var request Q
 			if err := json.Unmarshal(text, &request); err != nil {
-				return app.Action{}, err
+				return outside.Request{}, err
 			}
-			return app.Action{Name: string(text), Perform: func() []byte {
+			return outside.Request{Name: string(text), Perform: func() []byte {
 				reply, err := json.Marshal(perform(request))
 				if err != nil || reply[0] != '{' {
 					panic("once: the reply of the stand-in for " + system + " is not a JSON object")
@@ -51,8 +51,8 @@ func NewStandin[Q, A any](system string, start func() func(request Q) A) Standin
 	}}
 }
 
-func (a *App[R]) standins() map[string]func(app.StandinSettings) app.Model {
-	models := map[string]func(app.StandinSettings) app.Model{}
+func (a *App[R]) standins() map[string]func(outside.Settings) outside.Model {
+	models := map[string]func(outside.Settings) outside.Model{}
 	for _, s := range a.Standins {
 		called := slices.ContainsFunc(a.Calls, func(c AnyCall) bool { return engine.SystemOf(c.Name()) == s.system })
 		if !called || models[s.system] != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"larchfield.example/unidose/internal/lab/load"
+	"larchfield.example/unidose/internal/lab/systems"
 	"larchfield.example/unidose/internal/ops/cli"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -13,9 +14,11 @@ import (
 func main() { cli.Main(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
-	p := &cli.Program{App: pharmacy.Definition, Summary: "Replicated pharmacy ordering that never releases a dose twice", Weights: weighAsLoadDoes}
+	app := *pharmacy.Definition
+	app.Standins = systems.Models
+	p := &cli.Program{App: &app, Summary: "Replicated pharmacy ordering that never releases a dose twice", Weights: weighAsLoadDoes}
 	return p.Root(append(cli.InGroup(cli.GroupUse, newOrderCommand(p)),
-		cli.InGroup(cli.GroupTest, newStandinCommand(), newDemoCommand(), newLoadCommand(), newAuditCommand(), newWaitsCommand(), newMergeCommand())...)...)
+		cli.InGroup(cli.GroupTest, newDemoCommand(), newLoadCommand(), newAuditCommand(), newWaitsCommand(), newMergeCommand())...)...)
 }
 
 func weighAsLoadDoes(flags *pflag.FlagSet) func() (map[string]float64, error) {

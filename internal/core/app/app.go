@@ -2,7 +2,12 @@
 // knows any particular one. Package once makes the description from a typed App.
 package app
 
-import "larchfield.example/unidose/internal/core/engine"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
+)
 
 // Definition is all that the library knows of an application.
 type Definition struct {
@@ -20,7 +25,17 @@ type Definition struct {
 
 	// Standins has, by the name of an outside system, what makes a fresh model of it.
 	// A system may have none.
-	Standins map[string]func(StandinSettings) Model
+	Standins map[string]func(outside.Settings) outside.Model
+}
+
+// Systems returns the names of the outside systems, in the order of their first calls.
+func (d *Definition) Systems() (names []string) {
+	for _, call := range d.Rules.Calls() {
+		if name := engine.SystemOf(call.Name); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // Words are the application's own names for things, as they appear in paths, JSON

@@ -14,7 +14,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
-	"larchfield.example/unidose/internal/lab/standin"
+	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
 )
 

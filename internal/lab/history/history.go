@@ -3,7 +3,11 @@
 // contract's, so that evidence from another driver can be read too.
 package history
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"larchfield.example/unidose/internal/core/outside"
+)
 
 // Attempt is one line of a history: one HTTP exchange.
 type Attempt struct {
@@ -29,12 +33,4 @@ type Request struct {
 }
 
 // Action is one line of an outside system's action log.
-type Action struct {
-	Call      string          `json:"call"`
-	Request   json.RawMessage `json:"request,omitempty"`
-	Reply     json.RawMessage `json:"reply,omitempty"`
-	AtUS      int64           `json:"at_us,omitempty"`
-	LatencyMS float64         `json:"latency_ms,omitempty"`
-	Void      bool            `json:"void,omitempty"`
-	Ignored   bool            `json:"ignored,omitempty"`
-}
+type Action = outside.Action

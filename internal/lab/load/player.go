@@ -13,8 +13,8 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/lab/alarm"
 	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/sys/alarm"
 )
 
 // Player sends events at their times, however the earlier ones fare.

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/standin"
+	"larchfield.example/unidose/internal/lab/systems"
+	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -34,7 +35,7 @@ func newSystem(w *world, described systemSetup) *system {
 	s := &system{spec: &config.System{
 		Name: described.name, Ordered: described.ordered, Settle: described.settle,
 		Standin: &config.Standin{
-			Seed: w.random.Uint64(), Stock: w.setup.stock,
+			Seed:       w.random.Uint64(),
 			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
 		},
 	}}
@@ -49,7 +50,8 @@ func newSystem(w *world, described systemSetup) *system {
 }
 
 func (s *system) boot() {
-	model, err := standin.NewModel(s.spec, &s.log, func() string { return strconv.FormatUint(s.w.random.Uint64(), 36) })
+	var err error
+	model := standin.NewModel(s.spec, systems.Models[s.name](map[string]int{"stock": s.w.setup.stock}), &s.log, func() string { return strconv.FormatUint(s.w.random.Uint64(), 36) })
 	for i := 0; err == nil && i < len(s.log); i++ {
 		err = model.Restore(s.log[i], int64(i))
 	}
@@ -89,7 +91,7 @@ func (s *system) receive(from *connection, line *wire.Vote) {
 		return
 	}
 	w := s.w
-	call, err := standin.ParseCall(line.Call, line.Request)
+	call, err := s.model.ParseCall(line.Call, line.Request)
 	if err != nil {
 		w.fail("%s got a bad call: %v", s, err)
 		return

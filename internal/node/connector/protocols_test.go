@@ -12,7 +12,8 @@ import (
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/history"
-	"larchfield.example/unidose/internal/lab/standin"
+	"larchfield.example/unidose/internal/lab/systems"
+	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
@@ -80,7 +81,7 @@ func startFormulary(t *testing.T, protocol string) config.System {
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() {
-		ended <- standin.Serve(ctx, tls.NewListener(listener, identity.Accepting()), &system, system.ActionLog())
+		ended <- standin.Serve(ctx, tls.NewListener(listener, identity.Accepting()), &system, systems.Models[system.Name](map[string]int{"stock": 100_000}), system.ActionLog())
 	}()
 	t.Cleanup(func() { cancel(); must(t, <-ended) })
 	return system

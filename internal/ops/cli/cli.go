@@ -63,7 +63,7 @@ func (p *Program) Root(own ...*cobra.Command) *cobra.Command {
 		p.newVouchCommand(), p.newUnfenceCommand(), p.newConfirmTimeCommand())
 	group(GroupSecure, "Manage tokens and keys:",
 		p.newTokenCommand(), p.newKeysCommand(), p.newRevokeCommand(), p.newAuthorityCommand())
-	group(GroupTest, "Test and measure it:")
+	group(GroupTest, "Test and measure it:", p.newStandinCommand())
 	root.AddCommand(own...)
 	p.offerCompletion(root)
 	p.reword(root)

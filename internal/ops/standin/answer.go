@@ -23,7 +23,7 @@ type outgoing struct {
 func (s *server) receive(ctx context.Context, from asker, message Message) (err error) {
 	var call Call
 	if message.Call != "" {
-		if call, err = ParseCall(message.Call, message.Request); err != nil {
+		if call, err = s.model.ParseCall(message.Call, message.Request); err != nil {
 			return err
 		}
 	}

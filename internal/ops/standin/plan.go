@@ -17,10 +17,10 @@ type Plan struct {
 	LoseReply bool
 }
 
-// plan depends on the seed, system, hospital and order id alone, so that two
+// plan depends on the seed, the system and the request's name alone, so that two
 // runs of one trace meet the same latencies whatever their calls are named.
-func (m *Model) plan(r request) Plan {
-	random := rand.New(rand.NewPCG(m.settings.Seed, xxhash.Sum64String(m.name+"/"+r.Hospital+"/"+r.OrderID)))
+func (m *Model) plan(request string) Plan {
+	random := rand.New(rand.NewPCG(m.settings.Seed, xxhash.Sum64String(m.name+"/"+request)))
 	least, most := m.settings.MinLatency.Duration, m.settings.MaxLatency.Duration
 
 	plan := Plan{Latency: least + share(most-least, random.Float64())}

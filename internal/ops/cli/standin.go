@@ -1,19 +1,19 @@
-package main
+package cli
 
 import (
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/internal/lab/standin"
+	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
-	"larchfield.example/unidose/pharmacy"
 )
 
-func newStandinCommand() *cobra.Command {
+func (p *Program) newStandinCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "standin DIR NAME",
 		Short: "Run a simulated outside system",
@@ -22,13 +22,17 @@ drops a duplicate. Its protocol, abilities, latency and stock are set in unidose
 		Example: "  unidose standin run standin-cabinet",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			deployment, err := config.Load(pharmacy.Definition, args[0])
+			deployment, err := config.Load(p.App, args[0])
 			if err != nil {
 				return err
 			}
 			system, err := deployment.Standin(args[1])
 			if err != nil {
 				return err
+			}
+			newModel := p.App.Standins[system.Name]
+			if newModel == nil {
+				return fmt.Errorf("%s has no stand-in for the system %s", p.App.Name, system.Name)
 			}
 			// Taking the port first keeps a second copy away from the log.
 			listener, err := net.Listen("tcp", config.ListenAddress(system.Address))
@@ -43,7 +47,7 @@ drops a duplicate. Its protocol, abilities, latency and stock are set in unidose
 				listener = tls.NewListener(listener, identity.Serving())
 			}
 			slog.Info("stand-in listening", "system", system.Name, "address", listener.Addr(), "log", system.ActionLog())
-			return standin.Serve(cmd.Context(), listener, system, system.ActionLog())
+			return standin.Serve(cmd.Context(), listener, system, newModel(map[string]int{"stock": system.Standin.Stock}), system.ActionLog())
 		},
 	}
 }

@@ -2,6 +2,7 @@ package standin
 
 import (
 	"context"
+	"log/slog"
 
 	"larchfield.example/unidose/internal/node/zcall"
 	"larchfield.example/unidose/once/er7"
@@ -17,7 +18,8 @@ type hl7Asker struct {
 func (c hl7Asker) answer(a Answer) {
 	ack, err := zcall.EncodeAnswer(c.header, a.Call, a.Reply)
 	if err != nil {
-		panic(err) // Every system's reply is a flat object.
+		slog.Error("HL7 can only carry a reply that is a flat object", "call", a.Call, "error", err)
+		return
 	}
 	c.send(mllp.Append(nil, ack))
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -33,7 +34,7 @@ func serve(t *testing.T, spec *config.System, logPath string) running {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- Serve(ctx, listener, spec, logPath) }()
+	go func() { ended <- Serve(ctx, listener, spec, modelOf(spec), logPath) }()
 	stop := sync.OnceFunc(func() {
 		cancel()
 		if err := <-ended; err != nil {
@@ -74,9 +75,9 @@ func (c caller) answer() (answer Answer) {
 	return answer
 }
 
-func readLog(t *testing.T, path string) []history.Action {
+func readLog(t *testing.T, path string) []outside.Action {
 	t.Helper()
-	actions, err := history.Read[history.Action](path)
+	actions, err := history.Read[outside.Action](path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -206,7 +207,7 @@ func FuzzMessage(f *testing.F) {
 			m := start(t, specOf(name), log)
 			if message.Settle != "" {
 				m.Settle(message.Settle)
-			} else if call, err := ParseCall(message.Call, message.Request); err == nil {
+			} else if call, err := m.ParseCall(message.Call, message.Request); err == nil {
 				plan, _ := m.Arrive(call)
 				m.Perform(call, plan, 1)
 			} else {
@@ -234,7 +235,7 @@ func FuzzActionLog(f *testing.F) {
 			t.Fatal(err)
 		}
 		defer log.file.Close()
-		m, _ := NewModel(specOf("cabinet"), log, randomRef)
+		m := NewModel(specOf("cabinet"), modelOf(specOf("cabinet")), log, randomRef)
 		if log.replay(m.Restore) != nil {
 			return
 		}

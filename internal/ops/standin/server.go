@@ -13,8 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchfield.example/unidose/internal/lab/alarm"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/alarm"
 )
 
 const (
@@ -40,14 +41,14 @@ type server struct {
 
 // Serve runs the stand-in that spec describes, with its action log at logPath,
 // until ctx ends or the disk fails. It closes the listener.
-func Serve(ctx context.Context, listener net.Listener, spec *config.System, logPath string) error {
+func Serve(ctx context.Context, listener net.Listener, spec *config.System, behaviour outside.Model, logPath string) error {
 	defer listener.Close()
 	log, err := openFileLog(logPath)
 	if err != nil {
 		return err
 	}
 	defer log.file.Close()
-	s, err := newServer(spec, log)
+	s, err := newServer(spec, behaviour, log)
 	if err != nil {
 		return err
 	}
@@ -74,11 +75,8 @@ func Serve(ctx context.Context, listener net.Listener, spec *config.System, logP
 	return log.store(log.tail)
 }
 
-func newServer(spec *config.System, log *fileLog) (*server, error) {
-	model, err := NewModel(spec, log, randomRef)
-	if err != nil {
-		return nil, err
-	}
+func newServer(spec *config.System, behaviour outside.Model, log *fileLog) (*server, error) {
+	model := NewModel(spec, behaviour, log, randomRef)
 	if err := log.replay(model.Restore); err != nil {
 		return nil, err
 	}

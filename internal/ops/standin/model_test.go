@@ -9,7 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/lab/systems"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -18,13 +19,14 @@ func specOf(name string) *config.System {
 	return &config.System{Name: name, Ordered: true, Settle: true, Standin: &settings}
 }
 
+func modelOf(spec *config.System) outside.Model {
+	return systems.Models[spec.Name](map[string]int{"stock": spec.Standin.Stock})
+}
+
 // start makes a model from whatever the log already holds.
 func start(t testing.TB, spec *config.System, log *MemoryLog) *Model {
 	t.Helper()
-	m, err := NewModel(spec, log, func() string { return fmt.Sprint("r", len(*log)) })
-	if err != nil {
-		t.Fatal(err)
-	}
+	m := NewModel(spec, modelOf(spec), log, func() string { return fmt.Sprint("r", len(*log)) })
 	for offset, action := range *log {
 		if err := m.Restore(action, int64(offset)); err != nil {
 			t.Fatal(err)
@@ -37,8 +39,8 @@ func requestText(orderID, drug string, quantity int) string {
 	return fmt.Sprintf(`{"hospital":"h1","order_id":%q,"cabinet":"c1","drug":%q,"quantity":%d}`, orderID, drug, quantity)
 }
 
-func callFor(id, drug string, quantity int) Call {
-	call, err := ParseCall(id, []byte(requestText("o-"+id, drug, quantity)))
+func callFor(m *Model, id, drug string, quantity int) Call {
+	call, err := m.ParseCall(id, []byte(requestText("o-"+id, drug, quantity)))
 	if err != nil {
 		panic(err)
 	}
@@ -74,7 +76,8 @@ func TestFormularyFollowsTheContract(t *testing.T) {
 		"d0199": `"listed":false,"max_daily":20,"interacts":[],"controlled":false,"price_cents":299`,
 		"d2000": unknown, "d+001": unknown, "d1": unknown, "aspirin": unknown,
 	} {
-		wantReply(t, start(t, specOf("formulary"), &MemoryLog{}), callFor("a", drug, 1), `{"ref":"r0",`+want+`}`)
+		m := start(t, specOf("formulary"), &MemoryLog{})
+		wantReply(t, m, callFor(m, "a", drug, 1), `{"ref":"r0",`+want+`}`)
 	}
 }
 
@@ -82,27 +85,28 @@ func TestCabinetReleasesADuplicateAgainUntilItRunsOut(t *testing.T) {
 	spec, log := specOf("cabinet"), &MemoryLog{}
 	spec.Standin.Stock = 5
 	m := start(t, spec, log)
-	wantReply(t, m, callFor("a", "d0001", 2), `{"ref":"r0","released":true,"remaining":3}`)
-	wantReply(t, m, callFor("a", "d0001", 2), `{"ref":"r1","released":true,"remaining":1}`)
+	wantReply(t, m, callFor(m, "a", "d0001", 2), `{"ref":"r0","released":true,"remaining":3}`)
+	wantReply(t, m, callFor(m, "a", "d0001", 2), `{"ref":"r1","released":true,"remaining":1}`)
 	m = start(t, spec, log)
-	wantReply(t, m, callFor("b", "d0001", 2), `{"ref":"r2","released":false,"remaining":1}`)
-	wantReply(t, m, callFor("c", "d0002", 5), `{"ref":"r3","released":true,"remaining":0}`)
+	wantReply(t, m, callFor(m, "b", "d0001", 2), `{"ref":"r2","released":false,"remaining":1}`)
+	wantReply(t, m, callFor(m, "c", "d0002", 5), `{"ref":"r3","released":true,"remaining":0}`)
 }
 
 func TestRegisterNumbersEachBinAcrossARestart(t *testing.T) {
 	log := &MemoryLog{}
-	wantReply(t, start(t, specOf("register"), log), callFor("a", "d0003", 1), `{"ref":"r0","entry":1}`)
 	m := start(t, specOf("register"), log)
-	wantReply(t, m, callFor("b", "d0013", 1), `{"ref":"r1","entry":1}`)
-	wantReply(t, m, callFor("c", "d0003", 1), `{"ref":"r2","entry":2}`)
+	wantReply(t, m, callFor(m, "a", "d0003", 1), `{"ref":"r0","entry":1}`)
+	m = start(t, specOf("register"), log)
+	wantReply(t, m, callFor(m, "b", "d0013", 1), `{"ref":"r1","entry":1}`)
+	wantReply(t, m, callFor(m, "c", "d0003", 1), `{"ref":"r2","entry":2}`)
 }
 
 func TestSettlingHoldsAcrossARestart(t *testing.T) {
 	log := &MemoryLog{}
 	m := start(t, specOf("billing"), log)
-	wantReply(t, m, callFor("done", "d0001", 1), `{"ref":"r0"}`)
+	wantReply(t, m, callFor(m, "done", "d0001", 1), `{"ref":"r0"}`)
 	wantSettled(t, m, "late", `{"call":"late","void":true}`)
-	m.Arrive(callFor("lost", "d0001", 1))
+	m.Arrive(callFor(m, "lost", "d0001", 1))
 	if _, underway, _ := m.Settle("lost"); !underway {
 		t.Error("a call that had arrived was settled before it was performed")
 	}
@@ -111,7 +115,7 @@ func TestSettlingHoldsAcrossARestart(t *testing.T) {
 	wantSettled(t, m, "done", `{"call":"done","reply":{"ref":"r0"}}`)
 	wantSettled(t, m, "lost", `{"call":"lost","void":true}`)
 	wantSettled(t, m, "late", `{"call":"late","void":true}`)
-	if _, accepted := m.Arrive(callFor("late", "d0001", 1)); accepted {
+	if _, accepted := m.Arrive(callFor(m, "late", "d0001", 1)); accepted {
 		t.Error("a void call was accepted")
 	}
 	want := `[{"call":"late","void":true},{"call":"lost","void":true},{"call":"late","ignored":true}]`
@@ -130,11 +134,11 @@ func TestSettlingNeedsTheAbility(t *testing.T) {
 
 func TestIndexIsNotFooledByAnEqualHash(t *testing.T) {
 	log, x := &MemoryLog{}, newIndex()
-	x.byHash[xxhash.Sum64String("b")] = log.Append(history.Action{Call: "a"})
+	x.byHash[xxhash.Sum64String("b")] = log.Append(outside.Action{Call: "a"})
 	if _, found, _ := x.find("b", log); found {
 		t.Error("found a call that was never performed")
 	}
-	x.add("b", log.Append(history.Action{Call: "b"}))
+	x.add("b", log.Append(outside.Action{Call: "b"}))
 	if action, found, _ := x.find("b", log); !found || action.Call != "b" {
 		t.Errorf("found %+v", action)
 	}
@@ -147,9 +151,10 @@ func TestPlansAreSeededByTheOrderAndSpreadAsConfigured(t *testing.T) {
 	var latencies []time.Duration
 	var slow, lost int
 	for i := range 10_000 {
-		call := callFor(fmt.Sprint(i), "d0001", 1)
+		call := callFor(m, fmt.Sprint(i), "d0001", 1)
 		plan, _ := m.Arrive(call)
-		call.ID, call.request.Drug = "another", "d0002"
+		call = callFor(m, fmt.Sprint(i), "d0002", 1)
+		call.ID = "another"
 		if again, _ := m.Arrive(call); again != plan || plan.PerformAfter > plan.Latency {
 			t.Fatalf("one order got %+v and %+v", plan, again)
 		}

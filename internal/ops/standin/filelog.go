@@ -11,7 +11,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
-	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
@@ -40,14 +40,14 @@ func openFileLog(path string) (*fileLog, error) {
 
 // replay passes every whole line to restore and cuts off a torn last one, for
 // which no reply can have left.
-func (l *fileLog) replay(restore func(history.Action, int64) error) error {
+func (l *fileLog) replay(restore func(outside.Action, int64) error) error {
 	reader := bufio.NewReaderSize(l.file, 1<<20)
 	for number := 1; ; number++ {
 		line, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
 			return errors.Join(l.file.Truncate(l.synced), l.file.Sync())
 		}
-		var action history.Action
+		var action outside.Action
 		if err == nil {
 			err = json.Unmarshal(line, &action)
 		}
@@ -64,14 +64,14 @@ func (l *fileLog) replay(restore func(history.Action, int64) error) error {
 func (l *fileLog) end() int64 { return l.synced + int64(len(l.tail)) }
 
 // Append implements Log.
-func (l *fileLog) Append(action history.Action) int64 {
+func (l *fileLog) Append(action outside.Action) int64 {
 	offset := l.end()
 	l.tail = append(append(l.tail, encode(&action)...), '\n')
 	return offset
 }
 
 // At implements Log.
-func (l *fileLog) At(offset int64) (action history.Action, err error) {
+func (l *fileLog) At(offset int64) (action outside.Action, err error) {
 	var from io.Reader = io.NewSectionReader(l.file, offset, l.synced-offset)
 	if offset >= l.synced {
 		from = bytes.NewReader(l.tail[offset-l.synced:])

@@ -1,4 +1,4 @@
-// Package standin simulates the four outside systems.
+// Package standin simulates an outside system, given the application's model of it.
 //
 // Model is the system itself, with no I/O, clock or goroutine. Server puts one
 // on a TCP port, with its action log in a file. Neither ever drops a duplicate:
@@ -9,7 +9,7 @@ import (
 	"errors"
 	"time"
 
-	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -23,7 +23,7 @@ type Model struct {
 	name            string
 	ordered, settle bool
 	settings        config.Standin
-	system          system
+	behaviour       outside.Model
 	log             Log
 	newRef          func() string
 
@@ -34,56 +34,56 @@ type Model struct {
 
 // NewModel returns the system that spec describes, before its first action.
 // spec.Standin must be set.
-func NewModel(spec *config.System, log Log, newRef func() string) (*Model, error) {
-	system, err := newSystem(spec.Name, spec.Standin.Stock)
-	if err != nil {
-		return nil, err
-	}
+func NewModel(spec *config.System, behaviour outside.Model, log Log, newRef func() string) *Model {
 	return &Model{
 		name: spec.Name, ordered: spec.Ordered, settle: spec.Settle, settings: *spec.Standin,
-		system: system, log: log, newRef: newRef,
+		behaviour: behaviour, log: log, newRef: newRef,
 		underway: map[string]int{}, voided: map[string]bool{}, performed: newIndex(),
-	}, nil
+	}
 }
 
 // Restore repeats the effect of the action that the log holds at offset.
 // Actions must be restored in log order, before any call arrives.
-func (m *Model) Restore(action history.Action, offset int64) error {
+func (m *Model) Restore(action outside.Action, offset int64) error {
 	if action.Void {
 		m.voided[action.Call] = true
 	}
 	if action.Void || action.Ignored {
 		return nil
 	}
-	call, err := ParseCall(action.Call, action.Request)
+	call, err := m.ParseCall(action.Call, action.Request)
 	if err != nil {
 		return err
 	}
 	if m.settle {
 		m.performed.add(call.ID, offset)
 	}
-	return m.system.restore(call.request, action.Reply)
+	if call.request.Restore != nil {
+		return call.request.Restore(action.Reply)
+	}
+	call.request.Perform()
+	return nil
 }
 
 // Arrive accepts a call, or logs that it was ignored because it is void.
 func (m *Model) Arrive(call Call) (plan Plan, accepted bool) {
 	if m.voided[call.ID] {
-		m.log.Append(history.Action{Call: call.ID, Ignored: true})
+		m.log.Append(outside.Action{Call: call.ID, Ignored: true})
 		return Plan{}, false
 	}
 	m.underway[call.ID]++
-	return m.plan(call.request), true
+	return m.plan(call.request.Name), true
 }
 
 // Perform acts on a call that Arrive accepted, and logs the action.
-func (m *Model) Perform(call Call, plan Plan, atUS int64) history.Action {
+func (m *Model) Perform(call Call, plan Plan, atUS int64) outside.Action {
 	if m.underway[call.ID]--; m.underway[call.ID] <= 0 {
 		delete(m.underway, call.ID)
 	}
-	action := history.Action{
+	action := outside.Action{
 		Call:      call.ID,
 		Request:   call.text,
-		Reply:     encode(m.system.perform(call.request, m.newRef())),
+		Reply:     withRef(call.request.Perform(), m.newRef()),
 		AtUS:      atUS,
 		LatencyMS: float64(plan.Latency) / float64(time.Millisecond),
 	}
@@ -112,7 +112,7 @@ func (m *Model) Settle(id string) (answer Answer, underway bool, err error) {
 	}
 	if !m.voided[id] {
 		m.voided[id] = true
-		m.log.Append(history.Action{Call: id, Void: true})
+		m.log.Append(outside.Action{Call: id, Void: true})
 	}
 	return Answer{Call: id, Void: true}, false, nil
 }

@@ -1,10 +1,13 @@
 package standin
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/internal/core/outside"
 )
 
 var errNoCall = errors.New(`a message needs exactly one of "call" and "settle"`)
@@ -26,17 +29,8 @@ type Answer struct {
 // Call is a call whose request has been understood.
 type Call struct {
 	ID      string
-	request request
+	request outside.Request
 	text    json.RawMessage
-}
-
-// request holds the fields that some system acts on. The rest is only logged.
-type request struct {
-	Hospital string `json:"hospital"`
-	OrderID  string `json:"order_id"`
-	Cabinet  string `json:"cabinet"`
-	Drug     string `json:"drug"`
-	Quantity int    `json:"quantity"`
 }
 
 // ParseMessage reads one line.
@@ -51,16 +45,28 @@ func ParseMessage(line []byte) (Message, error) {
 	return m, nil
 }
 
-// ParseCall reads the request of the call with the given id. It keeps text.
-func ParseCall(id string, text []byte) (Call, error) {
-	call := Call{ID: id, text: text}
-	if err := json.Unmarshal(text, &call.request); err != nil {
+// ParseCall reads the request of the call with the given id. It keeps text. It
+// changes nothing, so it may run beside the other methods.
+func (m *Model) ParseCall(id string, text []byte) (Call, error) {
+	request, err := m.behaviour(text)
+	if err != nil {
 		return Call{}, fmt.Errorf("request of call %q: %w", id, err)
 	}
-	if call.request.Hospital == "" || call.request.OrderID == "" {
-		return Call{}, fmt.Errorf(`request of call %q lacks "hospital" or "order_id"`, id)
+	return Call{ID: id, request: request, text: text}, nil
+}
+
+// withRef begins a reply with a reference of its own, as a real system's receipt has. It
+// tells two performances of one call apart.
+func withRef(reply []byte, ref string) []byte {
+	if bytes.Contains(reply, []byte(`"ref":`)) {
+		return reply
 	}
-	return call, nil
+	members := reply[len("{"):]
+	out := append(append(append(make([]byte, 0, len(reply)+len(ref)+9), `{"ref":"`...), ref...), '"')
+	if string(members) != "}" {
+		out = append(out, ',')
+	}
+	return append(out, members...)
 }
 
 // encode marshals one of this package's own values. Their raw parts were all

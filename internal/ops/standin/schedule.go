@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"time"
 
-	"larchfield.example/unidose/internal/lab/alarm"
+	"larchfield.example/unidose/internal/sys/alarm"
 )
 
 // batchWindow is the least time between two rings of the alarm. Under load it
