@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/lab/pharmacysim"
 	"larchfield.example/unidose/internal/lab/sim"
 )
 
@@ -37,7 +38,7 @@ Seeds run on every core, or on as many as GOMAXPROCS says.`,
 				seeds = 1
 			}
 			if trace {
-				return sim.Run(first, command.OutOrStdout()).Err
+				return sim.Run(pharmacysim.Workload, first, command.OutOrStdout()).Err
 			}
 			return sweep(command.Context(), command.OutOrStdout(), first, seeds, maxFailures)
 		},
@@ -56,7 +57,7 @@ func sweep(ctx context.Context, out io.Writer, first uint64, seeds, maxFailures 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	began, reached, ran, failed := time.Now(), sim.Counts{}, 0, 0
-	sim.Sweep(ctx, first, seeds, func(result sim.Result) {
+	sim.Sweep(ctx, pharmacysim.Workload, first, seeds, func(result sim.Result) {
 		ran++
 		reached.Add(result.Reached)
 		if result.Err != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,33 +20,30 @@ type flaw struct {
 	name string
 	// performed says that the line is still plainly a reply, and named that it names its call.
 	performed, named bool
-	// line is given the call and the members of its true reply.
-	line func(call, members string) string
+	// In line, CALL stands for the call's id, TRUTH for the members of its true reply,
+	// and LIE for false ones.
+	line string
 }
-
-const lie = `"ref":"lie","listed":false,"released":false`
 
 var padding = strings.Repeat("x", 66_000)
 
-func lineOf(format string) func(call, members string) string {
-	return func(call, members string) string {
-		return strings.NewReplacer("CALL", call, "TRUTH", members, "LIE", lie, "PADDING", padding).Replace(format)
+// flaws lists those that spoil any reply, and the workload's own.
+func (w *world) flaws() []flaw {
+	flaws := []flaw{
+		{"too long", true, true, `{"call":"CALL","reply":{TRUTH,"note":"PADDING"}}`},
+		{"too long, with its call last", true, true, `{"reply":{TRUTH,"note":"PADDING"},"call":"CALL"}`},
 	}
-}
-
-var flaws = []flaw{
-	{"too long", true, true, lineOf(`{"call":"CALL","reply":{TRUTH,"note":"PADDING"}}`)},
-	{"too long, with its call last", true, true, lineOf(`{"reply":{TRUTH,"note":"PADDING"},"call":"CALL"}`)},
-	{"fields twice", true, true, lineOf(`{"call":"CALL","reply":{TRUTH,LIE}}`)},
-	{"fields in another case", true, true, lineOf(`{"call":"CALL","reply":{"Ref":"lie","Listed":false,"Released":false}}`)},
-	{"wrong types", true, true, lineOf(`{"call":"CALL","reply":{"ref":7,"listed":"no","released":null}}`)},
-	{"negative", true, true, lineOf(`{"call":"CALL","reply":{"listed":true,"controlled":false,"interacts":[],"max_daily":-1,"price_cents":-1,"released":true,"remaining":-1}}`)},
-	{"not UTF-8", true, true, lineOf(`{"call":"CALL","reply":{LIE,"note":"` + "\xff" + `"}}`)},
-	{"too deep", true, true, lineOf(`{"call":"CALL","reply":{LIE,"note":` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}}`)},
-	{"void as well", false, true, lineOf(`{"call":"CALL","void":true,"reply":{LIE}}`)},
-	{"null", false, true, lineOf(`{"call":"CALL","reply":null}`)},
-	{"cut short", false, true, lineOf(`{"call":"CALL","reply":{LIE`)},
-	{"garbage", false, false, lineOf(`<html>`)},
+	for _, reply := range w.load.Unusable {
+		flaws = append(flaws, flaw{reply.Name, true, true, `{"call":"CALL","reply":{` + reply.Members + `}}`})
+	}
+	return append(flaws, []flaw{
+		{"not UTF-8", true, true, `{"call":"CALL","reply":{LIE,"note":"` + "\xff" + `"}}`},
+		{"too deep", true, true, `{"call":"CALL","reply":{LIE,"note":` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}}`},
+		{"void as well", false, true, `{"call":"CALL","void":true,"reply":{LIE}}`},
+		{"null", false, true, `{"call":"CALL","reply":null}`},
+		{"cut short", false, true, `{"call":"CALL","reply":{LIE`},
+		{"garbage", false, false, `<html>`},
+	}...)
 }
 
 // A spoiled call gets a bad reply, and if the flaw lasts gets it from settle too.
@@ -64,9 +62,9 @@ var spoilReplies = fault{name: "system gives bad replies", strike: func(w *world
 }}
 
 // drawBadRepliesOnly makes bad replies the only fault of some runs. Nothing else can
-// then excuse an order that is held up.
+// then excuse a task that is held up.
 func (s *setup) drawBadRepliesOnly(seed uint64) {
-	if rand.New(rand.NewPCG(seed, 70)).IntN(12) == 0 && s.moving.moves == 0 {
+	if rand.New(rand.NewPCG(seed, 70)).IntN(12) == 0 && s.moving.moves == 0 && s.load.Chain == 1 {
 		s.badRepliesOnly, s.minority, s.total, s.faults = true, false, false, []fault{spoilReplies}
 	}
 }
@@ -77,7 +75,7 @@ func (s *system) maybeSpoil(call string) {
 	if !w.chance(s.badReplies) {
 		return
 	}
-	flaw := oneOf(w.random, flaws...)
+	flaw := oneOf(w.random, w.flaws()...)
 	// A system whose replies are all bad, or name no call, is rightly taken to be away.
 	if w.setup.badRepliesOnly && (!flaw.named || len(s.spoiled) == 8) {
 		return
@@ -98,7 +96,9 @@ func (s *system) badLine(call string, reply []byte) []byte {
 		w.fail("%s was asked for the bad reply to %s %d times in %v", s, call, spoiled.sent, w.now-spoiled.since)
 	}
 	w.logf("%s spoils its reply to %s: %s", s, call, spoiled.name)
-	return []byte(spoiled.line(call, string(reply[1:len(reply)-1])))
+	lie := cmp.Or(w.load.Lie, `"lie":true`)
+	truth := cmp.Or(string(reply[1:len(reply)-1]), lie)
+	return []byte(strings.NewReplacer("CALL", call, "TRUTH", truth, "LIE", lie, "PADDING", padding).Replace(spoiled.line))
 }
 
 // takeLine reads a line as a real shim does.
@@ -113,9 +113,9 @@ func (c *connection) takeLine(line []byte) {
 	}
 }
 
-// checkBadRepliesHoldUpOnlyTheirOwn runs before any operator has helped. An order may
+// checkBadRepliesHoldUpOnlyTheirOwn runs before any operator has helped. A task may
 // be unfinished only for a bad reply of its own, or because the serial rules make it
-// wait for such an order: by its patient, or by its bin if that order may yet call there.
+// wait for such a task: by a claim, or by a lane if that task may yet call there.
 func (w *world) checkBadRepliesHoldUpOnlyTheirOwn() {
 	// This is long enough for any backlog, and ends before the first deadline.
 	w.run(w.setup.deadline - w.setup.storm - time.Second)
@@ -128,29 +128,45 @@ func (w *world) checkBadRepliesHoldUpOnlyTheirOwn() {
 		}
 		held := map[string]bool{}
 		for _, task := range w.tasksInFlight(c, e) {
-			o := task.order
-			patient, bin := o.Hospital+"/"+o.Patient, fmt.Sprint(o.Hospital, "/", o.Cabinet, "/", o.Drug)
 			own := w.lastingFlaws(task.Task)
-			if len(own) == 0 && !held[patient] && !held[bin] {
-				w.fail("order %s is held up by another's bad reply", o.OrderID)
+			places := w.placesOf(task, own)
+			if len(own) == 0 && !slices.ContainsFunc(places, func(p place) bool { return held[p.name] }) {
+				w.fail("task %s is held up by another's bad reply", task.Id)
 			}
-			w.reached["order held up by a bad reply"]++
-			held[patient] = held[patient] || task.HoldsClaims
-			for _, system := range []int{cabinetIndex, registerIndex} {
-				flaw, isOwn := own[system]
-				held[bin] = held[bin] || unfinished(task.Calls[system]) && !(isOwn && flaw.performed)
+			w.reached["task held up by a bad reply"]++
+			for _, p := range places {
+				held[p.name] = held[p.name] || p.holds
 			}
 		}
 	}
 }
 
-// lastingFlaws has, by system, the bad replies that the task can't get past unaided.
+// A place is a claim or a lane that a task has planned, and whether it still holds it.
+type place struct {
+	name  string
+	holds bool
+}
+
+func (w *world) placesOf(task task, own map[int]flaw) (places []place) {
+	plan := task.job.program.Plan()
+	for _, claim := range plan.Claims {
+		places = append(places, place{fmt.Sprint(task.Tenant, " claims ", claim.State, "/", claim.Key), task.HoldsClaims})
+	}
+	for i, lane := range plan.Lanes {
+		if flaw, isOwn := own[i]; lane != "" {
+			places = append(places, place{task.Tenant + " calls in " + lane, unfinished(task.Calls[i]) && !(isOwn && flaw.performed)})
+		}
+	}
+	return places
+}
+
+// lastingFlaws has, by call, the bad replies that the task can't get past unaided.
 func (w *world) lastingFlaws(task *wire.Task) map[int]flaw {
 	own := map[int]flaw{}
-	for i, s := range w.systems {
-		spoiled := s.spoiled[attemptID(task, i, s)]
+	for i, spec := range w.calls() {
+		spoiled := w.system(engine.SystemOf(spec.Name)).spoiled[w.attemptID(task, i)]
 		// A lane is settled from its newest call back, so a passing flaw can last too.
-		if spoiled != nil && i != formularyIndex && task.Calls[i].Stage == wire.Call_BOUND {
+		if spoiled != nil && !(spec.Harmless && w.canFail(task)) && task.Calls[i].Stage == wire.Call_BOUND {
 			own[i] = spoiled.flaw
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // A build is an executable that a replica can run. Its id is its place in world.builds,
@@ -13,19 +12,19 @@ import (
 type build struct {
 	engine.Rules
 	id uint64
-	// rejects has the positions of the orders that this build's rules would reject,
-	// though the first build's dispensed them.
+	// rejects has the positions of the tasks that this build's rules would reject,
+	// though the first build's let them succeed.
 	rejects map[string]uint64
 }
 
 // newBuild returns a build with the first one's rules or, if stricter, with a rule that
-// rejects every order which a client has so far seen dispensed. That is the worst change
+// rejects every task which a client has so far seen succeed. That is the worst change
 // for the past, and leaves the audit's rules true of the future.
 func (w *world) newBuild(stricter bool) *build {
-	b := &build{Rules: pharmacy.Rules, id: uint64(len(w.builds) + 1), rejects: map[string]uint64{}}
-	for _, o := range w.orders {
-		if stricter && o.record != nil && o.record.State == pharmacy.Dispensed {
-			b.rejects[o.OrderID] = o.record.Position
+	b := &build{Rules: w.load.App.Rules, id: uint64(len(w.builds) + 1), rejects: map[string]uint64{}}
+	for _, j := range w.jobs {
+		if stricter && j.record != nil && j.record.succeeded() {
+			b.rejects[j.ID] = j.record.Position
 		}
 	}
 	w.builds = append(w.builds, b)
@@ -51,7 +50,7 @@ func (p stricterProgram) Same(other engine.Program) bool {
 
 func (p stricterProgram) Run(task *engine.Task) engine.Outcome {
 	if p.build.rejects[task.Id] == task.Position && task.Calls[0].Reply != nil {
-		return engine.Outcome{Result: pharmacy.Rejected, Reason: "dose_limit"}
+		return engine.Outcome{Result: engine.Rejected, Reason: "stricter"}
 	}
 	return p.Program.Run(task)
 }

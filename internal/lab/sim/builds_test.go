@@ -93,7 +93,7 @@ func TestRulesThatWouldRejectAnOrderWhoseDoseIsOutDoNotStart(t *testing.T) {
 		s.stopAll()
 
 		stricter := s.newBuild(false)
-		stricter.rejects[o.OrderID] = position
+		stricter.rejects[o.ID] = position
 		s.startAllOn(stricter)
 		for _, r := range s.cell.replicas {
 			s.expect(r.refusedBuild, "%s has started", r)

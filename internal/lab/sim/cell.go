@@ -21,9 +21,14 @@ type cell struct {
 	digests map[uint64]uint64
 	// applied is the furthest that any replica has got.
 	applied uint64
+	// records has those of the tasks that have ended here, from the slots up to exported.
+	records  [][]byte
+	exported uint64
 	// restored says that it has been given old or blank disks, more than it can survive.
 	restored bool
-	time     timeWatch
+	// forgetful says that it ever was, so that its positions no longer count its tasks.
+	forgetful bool
+	time      timeWatch
 	// liars are the two replicas that may vote for the wrong bytes.
 	liars []*replicaNode
 	// silences are as of checkedTick, the furthest that any replica has counted.

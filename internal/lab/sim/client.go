@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -11,8 +12,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/history"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 // ask submits a request, and hurries it after wait. It calls done exactly once,
@@ -50,16 +50,33 @@ func (w *world) ask(r *replicaNode, request *replica.Request, wait time.Duration
 	})
 }
 
+// A job is a request that a client means to submit, and what it has heard of it.
+type job struct {
+	workload.Request
+	// program is the request as the rules read it.
+	program engine.Program
+	cell    *cell
+	// avoids has the replicas that its client never places it at.
+	avoids []*replicaNode
+	// sentAt is the true time of its first attempt.
+	sentAt time.Time
+	// status is that of the latest attempt, and record the latest up to the final one.
+	status int
+	record *record
+	// final says that its client has no more reason to resend it.
+	final bool
+	// dropped says that its client has been told never to send it again.
+	dropped bool
+}
+
 // attempt is one HTTP exchange, and one line of the history. Respond is the part
-// of the API that depends on the operation. A redirect changes the order's cell.
-func (w *world) attempt(o *order, r *replicaNode, line history.Attempt, request *replica.Request, wait time.Duration,
-	respond func(*replica.Answer) (status int, body any), done func(status int),
+// of the API that depends on the operation. A redirect changes the job's cell.
+func (w *world) attempt(j *job, r *replicaNode, op workload.Op, request *replica.Request, wait time.Duration,
+	respond func(*replica.Answer, *workload.Attempt), done func(status int),
 ) {
-	line.StartUS = w.clock().UnixMicro()
-	line.DueUS, request.Tenant = line.StartUS, line.Request.Hospital
-	request.OwnedOnly = true
+	line := workload.Attempt{Op: op, Request: j.Request, StartUS: w.clock().UnixMicro()}
+	request.Tenant, request.OwnedOnly = j.Tenant, true
 	w.ask(r, request, wait, func(answer *replica.Answer) {
-		var body any
 		switch {
 		case answer == nil:
 		case answer.Unavailable, answer.Refusal == engine.Moving, answer.Refusal == engine.Halted:
@@ -68,117 +85,110 @@ func (w *world) attempt(o *order, r *replicaNode, line history.Attempt, request 
 			line.HTTP = http.StatusTooManyRequests
 		case answer.Refusal == engine.Elsewhere:
 			w.reached["request redirected"]++
-			line.HTTP, o.cell = http.StatusTemporaryRedirect, w.cell(answer.Cell)
+			line.HTTP, j.cell = http.StatusTemporaryRedirect, w.cell(answer.Cell)
 		default:
-			line.HTTP, body = respond(answer)
-		}
-		var err error
-		if line.Body, err = json.Marshal(body); err != nil {
-			w.fail("encoding an answer: %v", err)
+			respond(answer, &line)
 		}
 		line.EndUS = w.clock().UnixMicro()
 		w.attempts = append(w.attempts, line)
-		w.witness(line.Body)
+		w.witness(line.Record)
+		if line.Answer != nil {
+			w.witness(w.encodeAnswer(line))
+		}
 		if w.trace != nil {
-			w.logf("%s answers %s %v with %d %s", r, line.Op, line.Request, line.HTTP, line.Body)
+			w.logf("%s answers %s", r, w.describe(line))
 		}
 		done(line.HTTP)
 	})
 }
 
-func (w *world) decodeRecord(encoded []byte) *pharmacy.Record {
-	record, err := pharmacy.DecodeRecord(encoded)
+func (w *world) encodeAnswer(line workload.Attempt) []byte {
+	encoded, err := json.Marshal(line.Answer)
 	if err != nil {
-		w.fail("decoding a record: %v", err)
-		return &pharmacy.Record{}
+		w.fail("encoding an answer: %v", err)
 	}
-	return record
+	return encoded
 }
 
-// An order is one that a client means to place, and what it has heard of it.
-type order struct {
-	history.Request
-	cell *cell
-	// avoids has the replicas that its client never places it at.
-	avoids []*replicaNode
-	// sentAt is the true time of its first attempt.
-	sentAt time.Time
-	// status is that of the latest attempt, and record the latest up to the final one.
-	status int
-	record *pharmacy.Record
-	// final says that its client has no more reason to resend it.
-	final bool
-	// dropped says that its client has been told never to send it again.
-	dropped bool
+func (w *world) describe(line workload.Attempt) string {
+	text := fmt.Sprintf("%s %s/%s with %d", line.Op, line.Request.Tenant, line.Request.ID, line.HTTP)
+	switch {
+	case line.Record != nil:
+		return fmt.Sprint(text, " ", w.decodeRecord(line.Record))
+	case line.Answer != nil:
+		return fmt.Sprintf("%s %s", text, w.encodeAnswer(line))
+	}
+	return text
 }
 
-// put makes one attempt to place the order.
-func (w *world) put(o *order, r *replicaNode, wait time.Duration, done func()) {
-	admit, err := pharmacy.Order{
-		Hospital: o.Hospital, OrderID: o.OrderID, Patient: o.Patient, Cabinet: o.Cabinet,
-		Drug: o.Drug, Quantity: int64(o.Quantity), OrderedAt: o.OrderedAt,
-	}.Admit()
-	if err != nil {
-		panic(err)
-	}
+// put makes one attempt to place the job.
+func (w *world) put(j *job, r *replicaNode, wait time.Duration, done func()) {
+	admit := &wire.Admit{Tenant: j.Tenant, Id: j.ID, Request: j.Stored}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}
 	sentAt := w.clock()
-	o.sentAt = cmp.Or(o.sentAt, sentAt)
-	respond := func(answer *replica.Answer) (int, any) {
-		w.checkRefusedDate(o, r, answer.Refusal, sentAt)
-		return w.respondToPut(o, answer)
+	j.sentAt = cmp.Or(j.sentAt, sentAt)
+	respond := func(answer *replica.Answer, line *workload.Attempt) {
+		w.checkRefusedDate(j, r, answer.Refusal, sentAt)
+		line.HTTP, line.Record = w.respondToPut(j, answer)
 	}
-	w.attempt(o, r, history.Attempt{Op: "order", Request: o.Request}, request, wait, respond, func(status int) {
-		o.status = status
+	w.attempt(j, r, workload.Submit, request, wait, respond, func(status int) {
+		j.status = status
 		switch status {
 		case http.StatusOK, http.StatusFailedDependency, http.StatusUnprocessableEntity:
-			o.final = true
+			j.final = true
 		case http.StatusTooManyRequests:
-			w.reached["order refused as overload"]++
+			w.reached["request refused as overload"]++
 		}
 		done()
 	})
 }
 
-func (w *world) respondToPut(o *order, answer *replica.Answer) (status int, body any) {
-	switch answer.Refusal {
-	case engine.Accepted:
-	case engine.Taken:
-		w.reached["order refused as its id is taken"]++
+func (w *world) respondToPut(j *job, answer *replica.Answer) (status int, encoded []byte) {
+	bounded := j.program.Plan().Validity != engine.Validity{}
+	switch refusal := answer.Refusal; {
+	case refusal == engine.Accepted:
+	case refusal == engine.Taken:
+		w.reached["request refused as its id is taken"]++
 		return http.StatusUnprocessableEntity, nil
-	case engine.TooOld, engine.TooNew:
-		if o.record != nil {
+	case refusal == engine.TooOld, refusal == engine.TooNew, bounded && (refusal == engine.NotDue || refusal == engine.Expired):
+		if j.record != nil {
 			w.reached["resend refused after its record expired"]++
 		}
 		return http.StatusUnprocessableEntity, nil
+	case bounded && refusal == engine.TimeInDoubt:
+		return http.StatusServiceUnavailable, nil
 	default:
-		w.fail("order %s met refusal %d", o.OrderID, answer.Refusal)
+		w.fail("task %s met refusal %d", j.ID, refusal)
 	}
 	record := w.decodeRecord(answer.Record)
-	if !o.final {
-		o.record = record
-		w.noteAdmission(o)
+	if record.Fault != "" {
+		w.fail("task %s/%s met a fault in the rules: %s", j.Tenant, j.ID, record.Fault)
+	}
+	if !j.final {
+		j.record = record
+		w.noteAdmission(j)
 	}
 	switch record.State {
-	case pharmacy.Dispensed, pharmacy.Rejected:
-		return http.StatusOK, record
+	case inDoubt:
+		w.reached["task seen in doubt"]++
+		return http.StatusAccepted, answer.Record
+	case pending:
+		return http.StatusAccepted, answer.Record
 	case engine.Failed:
-		return http.StatusFailedDependency, map[string]any{"order": record}
-	case pharmacy.InDoubt:
-		w.reached["order seen in doubt"]++
+		return http.StatusFailedDependency, answer.Record
 	}
-	return http.StatusAccepted, record
+	return http.StatusOK, answer.Record
 }
 
-// place resends the order, to any replica, until it is final.
-func (w *world) place(o *order) {
-	if o.dropped {
+// place resends the job, to any replica, until it is final.
+func (w *world) place(j *job) {
+	if j.dropped {
 		return
 	}
-	replicas := slices.DeleteFunc(slices.Clone(o.cell.replicas), func(r *replicaNode) bool { return slices.Contains(o.avoids, r) })
-	w.put(o, oneOf(w.random, replicas...), w.patience(), func() {
-		if !o.final {
-			w.after(w.between(20*ms, 600*ms), func() { w.place(o) })
+	replicas := slices.DeleteFunc(slices.Clone(j.cell.replicas), func(r *replicaNode) bool { return slices.Contains(j.avoids, r) })
+	w.put(j, oneOf(w.random, replicas...), w.patience(), func() {
+		if !j.final {
+			w.after(w.between(20*ms, 600*ms), func() { w.place(j) })
 		}
 	})
 }
@@ -187,52 +197,45 @@ func (w *world) patience() time.Duration {
 	return oneOf(w.random, 50*ms, 500*ms, time.Second, time.Second)
 }
 
-// get reads the order's record.
-func (w *world) get(o *order, r *replicaNode) {
+// get reads the job's record.
+func (w *world) get(j *job, r *replicaNode) {
 	var record []byte
 	request := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
-		record = e.Record(o.Hospital, o.OrderID)
+		record = e.Record(j.Tenant, j.ID)
 		return true
 	}}
-	line := history.Attempt{Op: "get", Request: history.Request{Hospital: o.Hospital, OrderID: o.OrderID}}
-	w.attempt(o, r, line, request, w.patience(), func(*replica.Answer) (int, any) {
-		if record == nil {
-			return http.StatusNotFound, nil
+	w.attempt(j, r, workload.Get, request, w.patience(), func(_ *replica.Answer, line *workload.Attempt) {
+		if line.HTTP, line.Record = http.StatusOK, record; record == nil {
+			line.HTTP = http.StatusNotFound
 		}
-		return http.StatusOK, w.decodeRecord(record)
-	}, w.following(o, w.get))
+	}, w.following(j, w.get))
+}
+
+// read makes the workload's own read. If it has none, the job's record will do.
+func (w *world) read(j *job, r *replicaNode) {
+	if w.load.Read == nil {
+		w.get(j, r)
+		return
+	}
+	var answer any
+	request := &replica.Request{Read: func(e *engine.Engine, position uint64) (ready bool) {
+		var err error
+		if answer, ready, err = w.load.Read(e, j.Request, position); err != nil {
+			w.fail("%v", err)
+		}
+		return ready
+	}}
+	w.attempt(j, r, workload.Read, request, w.patience(), func(_ *replica.Answer, line *workload.Attempt) {
+		line.HTTP, line.Answer = http.StatusOK, answer
+	}, w.following(j, w.read))
 }
 
 // following repeats a read that was redirected. A loop of redirects that did not
 // end would keep the world from ever coming to rest.
-func (w *world) following(o *order, read func(*order, *replicaNode)) func(status int) {
+func (w *world) following(j *job, read func(*job, *replicaNode)) func(status int) {
 	return func(status int) {
 		if status == http.StatusTemporaryRedirect {
-			read(o, oneOf(w.random, o.cell.replicas...))
+			read(j, oneOf(w.random, j.cell.replicas...))
 		}
 	}
-}
-
-// readDoses reads the doses of the order's patient.
-// dosesOf returns those of the order's patient, or nil if the read must wait.
-func (w *world) dosesOf(e *engine.Engine, o *order, position uint64) *pharmacy.Doses {
-	chart := pharmacy.ReadChart(e, o.Hospital, o.Patient, position)
-	if chart == nil {
-		return nil
-	}
-	doses, err := chart.Doses()
-	if err != nil {
-		w.fail("%v", err)
-	}
-	return doses
-}
-
-func (w *world) readDoses(o *order, r *replicaNode) {
-	var doses *pharmacy.Doses
-	request := &replica.Request{Read: func(e *engine.Engine, position uint64) bool {
-		doses = w.dosesOf(e, o, position)
-		return doses != nil
-	}}
-	line := history.Attempt{Op: "doses", Request: history.Request{Hospital: o.Hospital, Patient: o.Patient}}
-	w.attempt(o, r, line, request, w.patience(), func(*replica.Answer) (int, any) { return http.StatusOK, doses }, w.following(o, w.readDoses))
 }

@@ -7,7 +7,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/audit"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 const (
@@ -40,7 +40,7 @@ type timeWatch struct {
 	tickMS int64
 	// worstError is the most that it was off, either way, while the cell was not halted.
 	worstError time.Duration
-	// leastLead is the least by which an order's admitted_at followed its first sending.
+	// leastLead is the least by which a task's admitted_at followed its first sending.
 	leastLead *time.Duration
 }
 
@@ -163,10 +163,10 @@ func (c *cell) checkTime(r *replicaNode) {
 		return
 	}
 	if len(t.wrong) > 2 && c.hadGap() {
-		// It may date orders by a wrong clock, but only three fast ones can age a dose.
+		// It may date tasks by a wrong clock, but only three fast ones can age an entry.
 		hidden := time.UnixMilli(e.WindowStartMS(e.NowMS())).Sub(w.clock().Add(-w.setup.window))
 		if hidden > slack+clocksAgree && w.setup.window > time.Hour && !t.longOff {
-			w.fail("cell %s stops counting doses %v early", c.name, hidden)
+			w.fail("cell %s stops counting entries %v early", c.name, hidden)
 		}
 		return
 	}
@@ -174,46 +174,47 @@ func (c *cell) checkTime(r *replicaNode) {
 		w.fail("the time of cell %s is %v ahead, so all that it holds expires early", c.name, t.lead)
 	}
 	if t.leastLead != nil && t.lead-*t.leastLead > slack {
-		w.fail("cell %s takes an order to be %v older than it is", c.name, t.lead-*t.leastLead)
+		w.fail("cell %s takes a task to be %v older than it is", c.name, t.lead-*t.leastLead)
 	}
 }
 
-// checkDeadlines fails if, between the last two ticks, an order past its deadline called the cabinet.
+// checkDeadlines fails if, between the last two ticks, a task past its deadline made its decisive call.
 func (c *cell) checkDeadlines(e *engine.Engine) {
 	t := &c.time
-	if e.Ticks() == t.tick {
+	decisive, known := c.w.decisive()
+	if !known || e.Ticks() == t.tick {
 		return
 	}
 	for _, task := range c.w.tasksInFlight(c, e) {
 		late := t.tickMS >= task.AdmittedMs+e.Settings().DeadlineMs
-		if b := task.Calls[cabinetIndex].Binding; b != nil && b.Tick == t.tick && late && !t.confirmed {
-			c.w.fail("order %s called the cabinet after its deadline", task.Id)
+		if b := task.Calls[decisive].Binding; b != nil && b.Tick == t.tick && late && !t.confirmed {
+			c.w.fail("task %s made its decisive call after its deadline", task.Id)
 		}
 	}
 	t.tick, t.tickMS = e.Ticks(), e.NowMS()
 }
 
 // noteAdmission is told of every record that a client gets.
-func (w *world) noteAdmission(o *order) {
-	t, lead := &w.cell(o.record.Cell).time, o.record.AdmittedAt.Sub(o.sentAt)
+func (w *world) noteAdmission(j *job) {
+	t, lead := &w.cell(j.record.Cell).time, time.UnixMilli(j.record.AdmittedMs).Sub(j.sentAt)
 	if t.leastLead == nil || lead < *t.leastLead {
 		t.leastLead = &lead
 	}
 }
 
-// checkRefusedDate fails if an order got a final refusal for a date that was right.
+// checkRefusedDate fails if a task got a final refusal for a date that was right.
 // A majority of wrong clocks is an excuse only if it set the cell's time.
-func (w *world) checkRefusedDate(o *order, r *replicaNode, refusal engine.Refusal, sentAt time.Time) {
-	orderedAt, _ := time.Parse(time.RFC3339, o.OrderedAt)
+func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal, sentAt time.Time) {
+	datedAt := time.Unix(0, j.program.Plan().DatedNS)
 	t := &r.cell.time
 	if t.wrong[r] || len(t.wrong) > 2 && (t.misfounded || r.cell.hadGap()) {
 		return
 	}
-	if refusal == engine.TooNew && orderedAt.Before(sentAt.Add(w.setup.ahead)) {
-		w.fail("%s refused order %s as too new, and it is not", r, o.OrderID)
+	if refusal == engine.TooNew && datedAt.Before(sentAt.Add(w.setup.ahead)) {
+		w.fail("%s refused task %s as too new, and it is not", r, j.ID)
 	}
-	if refusal == engine.TooOld && w.clock().Sub(orderedAt) < w.setup.window-clocksAgree && w.setup.retention > day {
-		w.fail("%s refused order %s as too old, and it is not", r, o.OrderID)
+	if refusal == engine.TooOld && w.clock().Sub(datedAt) < w.setup.window-clocksAgree && w.setup.retention > day {
+		w.fail("%s refused task %s as too old, and it is not", r, j.ID)
 	}
 }
 
@@ -249,19 +250,19 @@ func (w *world) confirmTime(c *cell, stated time.Time, done func(*replica.Answer
 
 // allowForWrongTime relaxes the audit only for the cells that had an excuse, and only by
 // as much as their time was seen to be off.
-func (w *world) allowForWrongTime(evidence *audit.Evidence) {
+func (w *world) allowForWrongTime(evidence *workload.Evidence) {
 	var worst, unproven time.Duration
 	for _, c := range w.cells {
 		if c.mayBeWrong() {
 			worst = max(worst, c.time.worstError)
 		}
 		if c.time.anySlow && c.hadGap() {
-			unproven = w.skipped + w.now // An outage that three clocks do not bear out ages no dose.
+			unproven = w.skipped + w.now // An outage that three clocks do not bear out ages no entry.
 		}
 	}
-	evidence.ClockSlack, evidence.Longer = audit.DefaultClockSlack+worst, unproven+2*worst
+	evidence.WrongBy, evidence.Longer = worst, unproven+2*worst
 	if w.setup.moving.moves > 0 || w.timeWasCorrected() {
-		// A dose may have been judged by another time than the one that admitted it.
+		// An entry may have been judged by another time than the one that admitted it.
 		evidence.Shorter = 2 * worst
 	}
 }

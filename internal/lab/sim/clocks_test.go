@@ -18,9 +18,7 @@ func setClocks(replicas []*replicaNode, clockError time.Duration) {
 
 // wholeDay is an order that takes all of its patient's daily limit.
 func (s scene) wholeDay() *order {
-	o := s.newOrder(0, "ann", "c0", plainDrug)
-	o.Quantity = 20
-	return o
+	return s.newOrderOf(20, 0, "ann", "c0", plainDrug)
 }
 
 // expectStillCounts checks that an order for a whole day is remembered, and its dose too.

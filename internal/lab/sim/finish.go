@@ -1,19 +1,20 @@
 package sim
 
 import (
-	"fmt"
+	"errors"
+	"net/http"
 	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/lab/audit"
-	"larchfield.example/unidose/internal/lab/history"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 // recoveryLimit is how long a healed world may take to finish its work. The
-// longest backlog is a hundred calls of 200 ms, made one at a time.
-const recoveryLimit = 60 * time.Second
+// longest backlog is a hundred calls of 200 ms, made one at a time, for each link
+// of the workload's chain.
+func (w *world) recoveryLimit() time.Duration { return time.Duration(w.load.Chain) * time.Minute }
 
 // finish heals the world, demands progress, and audits the run.
 func (w *world) finish() {
@@ -33,13 +34,13 @@ func (w *world) finish() {
 	w.healAll()
 	w.demandService(w.unrest, nil)
 	w.demandMoves()
-	for _, o := range w.orders {
-		w.get(o, oneOf(w.random, o.cell.replicas...))
+	for _, j := range w.jobs {
+		w.get(j, oneOf(w.random, j.cell.replicas...))
 	}
 	w.demandRest()
 	w.demandAgreement()
 	if w.err == nil && !w.checkIncidents() {
-		w.audit()
+		w.audit(w.stored)
 		w.checkOutcomes()
 	}
 }
@@ -48,7 +49,7 @@ func (w *world) demandRest() { w.demandNo(w.unrest) }
 
 // demandNo fails unless, in time, there is nothing left for pending to name.
 func (w *world) demandNo(pending func() string) {
-	if !w.until(recoveryLimit, func() bool { return pending() == "" }) {
+	if !w.until(w.recoveryLimit(), func() bool { return pending() == "" }) {
 		w.fail("no progress: %s", pending())
 	}
 }
@@ -67,9 +68,9 @@ func (w *world) unrest() string {
 
 // unfinished names something that a client still waits for, if there is any.
 func (w *world) unfinished() string {
-	for _, o := range w.orders {
-		if !o.final {
-			return "order " + o.OrderID + " is not final"
+	for _, j := range w.jobs {
+		if !j.final {
+			return "task " + j.ID + " is not final"
 		}
 	}
 	if len(w.movers)+w.interruptedMoves > 0 {
@@ -90,7 +91,7 @@ func (r *replicaNode) unrest() string {
 	case r.core.Engine().InDoubt() > 0:
 		return " has calls in doubt"
 	case r.core.Engine().InFlight() > 0:
-		return " has orders in flight"
+		return " has tasks in flight"
 	}
 	for _, s := range r.w.systems {
 		if !r.core.Engine().Epoch(s.name).Open {
@@ -100,28 +101,43 @@ func (r *replicaNode) unrest() string {
 	return ""
 }
 
-// demandService wants each cell to finish its work, and then dispense an order that
-// needs every system: failing all orders would also finish them. The first tries
-// may still meet what the storm left behind, such as an epoch whose shim is dead.
-// None goes to a broken replica, where it could rightly grow too old to be admitted.
+// demandService wants each cell to finish its work, and then see a new task through:
+// failing all tasks would also finish them. The first tries may still meet what the
+// storm left behind, such as an epoch whose shim is dead. None goes to a broken replica,
+// where it could rightly grow too old to be admitted.
 func (w *world) demandService(pending func() string, broken []*replicaNode) {
 	const tries = 5
 	w.demandNo(pending)
-	for _, hospital := range w.probed() {
+	for _, tenant := range w.probed() {
 		for try := 1; w.err == nil; try++ {
-			name := fmt.Sprint("probe", len(w.orders))
-			probe := w.newOrder(hospital, name, name, controlledDrug)
+			probe := w.newProbe(w.tenant(tenant))
 			probe.avoids = broken
 			w.place(probe)
 			w.demandNo(pending)
-			if probe.record != nil && probe.record.State == pharmacy.Dispensed {
+			if w.served(probe) {
 				break
 			}
 			if try == tries {
-				w.fail("no progress: cell %s dispensed none of %d new orders", probe.cell.name, tries)
+				w.fail("no progress: cell %s saw none of %d new tasks through", probe.cell.name, tries)
 			}
 		}
 	}
+}
+
+func (w *world) newProbe(tenant string) *job {
+	at := w.occasion()
+	if at.Tenants = []string{tenant}; w.load.Probe == nil {
+		return w.newJob(w.load.Draw(at))
+	}
+	return w.newJob(w.load.Probe(at))
+}
+
+// served allows that a request drawn at random may rightly be refused or rejected.
+func (w *world) served(probe *job) bool {
+	if w.load.Probe == nil {
+		return probe.status != http.StatusFailedDependency
+	}
+	return probe.record != nil && probe.record.succeeded()
 }
 
 // demandAgreement waits until all replicas have taken a checkpoint of the final
@@ -133,37 +149,51 @@ func (w *world) demandAgreement() {
 			final = max(final, r.status().Applied)
 		}
 		lags := func(r *replicaNode) bool { return r.disk.checkpoint.GetIndex() < final }
-		if !w.until(recoveryLimit, func() bool { return c.count(lags) == 0 }) {
+		if !w.until(w.recoveryLimit(), func() bool { return c.count(lags) == 0 }) {
 			w.fail("no progress: cell %s has no checkpoint after entry %d", c.name, final)
 		}
 	}
 }
 
-func (w *world) audit() {
-	evidence := audit.Evidence{
-		Attempts: w.attempts, Actions: map[string][]history.Action{},
-		Window: w.setup.window, Retention: w.setup.retention, Total: w.setup.total, Stock: w.setup.stock,
+// audit is given the final state, or nil if tasks are still in flight.
+func (w *world) audit(stored func(string, engine.Claim) ([]byte, error)) {
+	evidence := workload.Evidence{
+		Attempts: w.attempts, Actions: map[string][]outside.Action{}, Stored: stored, End: w.clock(),
+		Window: w.setup.window, Retention: w.setup.retention, Total: w.setup.total, Supply: w.setup.supply,
 	}
 	w.allowForWrongTime(&evidence)
 	for _, s := range w.systems {
 		evidence.Actions[s.name] = s.log
 	}
-	report := audit.Check(evidence)
-	if !report.OK() {
-		w.fail("audit: %s", strings.TrimSpace(report.String()))
+	for _, c := range w.cells {
+		evidence.Records = append(evidence.Records, c.records...)
 	}
-	w.reached["outside calls performed"] += report.Counts.Actions
-	w.reached["reads answered"] += report.Counts.Reads
+	counts, err := w.load.Audit(evidence)
+	if w.reached.Add(counts); err != nil {
+		w.fail("%v", err)
+	}
+}
+
+// stored reads a value in the cell that has its tenant now.
+func (w *world) stored(tenant string, claim engine.Claim) ([]byte, error) {
+	e := w.homeOf(tenant).furthest()
+	reading, ready := e.Read(tenant, claim, e.LastPosition())
+	if !ready {
+		return nil, errors.New("a task still holds it")
+	}
+	return reading.Value()
 }
 
 func (w *world) checkOutcomes() {
-	for _, o := range w.orders {
-		if o.record == nil {
+	for _, j := range w.jobs {
+		if j.record == nil {
 			continue
 		}
-		w.reached[strings.TrimSpace("order "+o.record.State+" "+o.record.Reason)]++
-		if w.setup.minority && o.record.State == engine.Failed {
-			w.fail("order %s failed as %s, though only a minority of replicas was hurt", o.OrderID, o.record.Reason)
+		w.reached[strings.TrimSpace("task "+j.record.State+" "+j.record.Reason)]++
+		// With a longer chain, the traffic alone can make a backlog that outlasts the deadline.
+		queued := w.load.Chain > 1 && j.record.Reason == "deadline"
+		if w.setup.minority && j.record.State == engine.Failed && !queued {
+			w.fail("task %s failed as %s, though only a minority of replicas was hurt", j.ID, j.record.Reason)
 		}
 	}
 }

@@ -2,38 +2,18 @@ package sim
 
 import (
 	"cmp"
-	"encoding/json"
 	"maps"
 	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/history"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // These checks work out from the systems' logs which guesses were wrong, and share no
 // code with the cell's own comparison.
-
-// An account is what a person or a system says of a call.
-type account struct {
-	performed bool
-	Released  bool `json:"released"`
-	Remaining *int `json:"remaining"`
-	Entry     *int `json:"entry"`
-}
-
-func readAccount(reply []byte) (a account) {
-	a.performed = json.Unmarshal(reply, &a) == nil
-	return a
-}
-
-func (a account) contradicts(b account) bool {
-	differ := func(x, y *int) bool { return x != nil && y != nil && *x != *y }
-	return a.performed != b.performed || a.Released != b.Released || differ(a.Remaining, b.Remaining) || differ(a.Entry, b.Entry)
-}
 
 // A hearing is one incarnation of a shim that took a call's reply or void from its system.
 type hearing struct {
@@ -43,7 +23,7 @@ type hearing struct {
 
 // A guess is one that took effect.
 type guess struct {
-	said account
+	said []byte
 	// wrong says that the system's log contradicts it.
 	wrong bool
 }
@@ -79,14 +59,14 @@ func (w *world) checkIncidents() (guessed bool) {
 
 func (w *world) guesses() map[string]guess {
 	guesses := map[string]guess{}
-	for _, o := range w.orders {
-		if !w.setup.guessing || o.record == nil {
+	for _, j := range w.jobs {
+		if !w.setup.guessing || j.record == nil {
 			continue
 		}
-		for _, resolution := range o.record.Resolutions {
+		for _, resolution := range j.record.Resolutions {
 			if resolution.By == guesser {
-				said, logged := readAccount([]byte(resolution.Why)), w.logged(resolution.Call)
-				guesses[resolution.Call] = guess{said, logged != nil && said.contradicts(readAccount(logged.Reply))}
+				said, logged := []byte(resolution.Why), w.logged(resolution.Reply.Call)
+				guesses[resolution.Reply.Call] = guess{said, logged != nil && w.load.Guessing.Contradict(said, logged.Reply)}
 			}
 		}
 	}
@@ -94,10 +74,10 @@ func (w *world) guesses() map[string]guess {
 }
 
 // logged returns the first line that a system has of the call, or nil.
-func (w *world) logged(call string) *history.Action {
+func (w *world) logged(call string) *outside.Action {
 	_, _, name := engine.ParseCall(call)
 	log := w.system(name).log
-	if i := slices.IndexFunc(log, func(action history.Action) bool { return action.Call == call }); i >= 0 {
+	if i := slices.IndexFunc(log, func(action outside.Action) bool { return action.Call == call }); i >= 0 {
 		return &log[i]
 	}
 	return nil
@@ -113,9 +93,9 @@ func (w *world) showLog(call string) {
 	if logged.Reply != nil {
 		evidence.Replies = [][]byte{logged.Reply}
 	}
-	hospital, _, _ := engine.ParseCall(call)
+	tenant, _, _ := engine.ParseCall(call)
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Evidence{Evidence: evidence}}}
-	w.ask(oneOf(w.random, w.homeOf(hospital).replicas...), request, time.Second, func(answer *replica.Answer) {
+	w.ask(oneOf(w.random, w.homeOf(tenant).replicas...), request, time.Second, func(answer *replica.Answer) {
 		if answer == nil || answer.Unavailable {
 			w.showLog(call)
 		}
@@ -127,7 +107,7 @@ func (c *cell) furthest() *engine.Engine {
 	return slices.MaxFunc(c.replicas, func(a, b *replicaNode) int { return cmp.Compare(a.status().Applied, b.status().Applied) }).core.Engine()
 }
 
-// demandIncidents wants one, in its hospital's cell, for each wrong guess that is proven,
+// demandIncidents wants one, in its tenant's cell, for each wrong guess that is proven,
 // and none anywhere for anything but a wrong guess.
 func (w *world) demandIncidents(guesses map[string]guess, proven func(call string) bool) {
 	if w.err != nil {
@@ -140,7 +120,7 @@ func (w *world) demandIncidents(guesses map[string]guess, proven func(call strin
 			if !guesses[incident.Call].wrong {
 				w.fail("cell %s has the incident %s, though nobody was wrong", c.name, incident.Id)
 			}
-			if hospital, _, _ := engine.ParseCall(incident.Call); w.homeOf(hospital) == c {
+			if tenant, _, _ := engine.ParseCall(incident.Call); w.homeOf(tenant) == c {
 				raised[incident.Call]++
 			}
 			w.countIncident(incident)
@@ -152,16 +132,16 @@ func (w *world) demandIncidents(guesses map[string]guess, proven func(call strin
 		}
 	}
 	if len(guesses) > 0 {
-		w.demandDosesCharted(guesses, raised)
+		w.demandEntries(guesses, raised)
 	}
 }
 
-// homeOf is soleOwner, also for a world in which nothing moves and every cell would serve any hospital.
-func (w *world) homeOf(hospital string) *cell {
+// homeOf is soleOwner, also for a world in which nothing moves and every cell would serve any tenant.
+func (w *world) homeOf(tenant string) *cell {
 	if w.setup.moving.moves > 0 {
-		return w.soleOwner(hospital)
+		return w.soleOwner(tenant)
 	}
-	return w.orders[slices.IndexFunc(w.orders, func(o *order) bool { return o.Hospital == hospital })].cell
+	return w.firstHome(tenant)
 }
 
 func (w *world) countIncident(incident *wire.Incident) {
@@ -179,29 +159,29 @@ func (w *world) countIncident(incident *wire.Incident) {
 	}
 }
 
-// demandDosesCharted wants each patient's chart to have one dose for each release that the
-// cell has heard of, or was wrongly told of.
-func (w *world) demandDosesCharted(guesses map[string]guess, raised map[string]int) {
-	doses := map[string]int{}
-	for _, action := range w.system("cabinet").log {
+// demandEntries wants the histories to have one entry for each decisive call that adds
+// one, and that the cell has heard of or was wrongly told of.
+func (w *world) demandEntries(guesses map[string]guess, raised map[string]int) {
+	adds, wanted := w.load.Guessing.AddsEntry, map[string]int{}
+	for _, action := range w.decisiveSystem().log {
 		guess, guessed := guesses[action.Call]
-		if _, id, _ := engine.ParseCall(action.Call); readAccount(action.Reply).Released && (!guessed || !guess.said.Released && raised[action.Call] > 0) {
-			doses[id]++
+		if _, id, _ := engine.ParseCall(action.Call); adds(action.Reply) && (!guessed || !adds(guess.said) && raised[action.Call] > 0) {
+			wanted[id]++
 		}
 	}
 	for call, guess := range guesses {
-		if _, id, _ := engine.ParseCall(call); guess.said.Released {
-			doses[id]++
+		if _, id, _ := engine.ParseCall(call); adds(guess.said) {
+			wanted[id]++
 		}
 	}
-	for _, o := range w.orders {
-		if o.record == nil {
+	for _, j := range w.jobs {
+		if j.record == nil {
 			continue
 		}
-		e := w.homeOf(o.Hospital).furthest()
-		others := func(dose pharmacy.Dose) bool { return dose.OrderID != o.OrderID }
-		if charted := slices.DeleteFunc(w.dosesOf(e, o, e.LastPosition()).Doses, others); len(charted) != doses[o.OrderID] {
-			w.fail("order %s has %d doses on its patient's chart, and should have %d", o.OrderID, len(charted), doses[o.OrderID])
+		if added, err := w.load.Guessing.Entries(w.homeOf(j.Tenant).furthest(), j.Request); err != nil {
+			w.fail("%v", err)
+		} else if added != wanted[j.ID] {
+			w.fail("task %s has %d entries in its history, and should have %d", j.ID, added, wanted[j.ID])
 		}
 	}
 }
@@ -213,10 +193,8 @@ func (r *replicaNode) checkProofStopsAttempts() {
 		return
 	}
 	for _, incident := range e.Incidents() {
-		hospital, id, system := engine.ParseCall(incident.Call)
-		timeline, _ := pharmacy.DecodeTimeline(e.Record(hospital, id))
-		waits := func(step pharmacy.Step) bool { return step.System == system && step.Stage == pharmacy.Waiting }
-		if slices.ContainsFunc(timeline.Steps, waits) {
+		tenant, id, _ := engine.ParseCall(incident.Call)
+		if calls := r.w.decodeRecord(e.Record(tenant, id)).Calls; len(calls) > 0 && calls[r.w.callOf(incident.Call)].Stage == wire.Call_NEEDED {
 			r.w.fail("%s would make %s again, in spite of %s", r, id, incident.Id)
 		}
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,14 +13,14 @@ import (
 // lateReplyFaults hold a true reply back for long enough that a person gets there first.
 var lateReplyFaults = []string{"system replies late", "system's connections stall", "shim is cut off", "shim pauses"}
 
-// drawMistakes gives some runs a pharmacist who resolves calls by guessing. Their records
+// drawMistakes gives some runs a person who resolves calls by guessing. Their records
 // don't expire and their replies can be read, so that what must come of each guess is known.
 func (s *setup) drawMistakes(seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 60))
-	if s.restore || random.IntN(6) != 0 {
+	if s.restore || s.load.Guessing == nil || random.IntN(6) != 0 {
 		return
 	}
-	defaults := defaultSetup()
+	defaults := calmSetup(s.load)
 	s.guessing, s.call = true, 500*ms
 	s.window, s.ahead, s.retention = defaults.window, defaults.ahead, defaults.retention
 	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == spoilReplies.name || f.name == cellIsOff.name })
@@ -30,20 +29,20 @@ func (s *setup) drawMistakes(seed uint64) {
 			s.faults = append(s.faults, f)
 		}
 	}
-	s.systems[cabinetIndex].settle = random.IntN(3) == 0
+	s.system(engine.SystemOf(s.load.Decisive)).settle = random.IntN(3) == 0
 	if s.moving.moves == 0 && random.IntN(3) == 0 {
 		s.cells, s.moving = 2, moving{moves: 6}
 	}
 }
 
 // guessAtDoubts resolves calls in doubt at random until the world is healed. A guess is
-// also its own reason, so that the order's record shows which one took effect.
+// also its own reason, so that the task's record shows which one took effect.
 func (w *world) guessAtDoubts() {
 	if !w.setup.guessing {
 		return
 	}
 	w.later(w.between(50*ms, 400*ms), w.guessAtDoubts)
-	w.systems[cabinetIndex].lateReplies = oneOf(w.random, 0.1, 0.3)
+	w.decisiveSystem().lateReplies = oneOf(w.random, 0.1, 0.3)
 	c := w.anyCell()
 	var doubts []engine.Doubt
 	list := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
@@ -52,41 +51,19 @@ func (w *world) guessAtDoubts() {
 	}}
 	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(*replica.Answer) {
 		for _, doubt := range doubts {
-			if doubt.System == "formulary" || w.chance(0.2) {
+			if w.calls()[w.callOf(doubt.Call)].Harmless || w.chance(0.2) {
 				continue
 			}
-			guess := w.guess(doubt)
+			guess := w.load.Guessing.Guess(w.random, doubt.System, w.system(doubt.System).loggedReply(doubt.Call))
 			resolve := &wire.Resolve{Reply: &wire.Reply{Call: doubt.Call, Body: []byte(guess)}, By: guesser, Why: guess}
 			request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}}
-			w.logf("the pharmacist guesses that %s got %q", doubt.Call, guess)
+			w.logf("a person guesses that %s got %q", doubt.Call, guess)
 			w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(*replica.Answer) {})
 		}
 	})
 }
 
 const guesser = "guesser"
-
-// guess returns a reply, or "" for void. The counts are often right.
-func (w *world) guess(doubt engine.Doubt) string {
-	truth := readAccount(w.system(doubt.System).loggedReply(doubt.Call))
-	count := func(known *int) int {
-		if known == nil || w.chance(0.2) {
-			return 1 + w.random.IntN(5)
-		}
-		return *known
-	}
-	switch {
-	case w.chance(0.4):
-		return ""
-	case doubt.System == "billing":
-		return `{"ref":"guess"}`
-	case doubt.System == "register":
-		return fmt.Sprintf(`{"ref":"guess","entry":%d}`, count(truth.Entry))
-	case w.chance(0.5):
-		return `{"ref":"guess","released":false}`
-	}
-	return fmt.Sprintf(`{"ref":"guess","released":true,"remaining":%d}`, count(truth.Remaining))
-}
 
 func (w *world) system(name string) *system {
 	return w.systems[slices.IndexFunc(w.systems, func(s *system) bool { return s.name == name })]

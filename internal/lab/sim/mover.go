@@ -30,9 +30,9 @@ type moverRun struct {
 }
 
 // runMover runs one command, and calls done with its result.
-func (w *world) runMover(run *moverRun, hospital string, command func(mover.Mover) error, done func(error)) {
-	m := mover.Mover{Cells: run, Hospital: hospital, Say: func(format string, args ...any) {
-		w.logf("a mover of %s: %s", hospital, fmt.Sprintf(format, args...))
+func (w *world) runMover(run *moverRun, tenant string, command func(mover.Mover) error, done func(error)) {
+	m := mover.Mover{Cells: run, Hospital: tenant, Say: func(format string, args ...any) {
+		w.logf("a mover of %s: %s", tenant, fmt.Sprintf(format, args...))
 	}, Copied: func(mover.Progress) {}, Untold: func(string, error) {}}
 	var err error
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
@@ -42,7 +42,7 @@ func (w *world) runMover(run *moverRun, hospital string, command func(mover.Move
 	run.w, run.stop = w, stop
 	run.resume = func() {
 		if _, running := next(); !running {
-			w.logf("a mover of %s ends with %v", hospital, err)
+			w.logf("a mover of %s ends with %v", tenant, err)
 			w.movers = slices.DeleteFunc(w.movers, func(other *moverRun) bool { return other == run })
 			done(err)
 		}
@@ -118,18 +118,18 @@ func (m *moverRun) Names() (names []string) {
 }
 
 // Standing implements mover.Cells.
-func (m *moverRun) Standing(ctx context.Context, cell, hospital string) (*wire.Standing, error) {
+func (m *moverRun) Standing(ctx context.Context, cell, tenant string) (*wire.Standing, error) {
 	standing := &wire.Standing{}
-	return standing, m.read(ctx, cell, standing, func(e *engine.Engine) []byte { return e.Standing(hospital) })
+	return standing, m.read(ctx, cell, standing, func(e *engine.Engine) []byte { return e.Standing(tenant) })
 }
 
 // Page implements mover.Cells.
-func (m *moverRun) Page(ctx context.Context, cell, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error) {
+func (m *moverRun) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte) (*wire.Page, error) {
 	page := &wire.Page{}
 	err := m.read(ctx, cell, page, func(e *engine.Engine) []byte {
 		replicas := m.w.cell(cell).replicas
 		reader := replicas[slices.IndexFunc(replicas, func(r *replicaNode) bool { return r.up && r.core.Engine() == e })]
-		return wire.Marshal(e.View(reader.disk).Fill(e.BlankPage(hospital, after, sweptAfter)))
+		return wire.Marshal(e.View(reader.disk).Fill(e.BlankPage(tenant, after, sweptAfter)))
 	})
 	if err == nil && page.Move == nil {
 		err = mover.ErrOutOfStep

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,10 +11,10 @@ import (
 	"larchfield.example/unidose/internal/ops/mover"
 )
 
-// maxHospitals is the most that traffic has. Only those are ever moved.
-const maxHospitals = 3
+// maxTenants is the most that traffic has. Only those are ever moved.
+const maxTenants = 3
 
-// moving says how a run's hospitals are moved. The zero value moves none.
+// moving says how a run's tenants are moved. The zero value moves none.
 type moving struct {
 	moves             int
 	mortality, dozing float64
@@ -29,14 +28,14 @@ func (s *setup) drawMoves(seed uint64) {
 	}
 }
 
-// placement deals out the hospitals as newOrder expects. It is nil unless they move.
+// placement deals out the tenants as firstHome does. It is nil unless they move.
 func (w *world) placement() *wire.Placement {
 	if w.setup.moving.moves == 0 {
 		return nil
 	}
 	placement := &wire.Placement{Cells: []string{w.cells[0].name}}
-	for i := range (maxHospitals + 1) * len(w.cells) {
-		placement.Homes = append(placement.Homes, &wire.Home{Tenant: fmt.Sprint("h", i), Cell: w.cells[i%len(w.cells)].name})
+	for i := range (maxTenants + 1) * len(w.cells) {
+		placement.Homes = append(placement.Homes, &wire.Home{Tenant: w.tenant(i), Cell: w.cells[i%len(w.cells)].name})
 	}
 	return placement
 }
@@ -45,31 +44,31 @@ func (w *world) cell(name string) *cell {
 	return w.cells[slices.IndexFunc(w.cells, func(c *cell) bool { return c.name == name })]
 }
 
-// probed lists a hospital of each cell, and any that may have moved.
-func (w *world) probed() (hospitals []int) {
+// probed lists a tenant of each cell, and any that may have moved.
+func (w *world) probed() (tenants []int) {
 	for _, c := range w.cells {
 		if w.setup.moving.moves == 0 {
-			hospitals = append(hospitals, c.index)
+			tenants = append(tenants, c.index)
 		} else {
-			hospitals = append(hospitals, maxHospitals*len(w.cells)+c.index)
+			tenants = append(tenants, maxTenants*len(w.cells)+c.index)
 		}
 	}
-	for i := 0; i < w.setup.traffic.hospitals && w.setup.moving.moves > 0; i++ {
-		hospitals = append(hospitals, i)
+	for i := 0; i < w.setup.traffic.tenants && w.setup.moving.moves > 0; i++ {
+		tenants = append(tenants, i)
 	}
-	return hospitals
+	return tenants
 }
 
 // playMoves starts movers throughout the storm, with no regard for each other.
 func (w *world) playMoves() {
 	for range w.setup.moving.moves {
-		hospital, to := fmt.Sprint("h", w.random.IntN(w.setup.traffic.hospitals)), w.anyCell().name
-		w.later(w.between(0, w.setup.storm), func() { w.move(hospital, to, w.chance(0.15)) })
+		tenant, to := w.tenant(w.random.IntN(w.setup.traffic.tenants)), w.anyCell().name
+		w.later(w.between(0, w.setup.storm), func() { w.move(tenant, to, w.chance(0.15)) })
 	}
 }
 
 // move plays an operator, who finishes or undoes a move that was interrupted.
-func (w *world) move(hospital, to string, undo bool) {
+func (w *world) move(tenant, to string, undo bool) {
 	command := func(m mover.Mover) error {
 		if undo {
 			return m.Undo(context.Background(), to)
@@ -77,14 +76,14 @@ func (w *world) move(hospital, to string, undo bool) {
 		return m.Move(context.Background(), to)
 	}
 	run := &moverRun{mortality: w.setup.moving.mortality, dozing: w.setup.moving.dozing}
-	w.runMover(run, hospital, command, func(err error) {
+	w.runMover(run, tenant, command, func(err error) {
 		switch {
 		case run.dead:
 			w.reached["mover died"]++
 			w.interruptedMoves++
 			w.after(w.spread(10*ms, 7*time.Second), func() {
 				w.interruptedMoves--
-				w.move(hospital, to, w.chance(0.5))
+				w.move(tenant, to, w.chance(0.5))
 			})
 		case undo:
 			w.reached["move undone, or found past undoing"]++
@@ -98,16 +97,16 @@ func (w *world) move(hospital, to string, undo bool) {
 	})
 }
 
-// demandMoves wants every hospital of a world at rest to move once more. The reads
+// demandMoves wants every tenant of a world at rest to move once more. The reads
 // that follow then look for each record in a cell that it had to be copied to.
 func (w *world) demandMoves() {
-	for i := 0; i < w.setup.traffic.hospitals && w.setup.moving.moves > 0 && w.err == nil; i++ {
-		hospital := fmt.Sprint("h", i)
-		to := w.cells[(w.soleOwner(hospital).index+1)%len(w.cells)].name
-		w.runMover(&moverRun{}, hospital, func(m mover.Mover) error { return m.Move(context.Background(), to) }, func(err error) {
-			// A hospital rightly stays, for a day, in a cell whose time was corrected.
+	for i := 0; i < w.setup.traffic.tenants && w.setup.moving.moves > 0 && w.err == nil; i++ {
+		tenant := w.tenant(i)
+		to := w.cells[(w.soleOwner(tenant).index+1)%len(w.cells)].name
+		w.runMover(&moverRun{}, tenant, func(m mover.Mover) error { return m.Move(context.Background(), to) }, func(err error) {
+			// A tenant rightly stays, for a day, in a cell whose time was corrected.
 			if err != nil && !(errors.Is(err, mover.ErrTimesDiffer) && w.timeWasCorrected()) {
-				w.fail("no progress: moving %s to cell %s: %v", hospital, to, err)
+				w.fail("no progress: moving %s to cell %s: %v", tenant, to, err)
 			}
 		})
 		w.demandRest()
@@ -115,12 +114,12 @@ func (w *world) demandMoves() {
 }
 
 // soleOwner goes by each cell's most advanced replica.
-func (w *world) soleOwner(hospital string) *cell {
+func (w *world) soleOwner(tenant string) *cell {
 	owners := slices.DeleteFunc(slices.Clone(w.cells), func(c *cell) bool {
-		return c.furthest().Owner(hospital) != c.name
+		return c.furthest().Owner(tenant) != c.name
 	})
 	if len(owners) != 1 {
-		w.fail("%s has %d owners", hospital, len(owners))
+		w.fail("%s has %d owners", tenant, len(owners))
 		return w.cells[0]
 	}
 	return owners[0]

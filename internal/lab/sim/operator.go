@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/history"
 )
 
 // reconcile is the operator's routine for a system that can't settle. The order
@@ -37,7 +37,7 @@ func (w *world) reconcile(c *cell, s *system, restart bool) {
 }
 
 func (s *system) loggedReply(call string) []byte {
-	if i := slices.IndexFunc(s.log, func(action history.Action) bool { return action.Call == call }); i >= 0 {
+	if i := slices.IndexFunc(s.log, func(action outside.Action) bool { return action.Call == call }); i >= 0 {
 		return s.log[i].Reply
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/pharmacy"
 )
 
 func TestAResendAfterItsRecordHasExpiredIsRefused(t *testing.T) {
@@ -118,7 +117,7 @@ func TestWithoutSettleADoubtWaitsForTheOperatorAndIsNeverResent(t *testing.T) {
 		s.awaitDispensed(s.placed(freeDrug))
 
 		s.wait(setup.deadline + 2*time.Second)
-		s.expect(o.record.State == pharmacy.InDoubt, "the order is %s", o.record.State)
+		s.expect(o.record.State == inDoubt, "the order is %s", o.record.State)
 		s.expect(behind.record.Reason == "blocked", "the next in its bin is %+v", behind.record)
 		s.expectReleases(o, 1)
 		s.expectReleases(behind, 0)

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"larchfield.example/unidose/internal/lab/pharmacysim"
 )
 
 var plant = flag.Bool("plant", false, "build each planted bug, and see the simulator catch it")
@@ -217,7 +219,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 			}
 			// Unless the true cores pass that seed, its failure says nothing of the bug.
 			seed, _ := strconv.ParseUint(string(failure[1]), 10, 64)
-			if err := Run(seed, nil).Err; err != nil {
+			if err := Run(pharmacysim.Workload, seed, nil).Err; err != nil {
 				t.Fatalf("seed %d fails without the bug too: %v", seed, err)
 			}
 			t.Logf("%s", failure[0])

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/wire"
 )
 
 // longHang outlasts the time for a call, so that the probe goes into doubt. Meanwhile
@@ -30,24 +29,26 @@ type silence struct {
 	replies int
 	tick    uint64
 	// before is nil until the system is found to be away. Then it has the attempts at
-	// the cabinet that were already made.
+	// the decisive call that were already made.
 	before map[string]bool
 }
 
 // checkProbation holds, at each of a cell's ticks, that once a silent system is found to
-// be away at most one more dose that needs it is released. It is found away when the
-// engine says so, and at the latest when one call has had all of its time.
+// be away at most one more task that needs it makes its decisive call. It is found away when
+// the engine says so, and at the latest when one call has had all of its time.
 func (c *cell) checkProbation(e *engine.Engine) {
-	if e.Ticks() <= c.checkedTick {
+	decisive, known := c.w.decisive()
+	if !known || e.Ticks() <= c.checkedTick {
 		return
 	}
 	c.checkedTick = e.Ticks()
 	tasks := c.w.tasksInFlight(c, e)
-	for i, s := range c.w.systems {
-		if i == formularyIndex || i == cabinetIndex && !s.spec.Settle {
+	for i, spec := range c.w.calls() {
+		s := c.w.system(engine.SystemOf(spec.Name))
+		if spec.Harmless || i == decisive && !s.spec.Settle {
 			continue
 		}
-		onItsWay := slices.ContainsFunc(tasks, func(t task) bool { return s.repliedTo[attemptID(t.Task, i, s)] && t.Calls[i].Binding != nil })
+		onItsWay := slices.ContainsFunc(tasks, func(t task) bool { return s.repliedTo[c.w.attemptID(t.Task, i)] && t.Calls[i].Binding != nil })
 		if onItsWay {
 			delete(c.silences, s)
 			continue
@@ -55,34 +56,34 @@ func (c *cell) checkProbation(e *engine.Engine) {
 		if quiet := c.silences[s]; quiet == nil || quiet.replies != s.replies {
 			c.silences[s] = &silence{replies: s.replies, tick: e.Ticks()}
 		}
-		quiet, away, doses := c.silences[s], e.Epoch(s.name).Health.Probation, map[string]bool{}
+		quiet, away, stakes := c.silences[s], e.Epoch(s.name).Health.Probation, map[string]bool{}
 		for _, task := range tasks {
-			call, release := task.Calls[i], task.Calls[cabinetIndex]
+			call, staking := task.Calls[i], task.Calls[decisive]
 			if b := call.Binding; b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {
 				away = true
 			}
-			// A dose that was wrongly voided had left before, whenever its proof comes.
-			if unfinished(call) && release.Taken == 0 && (release.Stage == wire.Call_BOUND || release.Stage == wire.Call_ANSWERED) {
-				doses[attemptID(task.Task, cabinetIndex, c.w.systems[cabinetIndex])] = true
+			// A call that was wrongly voided had been made before, whenever its proof comes.
+			if unfinished(call) && staking.Taken == 0 && made(staking) {
+				stakes[c.w.attemptID(task.Task, decisive)] = true
 			}
 		}
 		if away || quiet.before != nil {
-			quiet.checkDoses(s, doses)
+			quiet.checkStakes(s, stakes)
 		}
 	}
 }
 
-func (quiet *silence) checkDoses(s *system, doses map[string]bool) {
+func (quiet *silence) checkStakes(s *system, stakes map[string]bool) {
 	if quiet.before == nil {
-		quiet.before = doses
+		quiet.before = stakes
 		s.w.reached["silent system found to be away"]++
 		return
 	}
-	for dose := range quiet.before {
-		delete(doses, dose)
+	for stake := range quiet.before {
+		delete(stakes, stake)
 	}
-	if len(doses) > 1 {
-		s.w.fail("%d doses that need %s were released after it was found to be away", len(doses), s)
+	if len(stakes) > 1 {
+		s.w.fail("%d tasks that need %s made their decisive call after it was found to be away", len(stakes), s)
 	}
-	s.w.reached["ticks with a probe out"] += len(doses)
+	s.w.reached["ticks with a probe out"] += len(stakes)
 }

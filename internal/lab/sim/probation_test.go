@@ -14,11 +14,11 @@ func TestAHealthyCellHoldsNoDoseBack(t *testing.T) {
 		var mostStaked uint32
 		for elapsed := range 1000 {
 			for range *healthyRate / 1000 {
-				name, drug := fmt.Sprint("x", len(s.orders)), plainDrug
-				if len(s.orders)%10 == 0 {
+				name, drug := fmt.Sprint("x", len(s.jobs)), plainDrug
+				if len(s.jobs)%10 == 0 {
 					drug = controlledDrug
 				}
-				s.place(s.newOrder(len(s.orders)%140, name, name, drug))
+				s.place(s.newOrder(len(s.jobs)%140, name, name, drug))
 			}
 			s.wait(ms)
 			for _, system := range s.systems {
@@ -36,11 +36,11 @@ func TestAHealthyCellHoldsNoDoseBack(t *testing.T) {
 
 func TestAStandbyShimDoesNotEndAProbationAndTheSystemsReturnDoes(t *testing.T) {
 	setup := defaultSetup()
-	setup.systems[registerIndex].shims = 2
+	setup.system("register").shims = 2
 	play(t, setup, func(s scene) {
 		register := s.system("register")
 		inItsOwnBin := func() *order {
-			name := fmt.Sprint("x", len(s.orders))
+			name := fmt.Sprint("x", len(s.jobs))
 			o := s.newOrder(0, name, name, controlledDrug)
 			s.place(o)
 			return o
@@ -62,7 +62,7 @@ func TestAStandbyShimDoesNotEndAProbationAndTheSystemsReturnDoes(t *testing.T) {
 
 		register.crash() // It loses all that it was sent.
 		register.start()
-		for _, o := range s.orders {
+		for _, o := range s.jobs {
 			s.awaitDispensed(o)
 		}
 	})

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -144,6 +143,7 @@ func (r *replicaNode) observe(status replica.Status) {
 	r.last, r.hasServed = status, r.hasServed || status.Serving
 	if status.Applied > was.Applied && !r.outlived {
 		r.cell.checkDurable(status.Applied)
+		r.cell.collectRecords(r)
 		r.cell.checkTime(r)
 		r.checkProofStopsAttempts()
 		r.cell.checkProbation(r.core.Engine())
@@ -168,11 +168,17 @@ func (r *replicaNode) observe(status replica.Status) {
 	}
 }
 
+// falsehood ends the request in a wrong vote.
+const falsehood = `"falsified":true}`
+
 // falsify is how a replica goes wrong. Both liars tell the same lie.
 func falsify(votes []*wire.Vote) []*wire.Vote {
 	lies := make([]*wire.Vote, len(votes))
 	for i, vote := range votes {
-		lies[i] = &wire.Vote{Call: vote.Call, Request: bytes.Replace(vote.Request, []byte(`"drug":"d0`), []byte(`"drug":"d1`), 1)}
+		lies[i] = &wire.Vote{Call: vote.Call}
+		if len(vote.Request) > 0 {
+			lies[i].Request = slices.Concat(vote.Request[:len(vote.Request)-1], []byte(","+falsehood))
+		}
 	}
 	return lies
 }

@@ -192,8 +192,9 @@ func TestASnapshotCarriesAnOrderInFlightWithItsReplies(t *testing.T) {
 		r.start()
 		s.await("it serves", func() bool { return r.status().Serving })
 		s.expect(r.installs > 0, "it caught up without a snapshot")
-		record := s.decodeRecord(r.core.Engine().Record(o.Hospital, o.OrderID))
-		s.expect(record.Replies.Cabinet != nil && record.Replies.Billing == nil, "it has the order as %+v", record)
+		const cabinet, billing = 1, 2
+		record := s.decodeRecord(r.core.Engine().Record(o.Tenant, o.ID))
+		s.expect(record.Calls[cabinet].Reply != nil && record.Calls[billing].Reply == nil, "it has the order as %+v", record)
 
 		s.system("billing").resume()
 		s.awaitDispensed(o)

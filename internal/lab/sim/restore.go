@@ -1,16 +1,16 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/history"
 )
 
 // Some runs end with a fault that no cell survives: three to five of its replicas come
@@ -48,14 +48,14 @@ func (w *world) restoreWhole() {
 	seen := r.strike()
 	r.demandFence()
 	if w.err == nil && !r.late {
-		w.audit()
+		w.audit(nil)
 	}
 	r.liftFence()
 	r.cell.attendToStranded()
-	first := len(w.orders)
+	first := len(w.jobs)
 	w.demandService(w.unrest, nil)
 	w.demandAgreement()
-	for _, probe := range w.orders[first:] {
+	for _, probe := range w.jobs[first:] {
 		if w.err == nil && probe.record != nil && probe.record.Position <= seen {
 			w.fail("position %d is used again, though a witness saw %d", probe.record.Position, seen)
 		}
@@ -74,7 +74,7 @@ func (w *world) planRestoration() *restoration {
 		}
 		return ""
 	})
-	// The backups catch orders at every stage.
+	// The backups catch tasks at every stage.
 	w.placeSome()
 	w.run(w.spread(ms, 500*ms))
 	r := &restoration{cell: c, disks: map[*replicaNode]*disk{}, late: w.chance(0.25)}
@@ -92,7 +92,7 @@ func (w *world) planRestoration() *restoration {
 
 func (w *world) placeSome() {
 	for range 1 + w.random.IntN(10) {
-		w.after(w.between(0, 200*ms), func() { w.place(w.drawOrder()) })
+		w.after(w.between(0, 200*ms), func() { w.place(w.drawJob()) })
 	}
 }
 
@@ -136,9 +136,10 @@ func (r *restoration) strike() (seen uint64) {
 			node.outlived = r.vouched
 		}
 	}
+	c.forgetful = true
 	c.restored, c.digests, c.applied, c.time.applied = true, map[uint64]uint64{}, 0, 0
 	for _, b := range w.builds {
-		clear(b.rejects) // They are only for the past, and a forgotten order may get its old position again.
+		clear(b.rejects) // They are only for the past, and a forgotten task may get its old position again.
 	}
 	w.run(w.between(50*ms, 1500*ms)) // The shims close their epochs only if it is long.
 
@@ -167,17 +168,17 @@ func (r *restoration) strike() (seen uint64) {
 	return seen
 }
 
-// demandFence has every client send its order again, and read it, until the cell is fenced.
+// demandFence has every client send its task again, and read it, until the cell is fenced.
 func (r *restoration) demandFence() {
 	c, w := r.cell, r.cell.w
 	since, forwards := len(w.attempts), len(w.forwarded)
 	restoredUS := w.clock().UnixMicro()
 	fenced := func() string {
-		o := oneOf(w.random, w.orders...)
+		j := oneOf(w.random, w.jobs...)
 		if w.chance(0.5) {
-			w.put(o, oneOf(w.random, c.replicas...), w.patience(), func() {})
+			w.put(j, oneOf(w.random, c.replicas...), w.patience(), func() {})
 		} else {
-			oneOf(w.random, w.get, w.readDoses)(o, oneOf(w.random, c.replicas...))
+			oneOf(w.random, w.get, w.read)(j, oneOf(w.random, c.replicas...))
 		}
 		if c.count(func(node *replicaNode) bool { return !node.outlived && node.status().Halt != engine.Fenced }) > 0 {
 			return "the cell is not fenced"
@@ -204,7 +205,7 @@ func (r *restoration) demandFence() {
 	}
 	for _, attempt := range w.attempts[since:] {
 		if !r.late && attempt.StartUS >= restoredUS && !slices.Contains([]int{0, http.StatusServiceUnavailable, http.StatusTooManyRequests}, attempt.HTTP) {
-			w.fail("a cell that has forgotten answered %s %v with %d %s", attempt.Op, attempt.Request, attempt.HTTP, attempt.Body)
+			w.fail("a cell that has forgotten answered %s", w.describe(attempt))
 		}
 	}
 }
@@ -212,8 +213,8 @@ func (r *restoration) demandFence() {
 // liftFence follows the runbook: the senders first drop what they had sent.
 func (r *restoration) liftFence() {
 	c, w := r.cell, r.cell.w
-	for _, o := range w.orders {
-		o.final, o.dropped = true, true
+	for _, j := range w.jobs {
+		j.final, j.dropped = true, true
 	}
 	for _, survivor := range r.survivors {
 		if survivor.outlived = false; !survivor.up {
@@ -235,37 +236,31 @@ func (r *restoration) liftFence() {
 	c.restored = false // The same loss must not fence it again.
 }
 
-// checkNothingTwice goes by the order, whatever id its calls had in either history.
+// checkNothingTwice goes by the task, whatever id its calls had in either history.
 func (r *restoration) checkNothingTwice() {
 	w := r.cell.w
+	performed, acted := map[string]bool{}, map[string]bool{}
 	for _, s := range w.systems {
-		performed := map[string]bool{}
 		for _, action := range s.log {
-			if order := orderOf(action.Call); action.Reply != nil && s.name != "formulary" {
-				if performed[order] {
-					w.fail("%s acted twice for order %s", s, order)
+			if call := logicalCall(action.Call); action.Reply != nil && !w.calls()[w.callOf(action.Call)].Harmless {
+				if performed[call] {
+					w.fail("%s performed %s twice", s, call)
 				}
-				performed[order] = true
+				performed[call], acted[path.Dir(call)] = true, true
 			}
 		}
-		if s.name == "cabinet" {
-			r.checkFailures(performed)
+	}
+	for _, attempt := range w.attempts {
+		if task := attempt.Request.Tenant + "/" + attempt.Request.ID; !r.late && attempt.HTTP == http.StatusFailedDependency && acted[task] {
+			w.fail("a client was told that %s had failed, and it changed something outside", task)
 		}
 	}
 }
 
-// checkFailures demands that no order was released which any client was told had failed.
-func (r *restoration) checkFailures(released map[string]bool) {
-	for _, attempt := range r.cell.w.attempts {
-		if order := fmt.Sprint(attempt.Request.Hospital, "/", attempt.Request.OrderID); !r.late && attempt.HTTP == http.StatusFailedDependency && released[order] {
-			r.cell.w.fail("order %s had failed, and was released", order)
-		}
-	}
-}
-
-func orderOf(call string) string {
-	tenant, id, _ := engine.ParseCall(call)
-	return tenant + "/" + id
+// logicalCall is the same for every attempt at a call, in any history: tenant/id/name.
+func logicalCall(attempt string) string {
+	tenant, id, _ := engine.ParseCall(attempt)
+	return tenant + "/" + id + "/" + engine.CallName(attempt)
 }
 
 // attendToStranded looks in the logs, from now on, for any attempt at each stranded call.
@@ -279,15 +274,15 @@ func (c *cell) attendToStranded() {
 	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(*replica.Answer) {
 		for _, doubt := range doubts {
 			w.reached["stranded call resolved"]++
-			w.resolve(c, doubt.Call, w.shim(doubt.System+"-shim1").system.replyForOrder(orderOf(doubt.Call)))
+			w.resolve(c, doubt.Call, w.system(doubt.System).replyToAnyAttempt(logicalCall(doubt.Call)))
 		}
 	})
 	w.after(time.Second, c.attendToStranded)
 }
 
-// replyForOrder returns nil if the system has done nothing for the order.
-func (s *system) replyForOrder(order string) []byte {
-	if i := slices.IndexFunc(s.log, func(a history.Action) bool { return a.Reply != nil && orderOf(a.Call) == order }); i >= 0 {
+// replyToAnyAttempt returns nil if the system has never performed the logical call.
+func (s *system) replyToAnyAttempt(call string) []byte {
+	if i := slices.IndexFunc(s.log, func(a outside.Action) bool { return a.Reply != nil && logicalCall(a.Call) == call }); i >= 0 {
 		return s.log[i].Reply
 	}
 	return nil

@@ -47,6 +47,7 @@ func TestAReplicaThatReturnsToARestoredCellIsAWitnessAndThenStops(t *testing.T) 
 	w.demandRest()
 	restored, survivor := s.cell.replicas[:3], s.cell.replicas[3]
 	o := s.restoreAfterAnOrder(restored)
+	s.cell.forgetful = true
 	s.cell.restored, s.cell.digests, s.cell.applied, survivor.outlived = true, map[uint64]uint64{}, 0, true
 
 	// With every shim's disk lost too, the cell can't tell.
@@ -86,7 +87,7 @@ func TestACellThatStartsWaitsForASilentShimButNotForLong(t *testing.T) {
 		s.expectAnswer(s.order(plainDrug), r, http.StatusServiceUnavailable)
 		s.wait(2 * time.Second)
 		s.expectAnswer(s.order(plainDrug), r, http.StatusOK)
-		for _, o := range s.orders {
+		for _, o := range s.jobs {
 			s.place(o)
 		}
 	})

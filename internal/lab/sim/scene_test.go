@@ -8,8 +8,21 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/lab/pharmacysim"
 	"larchfield.example/unidose/pharmacy"
 )
+
+// The scenarios are the pharmacy's.
+type order = job
+
+const (
+	plainDrug      = pharmacysim.PlainDrug
+	freeDrug       = pharmacysim.FreeDrug
+	controlledDrug = pharmacysim.ControlledDrug
+)
+
+func defaultSetup() setup { return calmSetup(pharmacysim.Workload) }
 
 var trace = flag.Bool("story", false, "print all that happens in each scenario")
 
@@ -60,12 +73,24 @@ func (s scene) wait(duration time.Duration) {
 
 func (s scene) await(what string, condition func() bool) {
 	s.t.Helper()
-	s.expect(s.until(recoveryLimit, condition), "gave up waiting until %s", what)
+	s.expect(s.until(s.recoveryLimit(), condition), "gave up waiting until %s", what)
+}
+
+// newOrder is for one dose, is dated now, and is not yet sent.
+func (s scene) newOrder(hospital int, patient, cabinet, drug string) *order {
+	return s.newOrderOf(1, hospital, patient, cabinet, drug)
+}
+
+func (s scene) newOrderOf(quantity, hospital int, patient, cabinet, drug string) *order {
+	return s.newJob(pharmacysim.Order(history.Request{
+		Hospital: s.tenant(hospital), OrderID: s.nextID(), Patient: patient, Cabinet: cabinet,
+		Drug: drug, Quantity: quantity, OrderedAt: s.clock().Format(time.RFC3339Nano),
+	}))
 }
 
 // order is for a patient of its own in the first hospital, and is not yet sent.
 func (s scene) order(drug string) *order {
-	return s.newOrder(0, fmt.Sprint("p", len(s.orders)), "c0", drug)
+	return s.newOrder(0, fmt.Sprint("p", len(s.jobs)), "c0", drug)
 }
 
 // placed is an order that its client keeps resending.
@@ -81,13 +106,13 @@ func (s scene) expectAnswer(o *order, r *replicaNode, want int) {
 	done := false
 	s.put(o, r, time.Second, func() { done = true })
 	s.await("the attempt ends", func() bool { return done })
-	s.expect(o.status == want, "%s answered order %s with %d, not %d", r, o.OrderID, o.status, want)
+	s.expect(o.status == want, "%s answered order %s with %d, not %d", r, o.ID, o.status, want)
 }
 
 func (s scene) awaitDispensed(o *order) {
 	s.t.Helper()
-	s.await("order "+o.OrderID+" is final", func() bool { return o.final })
-	s.expect(o.record != nil && o.record.State == pharmacy.Dispensed, "order %s ended as %d %+v", o.OrderID, o.status, o.record)
+	s.await("order "+o.ID+" is final", func() bool { return o.final })
+	s.expect(o.record != nil && o.record.State == pharmacy.Dispensed, "order %s ended as %d %+v", o.ID, o.status, o.record)
 	s.expectReleases(o, 1)
 }
 
@@ -95,19 +120,17 @@ func (s scene) awaitDispensed(o *order) {
 func (s scene) expectReleases(o *order, want int) {
 	s.t.Helper()
 	got := s.performed("cabinet", o)
-	s.expect(got == want, "the cabinet acted %d times on order %s, not %d", got, o.OrderID, want)
+	s.expect(got == want, "the cabinet acted %d times on order %s, not %d", got, o.ID, want)
 }
 
 func (s scene) performed(system string, o *order) (count int) {
 	for _, action := range s.system(system).log {
-		if strings.Contains(string(action.Request), `"order_id":"`+o.OrderID+`"`) {
+		if strings.Contains(string(action.Request), `"order_id":"`+o.ID+`"`) {
 			count++
 		}
 	}
 	return count
 }
-
-func (s scene) system(name string) *system { return s.shim(name + "-shim1").system }
 
 func (s scene) expectNoService() {
 	s.t.Helper()

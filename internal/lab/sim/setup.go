@@ -2,19 +2,22 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/workload"
 	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // A setup is all that is fixed before a run starts.
 type setup struct {
+	load    *workload.Workload
 	cells   int
 	systems []systemSetup
-	stock   int
+	// supply is how much the outside systems have of whatever they give out.
+	supply int
 
 	total                              bool
 	window, ahead, deadline, retention time.Duration
@@ -30,11 +33,11 @@ type setup struct {
 	// For the storm, one of the faults strikes about every faultGap.
 	storm, faultGap time.Duration
 	faults          []fault
-	// minority keeps the faults to two replicas at a time. Then no order may fail.
+	// minority keeps the faults to two replicas at a time. Then no task may fail.
 	minority bool
 	// badRepliesOnly says that there is no other fault.
 	badRepliesOnly bool
-	// guessing adds a pharmacist who resolves calls in doubt at random.
+	// guessing adds a person who resolves calls in doubt at random.
 	guessing bool
 	// healThreeFirst demands progress of three replicas, while the faults of the
 	// other two go on.
@@ -50,18 +53,21 @@ type systemSetup struct {
 	minLatency, maxLatency time.Duration
 }
 
-// defaultSetup is a deployment as init writes it, with no faults and no traffic.
-func defaultSetup() setup {
-	defaults := config.Defaults(pharmacy.Definition)
-	orders, timing, standin := defaults.Orders, defaults.Timing, config.DefaultStandin(0)
+// calmSetup is a deployment as init writes it, with no faults and no traffic.
+func calmSetup(load *workload.Workload) setup {
+	defaults := config.Defaults(load.App)
+	tasks, timing, standin := defaults.Orders, defaults.Timing, config.DefaultStandin(0)
 	s := setup{
-		cells: 1, stock: standin.Stock, maxInFlight: orders.MaxInFlight, keepLogBytes: 1 << 20,
-		window: orders.Window.Duration, ahead: orders.Ahead.Duration,
-		deadline: orders.Deadline.Duration, retention: orders.Retention.Duration,
+		load: load, cells: 1, supply: standin.Stock, maxInFlight: tasks.MaxInFlight, keepLogBytes: 1 << 20,
+		window: tasks.Window.Duration, ahead: tasks.Ahead.Duration,
+		deadline: tasks.Deadline.Duration, retention: tasks.Retention.Duration,
 		election: timing.Election.Duration, silence: timing.Silence.Duration, call: timing.Call.Duration,
 		hop: ms, sync: ms, busy: 100 * us,
 	}
-	for _, name := range config.SystemNames() {
+	if load.Undated {
+		s.retention = 100 * 365 * day
+	}
+	for _, name := range load.App.Systems() {
 		s.systems = append(s.systems, systemSetup{
 			name: name, ordered: true, settle: true, shims: 1,
 			minLatency: standin.MinLatency.Duration, maxLatency: standin.MaxLatency.Duration,
@@ -72,18 +78,18 @@ func defaultSetup() setup {
 
 // drawSetup varies what is switched on, and not just when it happens. With every
 // fault on in every run, each would get in the way of the others' rare cases.
-func drawSetup(seed uint64) setup {
+func drawSetup(load *workload.Workload, seed uint64) setup {
 	random := rand.New(rand.NewPCG(seed, 0))
 	oneIn := func(n int) bool { return random.IntN(n) == 0 }
 
-	s := defaultSetup()
+	s := calmSetup(load)
 	s.minority, s.total, s.healThreeFirst = oneIn(6), oneIn(5), oneIn(2)
 	if oneIn(16) {
 		s.cells++
 	}
 	s.drawMoves(seed)
 	s.drawRestore(seed)
-	s.stock = oneOf(random, 5, 30, 1000)
+	s.supply = oneOf(random, 5, 30, 1000)
 	s.keepLogBytes = oneOf(random, 1, 2<<10, 16<<10, 1<<20)
 	s.hop, s.sync, s.busy = oneOf(random, 200*us, 2*ms, 10*ms), oneOf(random, 200*us, 2*ms, 20*ms), oneOf(random, 0, 200*us, 3*ms)
 	s.storm, s.faultGap = oneOf(random, 3*time.Second, 5*time.Second, 9*time.Second), oneOf(random, 150*ms, 500*ms, 1500*ms)
@@ -105,7 +111,7 @@ func drawSetup(seed uint64) setup {
 
 	s.maxInFlight = oneOf(random, 4, 16, 64, s.maxInFlight, s.maxInFlight)
 	s.call, s.deadline = oneOf(random, 500*ms, time.Second, s.call), oneOf(random, time.Second, 3*time.Second, s.deadline)
-	if oneIn(4) {
+	if oneIn(4) && !load.Undated {
 		s.shortenMemory(oneOf(random, time.Second, 2*time.Second))
 	}
 	if oneIn(2) {
@@ -119,6 +125,10 @@ func drawSetup(seed uint64) setup {
 func (s *setup) shortenMemory(window time.Duration) {
 	s.window, s.ahead, s.deadline = window, window/4, window
 	s.retention = s.window + s.ahead + s.deadline
+}
+
+func (s *setup) system(name string) *systemSetup {
+	return &s.systems[slices.IndexFunc(s.systems, func(system systemSetup) bool { return system.name == name })]
 }
 
 func (s *setup) settings() *wire.Settings {

@@ -1,6 +1,7 @@
 // Package sim is a deterministic simulator. It runs the real cores of the
 // replicas and the shims, with the real Raft, against simulated networks, disks,
-// clocks, outside systems and clients.
+// clocks, outside systems and clients. It knows no application: a workload
+// brings the rules, the requests and the audit.
 //
 // All that happens in a run follows from its seed: the settings, the traffic,
 // which kinds of fault are on and when they strike. A run ends by healing
@@ -19,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 // GCPercent suits a process that only simulates. A run keeps little and makes much
@@ -36,8 +39,8 @@ type Result struct {
 }
 
 // Run plays one seed. If trace is not nil, it gets the story of the run.
-func Run(seed uint64, trace io.Writer) (result Result) {
-	w := newWorld(seed, drawSetup(seed), trace)
+func Run(load *workload.Workload, seed uint64, trace io.Writer) (result Result) {
+	w := newWorld(seed, drawSetup(load, seed), trace)
 	defer func() {
 		if panicked := recover(); panicked != nil {
 			w.fail("panic: %v\n%s", panicked, debug.Stack())
@@ -65,14 +68,14 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 
 // Sweep plays count seeds from first on, one to a core, until ctx ends. It passes
 // each result to each, one at a time and in no fixed order.
-func Sweep(ctx context.Context, first uint64, count int, each func(Result)) {
+func Sweep(ctx context.Context, load *workload.Workload, first uint64, count int, each func(Result)) {
 	var taken atomic.Int64
 	var reporting sync.Mutex
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= int64(count) && ctx.Err() == nil; n = taken.Add(1) {
-				result := Run(first+uint64(n-1), nil)
+				result := Run(load, first+uint64(n-1), nil)
 				reporting.Lock()
 				each(result)
 				reporting.Unlock()

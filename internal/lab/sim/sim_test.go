@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+
+	"larchfield.example/unidose/internal/lab/pharmacysim"
 )
 
 var seeds = flag.Int("seeds", seedsPerCore*runtime.GOMAXPROCS(0), "how many fresh seeds to run")
@@ -19,7 +21,7 @@ func TestMain(m *testing.M) {
 
 func TestFreshSeeds(t *testing.T) {
 	first, reached := rand.Uint64N(1<<48), Counts{}
-	Sweep(t.Context(), first, *seeds, func(result Result) {
+	Sweep(t.Context(), pharmacysim.Workload, first, *seeds, func(result Result) {
 		reached.Add(result.Reached)
 		if result.Err != nil {
 			t.Errorf("seed %[1]d failed %[2]v\nreplay it with: unidose-lab sim --seed %[1]d --trace", result.Seed, result.Err)
@@ -31,9 +33,9 @@ func TestFreshSeeds(t *testing.T) {
 func TestASeedReplaysExactlyWithOrWithoutATrace(t *testing.T) {
 	fingerprints := map[uint64]bool{}
 	var results []Result
-	Sweep(t.Context(), rand.Uint64N(1<<48), seedsPerCore, func(result Result) { results = append(results, result) })
+	Sweep(t.Context(), pharmacysim.Workload, rand.Uint64N(1<<48), seedsPerCore, func(result Result) { results = append(results, result) })
 	for _, first := range results {
-		again := Run(first.Seed, io.Discard)
+		again := Run(pharmacysim.Workload, first.Seed, io.Discard)
 		if again.Fingerprint != first.Fingerprint || !maps.Equal(again.Reached, first.Reached) {
 			t.Errorf("seed %d ran differently the second time", first.Seed)
 		}

@@ -91,7 +91,6 @@ func (c *cell) victim() *replicaNode {
 
 func (w *world) anyCell() *cell { return oneOf(w.random, w.cells...) }
 
-// anySystem favours those that have lanes.
-func (w *world) anySystem() *system { return w.systems[oneOf(w.random, 0, 1, 1, 2, 3, 3)] }
+func (w *world) anySystem() *system { return oneOf(w.random, w.targets...) }
 
 func (w *world) anyShim() *shimNode { return oneOf(w.random, w.anySystem().shims...) }

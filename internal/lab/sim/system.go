@@ -1,13 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/systems"
 	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -51,7 +51,7 @@ func newSystem(w *world, described systemSetup) *system {
 
 func (s *system) boot() {
 	var err error
-	model := standin.NewModel(s.spec, systems.Models[s.name](map[string]int{"stock": s.w.setup.stock}), &s.log, func() string { return strconv.FormatUint(s.w.random.Uint64(), 36) })
+	model := standin.NewModel(s.spec, s.w.load.Model(s.name, s.w.setup.supply), &s.log, func() string { return strconv.FormatUint(s.w.random.Uint64(), 36) })
 	for i := 0; err == nil && i < len(s.log); i++ {
 		err = model.Restore(s.log[i], int64(i))
 	}
@@ -91,6 +91,10 @@ func (s *system) receive(from *connection, line *wire.Vote) {
 		return
 	}
 	w := s.w
+	if bytes.HasSuffix(line.Request, []byte(falsehood)) {
+		w.fail("%s got the call %s as a lying replica had voted for it", s, line.Call)
+		return
+	}
 	call, err := s.model.ParseCall(line.Call, line.Request)
 	if err != nil {
 		w.fail("%s got a bad call: %v", s, err)
@@ -123,7 +127,7 @@ func (s *system) perform(from *connection, call standin.Call, plan standin.Plan)
 	if w.chance(s.lateReplies) {
 		wait += w.between(0, w.setup.call+time.Second)
 	}
-	if w.setup.guessing && !w.healed && s.name == "cabinet" && w.chance(0.05) {
+	if w.setup.guessing && !w.healed && s == w.decisiveSystem() && w.chance(0.05) {
 		w.withheld = append(w.withheld, func() { from.reply(call.ID, reply) })
 	} else if !w.chance(s.lostReplies) {
 		s.after(wait, func() { from.reply(call.ID, reply) })

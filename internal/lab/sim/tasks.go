@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -9,39 +10,112 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// The places of systems in a world's list, and among a task's calls.
+// The states of a task that has not ended.
 const (
-	formularyIndex = 0
-	cabinetIndex   = 1
-	registerIndex  = 3
+	pending = "pending"
+	inDoubt = "in_doubt"
 )
 
-// A task is an order in flight, as one replica has it.
+// A record is a task as a client is shown it.
+type record struct {
+	*wire.Task
+	State string
+}
+
+func (w *world) decodeRecord(encoded []byte) *record {
+	r := &record{&wire.Task{}, pending}
+	if err := r.UnmarshalVT(encoded); err != nil {
+		w.fail("decoding a record: %v", err)
+	}
+	if r.EndedMs != 0 {
+		r.State = r.Result
+	} else if slices.ContainsFunc(r.Calls, func(call *wire.Call) bool { return call.Binding.GetInDoubt() }) {
+		r.State = inDoubt
+	}
+	return r
+}
+
+func (r *record) succeeded() bool {
+	return r.EndedMs != 0 && r.State != engine.Failed && r.State != engine.Rejected
+}
+
+func (r *record) String() string {
+	return fmt.Sprintf("%s at position %d of cell %s, reason %q, notes {%s}", r.State, r.Position, r.Cell, r.Reason, r.Notes)
+}
+
+// collectRecords takes those that the replica is the first to have. They may expire
+// before any client has seen them.
+func (c *cell) collectRecords(r *replicaNode) {
+	e := r.core.Engine()
+	for !c.forgetful && !r.tampered && uint64(len(c.records)+e.InFlight()) < e.LastPosition() {
+		export := e.View(r.disk).Export(c.exported)
+		if export.Through == c.exported {
+			return
+		}
+		c.records, c.exported = append(c.records, export.Records...), export.Through
+	}
+}
+
+// A task is a job in flight, as one replica has it.
 type task struct {
 	*wire.Task
-	order *order
+	job *job
 }
 
 // tasksInFlight lists a cell's in position order.
 func (w *world) tasksInFlight(c *cell, e *engine.Engine) (tasks []task) {
-	for _, o := range w.orders {
+	for _, j := range w.jobs {
 		record := &wire.Task{}
-		if !o.final && record.UnmarshalVT(e.Record(o.Hospital, o.OrderID)) == nil && record.Cell == c.name && record.Result == "" && o.matches(record) {
-			tasks = append(tasks, task{record, o})
+		if !j.final && record.UnmarshalVT(e.Record(j.Tenant, j.ID)) == nil && record.Cell == c.name && record.Result == "" && w.matches(j, record) {
+			tasks = append(tasks, task{record, j})
 		}
 	}
 	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Compare(a.Position, b.Position) })
 	return tasks
 }
 
-// matches tells an order from a rival under the same id.
-func (o *order) matches(record *wire.Task) bool {
-	var admitted wire.Order
-	return admitted.UnmarshalVT(record.Request) == nil && admitted.Quantity == int64(o.Quantity)
+// matches tells a job from a rival under the same id.
+func (w *world) matches(j *job, record *wire.Task) bool {
+	if bytes.Equal(j.Stored, record.Request) {
+		return true
+	}
+	admitted, err := w.load.App.Rules.Start(record.Request)
+	return err == nil && admitted.Same(j.program)
 }
 
-func attemptID(task *wire.Task, index int, s *system) string {
-	return fmt.Sprintf("%s:%d:%s:%s:%s:%d", task.Cell, task.Position, task.Tenant, task.Id, s.name, task.Calls[index].Voids+1)
+// calls lists those that the rules may make, in the order of every task's Calls.
+func (w *world) calls() []engine.CallSpec { return w.load.App.Rules.Calls() }
+
+// callOf returns the index of the call that an attempt's id names.
+func (w *world) callOf(attempt string) int {
+	index, _ := engine.FindCall(w.load.App.Rules, engine.CallName(attempt))
+	return index
+}
+
+// decisive returns the index of the workload's decisive call, if it has one.
+func (w *world) decisive() (index int, known bool) {
+	return engine.FindCall(w.load.App.Rules, w.load.Decisive)
+}
+
+func (w *world) decisiveSystem() *system { return w.system(engine.SystemOf(w.load.Decisive)) }
+
+// attemptID is that of the task's latest attempt at a call.
+func (w *world) attemptID(task *wire.Task, call int) string {
+	return engine.AttemptID(task, w.calls()[call].Name, task.Calls[call].Voids+1)
+}
+
+// canFail reports whether only harmless calls of the task have gone out.
+func (w *world) canFail(task *wire.Task) bool {
+	for i, spec := range w.calls() {
+		if !spec.Harmless && made(task.Calls[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func made(call *wire.Call) bool {
+	return call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED
 }
 
 func unfinished(call *wire.Call) bool {

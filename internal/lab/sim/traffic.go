@@ -1,97 +1,96 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"time"
+	"strconv"
 
-	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
-// The stand-in formulary's drugs, by what they lead to.
-const (
-	plainDrug      = "d0004" // billed
-	freeDrug       = "d0014" // neither billed nor registered
-	controlledDrug = "d0003" // billed and registered
-)
-
-var drugs = []string{
-	plainDrug, freeDrug, controlledDrug,
-	"d0063",          // registered but free
-	"d0010", "d0011", // these two interact, and have low limits
-	"d0099", // not listed
-}
-
-// traffic keeps to a few names, so that lanes, limits and interactions collide.
+// traffic is what the clients of one run send.
 type traffic struct {
-	orders, hospitals, patients, cabinets int
-	// burst is the most orders that are placed at once.
+	jobs, tenants int
+	// burst is the most jobs that are placed at once.
 	burst int
-	// hot is the share of orders that go to one bin of a controlled drug.
-	hot float64
+	workload.Crowding
 }
 
-func drawTraffic(random *rand.Rand) traffic {
-	return traffic{
-		orders: oneOf(random, 20, 50, 100), hospitals: oneOf(random, 1, 2, 3), patients: oneOf(random, 2, 6, 40),
-		cabinets: oneOf(random, 1, 2), burst: oneOf(random, 1, 4, 12), hot: oneOf(random, 0, 0.3, 0.9),
+func drawTraffic(random *rand.Rand) (t traffic) {
+	t.jobs, t.tenants = oneOf(random, 20, 50, 100), oneOf(random, 1, 2, maxTenants)
+	t.Subjects, t.Lanes = oneOf(random, 2, 6, 40), oneOf(random, 1, 2)
+	t.burst, t.Hot = oneOf(random, 1, 4, 12), oneOf(random, 0, 0.3, 0.9)
+	return t
+}
+
+// tenant names one by the initial of the application's word for it, as nextID does a task.
+func (w *world) tenant(number int) string { return fmt.Sprint(w.load.App.Words.Tenant[:1], number) }
+
+func (w *world) nextID() string { return fmt.Sprint(w.load.App.Words.Task[:1], len(w.jobs)) }
+
+// firstHome deals the tenants out to the cells in turn.
+func (w *world) firstHome(tenant string) *cell {
+	number, _ := strconv.Atoi(tenant[1:])
+	return w.cells[number%len(w.cells)]
+}
+
+func (w *world) newJob(request workload.Request) *job {
+	program, err := w.load.App.Rules.Start(request.Stored)
+	if err != nil {
+		panic(fmt.Sprintf("the application refuses the request %s that its workload drew: %v", request.ID, err))
 	}
+	j := &job{Request: request, program: program, cell: w.firstHome(request.Tenant)}
+	w.jobs = append(w.jobs, j)
+	if w.trace != nil {
+		shown, _ := w.load.App.Show(nil, request.Stored)
+		w.logf("a client means to submit %s/%s {%s}", j.Tenant, j.ID, bytes.TrimSuffix(shown, []byte(",")))
+	}
+	return j
 }
 
-// newOrder is dated now. Hospitals are dealt out to the cells in turn.
-func (w *world) newOrder(hospital int, patient, cabinet, drug string) *order {
-	o := &order{cell: w.cells[hospital%len(w.cells)], Request: history.Request{
-		Hospital: fmt.Sprint("h", hospital), OrderID: fmt.Sprint("o", len(w.orders)),
-		Patient: patient, Cabinet: cabinet, Drug: drug, Quantity: 1, OrderedAt: w.clock().Format(time.RFC3339Nano),
-	}}
-	w.orders = append(w.orders, o)
-	return o
+// occasion is for the next job of the traffic.
+func (w *world) occasion() workload.Occasion {
+	s := &w.setup
+	at := workload.Occasion{Random: w.random, Now: w.clock(), ID: w.nextID(), Window: s.window, Ahead: s.ahead, Crowding: s.traffic.Crowding}
+	for i := range s.traffic.tenants {
+		at.Tenants = append(at.Tenants, w.tenant(i))
+	}
+	return at
 }
 
-// playTraffic spreads the orders over the storm.
+func (w *world) drawJob() *job { return w.newJob(w.load.Draw(w.occasion())) }
+
+// playTraffic spreads the jobs over the storm.
 func (w *world) playTraffic() {
 	t := w.setup.traffic
-	for left := t.orders; left > 0; {
+	for left := t.jobs; left > 0; {
 		at := w.between(0, w.setup.storm)
 		for range 1 + w.random.IntN(t.burst) {
-			w.after(min(w.setup.storm, at+w.between(0, 30*ms)), w.playOrder)
+			w.after(min(w.setup.storm, at+w.between(0, 30*ms)), w.playJob)
 			left--
 		}
 	}
 }
 
-func (w *world) drawOrder() *order {
-	t, random := w.setup.traffic, w.random
-	hospital, cabinet, drug := random.IntN(t.hospitals), random.IntN(t.cabinets), oneOf(random, drugs...)
-	if w.chance(t.hot) {
-		hospital, cabinet, drug = 0, 0, controlledDrug
-	}
-	o := w.newOrder(hospital, fmt.Sprint("p", random.IntN(t.patients)), fmt.Sprint("c", cabinet), drug)
-	o.Quantity = oneOf(random, 1, 1, 1, 2, 3)
-	if w.chance(0.1) {
-		o.OrderedAt = w.clock().Add(w.between(-w.setup.window*5/4, 2*w.setup.ahead)).Format(time.RFC3339Nano)
-	}
-	return o
-}
-
-// playOrder places an order, and plans what else its hospital does about it.
-func (w *world) playOrder() {
-	o := w.drawOrder()
-	w.place(o)
+// playJob places a job, and plans what else its tenant does about it.
+func (w *world) playJob() {
+	occasion := w.occasion()
+	j := w.newJob(w.load.Draw(occasion))
+	w.place(j)
 	sometimes := func(share float64, act func(*replicaNode)) {
 		if w.chance(share) {
-			w.later(w.spread(ms, w.setup.storm), func() { act(oneOf(w.random, o.cell.replicas...)) })
+			w.later(w.spread(ms, w.setup.storm), func() { act(oneOf(w.random, j.cell.replicas...)) })
 		}
 	}
-	sometimes(0.3, func(r *replicaNode) { w.put(o, r, w.patience(), func() {}) })
-	sometimes(0.3, func(r *replicaNode) { w.get(o, r) })
-	sometimes(0.3, func(r *replicaNode) { w.readDoses(o, r) })
+	sometimes(0.3, func(r *replicaNode) { w.put(j, r, w.patience(), func() {}) })
+	sometimes(0.3, func(r *replicaNode) { w.get(j, r) })
+	sometimes(0.3, func(r *replicaNode) { w.read(j, r) })
 	sometimes(0.05, func(*replicaNode) {
-		// It keeps the date. With a later one, it would rightly be a new order
-		// once the first had expired.
-		rival := &order{Request: o.Request, cell: o.cell}
-		rival.Quantity++
-		w.orders = append(w.orders, rival)
-		w.place(rival)
+		if request, ok := w.load.Rival(j.Request, occasion); ok {
+			rival := w.newJob(request)
+			rival.cell = j.cell
+			w.place(rival)
+		}
 	})
 }

@@ -6,11 +6,12 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 const (
@@ -24,6 +25,7 @@ var dawn = time.Date(2027, time.January, 4, 8, 0, 0, 0, time.UTC)
 // A world is one run. It has a single thread and a single source of chance.
 type world struct {
 	setup  setup
+	load   *workload.Workload
 	random *rand.Rand
 	now    time.Duration
 	// skipped is the true time that passed at once, while a cell was off.
@@ -36,14 +38,16 @@ type world struct {
 	cells     []*cell
 	systems   []*system
 	builds    []*build
+	// targets has each system as often as faults should strike it.
+	targets []*system
 
-	orders   []*order
-	attempts []history.Attempt
+	jobs     []*job
+	attempts []workload.Attempt
 	// forwarded has the id of every call that a shim has sent.
 	forwarded map[string]bool
 	// unanswered counts the attempts under way.
 	unanswered int
-	// withheld sends the replies that are kept back until every hospital has moved.
+	// withheld sends the replies that are kept back until every tenant has moved.
 	withheld []func()
 	// hearings are by call. counted has the incidents that are already in reached.
 	hearings map[string][]hearing
@@ -62,7 +66,7 @@ type world struct {
 
 func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 	w := &world{
-		setup: setup, random: rand.New(rand.NewPCG(seed, 1)),
+		setup: setup, load: setup.load, random: rand.New(rand.NewPCG(seed, 1)),
 		forwarded: map[string]bool{}, hearings: map[string][]hearing{}, counted: map[string]bool{},
 		reached: Counts{}, fingerprint: xxhash.New(), trace: trace,
 	}
@@ -71,7 +75,11 @@ func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 		w.cells = append(w.cells, newCell(w, i))
 	}
 	for _, described := range setup.systems {
-		w.systems = append(w.systems, newSystem(w, described))
+		s := newSystem(w, described)
+		w.systems, w.targets = append(w.systems, s), append(w.targets, s)
+		if slices.Contains(w.load.Favoured, s.name) {
+			w.targets = append(w.targets, s)
+		}
 	}
 	w.network = newNetwork(len(w.processes), setup.weather)
 	return w

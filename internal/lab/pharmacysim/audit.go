@@ -1,0 +1,58 @@
+package pharmacysim
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/internal/lab/audit"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/lab/workload"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// runAudit shows the audit only what can be seen from outside.
+func runAudit(run workload.Evidence) (map[string]int, error) {
+	evidence := audit.Evidence{
+		Actions: run.Actions, Window: run.Window, Retention: run.Retention, Total: run.Total, Stock: run.Supply,
+		ClockSlack: audit.DefaultClockSlack + run.WrongBy, Longer: run.Longer, Shorter: run.Shorter,
+	}
+	for _, attempt := range run.Attempts {
+		line, err := lineOf(attempt)
+		if err != nil {
+			return nil, err
+		}
+		evidence.Attempts = append(evidence.Attempts, line)
+	}
+	report := audit.Check(evidence)
+	counts := map[string]int{"outside calls performed": report.Counts.Actions, "reads answered": report.Counts.Reads}
+	if !report.OK() {
+		return counts, errors.New("audit: " + strings.TrimSpace(report.String()))
+	}
+	return counts, nil
+}
+
+// lineOf writes an attempt as a client of the HTTP API would have.
+func lineOf(attempt workload.Attempt) (line history.Attempt, err error) {
+	o := orderOf(attempt.Request)
+	line = history.Attempt{Op: "order", Request: o, DueUS: attempt.StartUS, StartUS: attempt.StartUS, EndUS: attempt.EndUS, HTTP: attempt.HTTP}
+	switch attempt.Op {
+	case workload.Get:
+		line.Op, line.Request = "get", history.Request{Hospital: o.Hospital, OrderID: o.OrderID}
+	case workload.Read:
+		line.Op, line.Request = "doses", history.Request{Hospital: o.Hospital, Patient: o.Patient}
+	}
+	body := attempt.Answer
+	if attempt.Record != nil {
+		if body, err = pharmacy.DecodeRecord(attempt.Record); err != nil {
+			return line, err
+		}
+	}
+	if attempt.HTTP == http.StatusFailedDependency {
+		body = map[string]any{"order": body}
+	}
+	line.Body, err = json.Marshal(body)
+	return line, err
+}

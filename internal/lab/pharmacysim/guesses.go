@@ -1,0 +1,68 @@
+package pharmacysim
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/lab/workload"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// An account is what a pharmacist or a system says of a call.
+type account struct {
+	performed bool
+	Released  bool `json:"released"`
+	Remaining *int `json:"remaining"`
+	Entry     *int `json:"entry"`
+}
+
+func readAccount(reply []byte) (a account) {
+	a.performed = json.Unmarshal(reply, &a) == nil
+	return a
+}
+
+func contradict(one, other []byte) bool {
+	a, b := readAccount(one), readAccount(other)
+	differ := func(x, y *int) bool { return x != nil && y != nil && *x != *y }
+	return a.performed != b.performed || a.Released != b.Released || differ(a.Remaining, b.Remaining) || differ(a.Entry, b.Entry)
+}
+
+func released(reply []byte) bool { return readAccount(reply).Released }
+
+// guess often gets the counts right.
+func guess(random *rand.Rand, system string, trueReply []byte) string {
+	truth := readAccount(trueReply)
+	count := func(known *int) int {
+		if known == nil || random.Float64() < 0.2 {
+			return 1 + random.IntN(5)
+		}
+		return *known
+	}
+	switch {
+	case random.Float64() < 0.4:
+		return ""
+	case system == "billing":
+		return `{"ref":"guess"}`
+	case system == "register":
+		return fmt.Sprintf(`{"ref":"guess","entry":%d}`, count(truth.Entry))
+	case random.Float64() < 0.5:
+		return `{"ref":"guess","released":false}`
+	}
+	return fmt.Sprintf(`{"ref":"guess","released":true,"remaining":%d}`, count(truth.Remaining))
+}
+
+// chartedDoses counts the order's doses on its patient's chart.
+func chartedDoses(e *engine.Engine, of workload.Request) (count int, err error) {
+	doses, _, err := readDoses(e, of, e.LastPosition())
+	if err != nil {
+		return 0, err
+	}
+	for _, dose := range doses.(*pharmacy.Doses).Doses {
+		if dose.OrderID == of.ID {
+			count++
+		}
+	}
+	return count, nil
+}

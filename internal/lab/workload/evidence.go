@@ -1,0 +1,52 @@
+package workload
+
+import (
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
+)
+
+// Op is what a client asks for.
+type Op string
+
+// Submit sends a request, Get asks for its record, and Read is Workload.Read.
+const (
+	Submit Op = "submit"
+	Get    Op = "get"
+	Read   Op = "read"
+)
+
+// Attempt is one exchange between a client and a replica.
+type Attempt struct {
+	Op             Op
+	Request        Request
+	StartUS, EndUS int64
+	// HTTP is the status that a door would have given, or 0 where no answer came.
+	HTTP int
+	// Record is the encoded wire.Task in the answer, and Answer the result of a Read.
+	Record []byte
+	Answer any
+}
+
+// Evidence is what one run leaves behind.
+type Evidence struct {
+	Attempts []Attempt
+	// Actions has each system's log.
+	Actions map[string][]outside.Action
+	// Records has the encoded wire.Task of every task that ended, even if no client saw it.
+	Records [][]byte
+	// Stored reads the final state. It is nil if the run was cut short, with tasks in flight.
+	Stored func(tenant string, claim engine.Claim) ([]byte, error)
+	// End is the true time at which the run ended.
+	End time.Time
+
+	Window, Retention time.Duration
+	// Total says that the cells used total ordering.
+	Total bool
+	// Supply is what the outside systems were told to start with.
+	Supply int
+	// WrongBy is how far a cell's time was off, if it had an excuse. Longer and Shorter
+	// are how far from the window a history's entry may then have counted.
+	WrongBy, Longer, Shorter time.Duration
+}
