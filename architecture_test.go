@@ -106,8 +106,7 @@ func TestImportsPointDown(t *testing.T) {
 	for _, p := range all {
 		own := layerOf(t, p.PkgPath)
 		for path := range p.Imports {
-			readsActionLogs := p.PkgPath == module+"internal/ops/operator" && path == module+"internal/lab/history"
-			if own >= 0 && layerOf(t, path) > own && !readsActionLogs {
+			if own >= 0 && layerOf(t, path) > own {
 				t.Errorf("%s imports %s, which is in a layer above it", p.PkgPath, path)
 			}
 			if strings.HasPrefix(path, module) && strings.HasSuffix(path, "test") && !strings.HasSuffix(p.Name, "test") {

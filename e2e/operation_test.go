@@ -145,9 +145,16 @@ func TestADoubtNamesNoOrderOfAnotherHospital(t *testing.T) {
 	c.placeUntilState("a1", foreign, client.Pending)
 	c.placeUntilState("a1", own, client.Pending)
 
-	var doubts []struct{ Behind []string }
+	var doubts []struct {
+		Lane   string
+		Behind []string
+	}
 	must(t, json.Unmarshal(insist(func() answer { return c.caller.send("a1", http.MethodGet, "/v1/doubts", nil) }).body, &doubts))
 	if len(doubts) != 1 || !slices.Equal(doubts[0].Behind, []string{"o-own"}) {
-		t.Errorf("the doubts are %+v, want one with only o-own behind it", doubts)
+		t.Fatalf("the doubts are %+v, want one with only o-own behind it", doubts)
+	}
+	// Reconcile keeps a lane's calls in order, and follows its stock, only if it is told the lane.
+	if want := lost.Cabinet + "/" + lost.Drug; doubts[0].Lane != want {
+		t.Errorf("the doubt's lane is %q, want %q", doubts[0].Lane, want)
 	}
 }

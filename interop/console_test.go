@@ -72,7 +72,7 @@ func TestAPharmacistClosesAnIncidentInChromium(t *testing.T) {
 
 	must(t, s.Pause(cabinet.Standin.Name))
 	s.placeUntil(t, "o-late", "p-ada", "c-ward7", client.InDoubt)
-	_, err = operator.Resolve(patient(t), asha, operator.Finding{Call: "a:1:h017:o-late:cabinet:1", Performed: true, OutOfStock: true, Why: "the bin looked empty"})
+	_, err = operator.Resolve(patient(t), s.deployment.App, asha, operator.Finding{Call: "a:1:h017:o-late:cabinet:1", Performed: true, Details: map[string]int{"out-of-stock": 1}, Why: "the bin looked empty"})
 	must(t, err)
 	must(t, s.Resume(cabinet.Standin.Name))
 

@@ -43,6 +43,8 @@ type App[R any] struct {
 
 	// Standins play the outside systems in tests and demos.
 	Standins []Standin
+	// Recovery helps people to settle calls in doubt.
+	Recovery Recovery
 }
 
 // Incident is proof that a call did other than its task believes. That happens when a

@@ -29,6 +29,7 @@ type Call[Q, A any] struct {
 type AnyCall interface {
 	Name() string
 	spec() engine.CallSpec
+	replyFields() []string
 	decode(reply []byte) (any, error)
 	agree(believed, truth []byte) bool
 }
@@ -137,6 +138,8 @@ func (c *Call[Q, A]) indexIn(t *Task) (index int, listed bool) {
 }
 
 func (c *Call[Q, A]) spec() engine.CallSpec { return c.callSpec }
+
+func (c *Call[Q, A]) replyFields() []string { return c.reply.names }
 
 func (c *Call[Q, A]) decode(encoded []byte) (any, error) {
 	reply := new(A)

@@ -23,6 +23,8 @@ var app = &once.App[order]{
 	Same:  order.isResentBy,
 	Stamp: (*order).stamp,
 	Amend: chartExtraDose,
+
+	Recovery: recovery,
 }
 
 // Definition plugs the pharmacy into the library, and Rules into its engine.
@@ -37,10 +39,12 @@ func plan(p *once.Plan, o order) {
 	p.About(o.patient)
 	o.planDates(p)
 	chart.Claim(p, o.patient, o.drug)
-	bin := o.cabinet + "/" + o.drug
+	bin := binLane(o.cabinet, o.drug)
 	cabinet.InOrder(p, bin)
 	register.InOrder(p, bin)
 }
+
+func binLane(cabinet, drug string) string { return cabinet + "/" + drug }
 
 // dispense takes an order as far as it can go. It is run again, from the top, whenever
 // something that it waited for has happened. The steps are those of the contract.

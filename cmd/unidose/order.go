@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/cli"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func newOrderCommand(p *cli.Program) *cobra.Command {
@@ -35,8 +36,8 @@ was acknowledged, whether it was dispensed or rejected.`,
 	for _, name := range []string{"hospital", "patient", "drug"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
-	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *client.Client) error {
-		record, err := placeOrder(ctx, replicas, order)
+	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
+		record, err := placeOrder(ctx, client.Wrap(replicas), order)
 		if err != nil {
 			return err
 		}

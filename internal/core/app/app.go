@@ -16,6 +16,8 @@ type Definition struct {
 	Words Words
 	Rules engine.Rules
 
+	Recovery Recovery
+
 	// Parse turns the JSON body of a request into what the rules store. An error that
 	// is the client's fault is a *FieldError.
 	Parse func(tenant, id string, body []byte) (request []byte, err error)

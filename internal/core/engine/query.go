@@ -83,6 +83,8 @@ func (e *Engine) FullFor(tenant, id string) bool {
 // Doubt is a call in doubt.
 type Doubt struct {
 	Call, System string
+	// Lane is the call's in its task's plan.
+	Lane string
 	// Record is its task, an encoded wire.Task.
 	Record []byte
 	// Behind has the ids of its tenant's tasks that wait behind it in its lane. In
@@ -104,7 +106,7 @@ func (e *Engine) Doubts() []Doubt {
 			if !call.inDoubt() {
 				continue
 			}
-			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Record: wire.Marshal(&task.Task), Stranded: call.Stranded}
+			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task), Stranded: call.Stranded}
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Tenant == task.Tenant {
 					doubt.Behind = append(doubt.Behind, c.task.Id)

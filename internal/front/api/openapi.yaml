@@ -606,6 +606,7 @@ components:
         ordered_at: {$ref: "#/components/schemas/Time"}
         cell: {type: string}
         position: {type: integer, description: Its place in the serial order of the cell.}
+        lane: {type: string, description: "The calls to this system with the same lane and hospital keep their order. It is left out for a call that may pass any other."}
         behind: {type: array, items: {type: string}, description: The first few orders that wait for it.}
         stranded:
           type: boolean

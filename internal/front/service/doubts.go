@@ -18,6 +18,8 @@ type Doubt struct {
 	pharmacy.Order
 	Cell     string `json:"cell"`
 	Position uint64 `json:"position"`
+	// Lane tells reconcile which calls keep their order.
+	Lane string `json:"lane,omitempty"`
 	// Behind has the first few orders that wait for it.
 	Behind []string `json:"behind"`
 	// Stranded says that a history which the cell has forgotten may have made the call,
@@ -60,7 +62,7 @@ func decodeDoubts(all []engine.Doubt, grant access.Grant, system string, listedU
 			return nil, err
 		}
 		if grant.Covers(record.Hospital) && (system == "" || system == doubt.System) {
-			doubts = append(doubts, Doubt{doubt.Call, doubt.System, record.Order, record.Cell, record.Position, append([]string{}, doubt.Behind...), doubt.Stranded, listedUS})
+			doubts = append(doubts, Doubt{doubt.Call, doubt.System, record.Order, record.Cell, record.Position, doubt.Lane, append([]string{}, doubt.Behind...), doubt.Stranded, listedUS})
 		}
 	}
 	return doubts, nil

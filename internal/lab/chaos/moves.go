@@ -57,7 +57,7 @@ func move(s *strike) error {
 func (s *strike) resumeMove(hospital, to string) error {
 	untold := false
 	m := mover.Mover{
-		Cells: mover.Remote{Deployment: s.deployment, Client: s.client, Patience: operatorPatience}, Hospital: hospital,
+		Cells: mover.Remote{Deployment: s.deployment, Client: s.client.Generic(), Patience: operatorPatience}, App: s.deployment.App, Tenant: hospital,
 		Say: func(string, ...any) {}, Copied: func(mover.Progress) {}, Untold: func(string, error) { untold = true },
 	}
 	if s.random.IntN(2) == 0 && m.Move(s.raging, to) == nil && !untold {

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // operatorPatience is how long the operator waits for a cell that is under attack.
@@ -27,7 +27,7 @@ func reconcileAmidFaults(s *strike) error {
 	}
 	listing, cancel := context.WithTimeout(s.raging, operatorPatience)
 	defer cancel()
-	doubts, _ := s.client.Doubts(listing, system.Name) // With no list, nothing is attested.
+	doubts, _ := s.client.Generic().Doubts(listing, system.Name) // With no list, nothing is attested.
 	if err := s.whileDown(system.Standin.Name, func() error { return nil }); err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (r *rig) clearDoubts(ctx context.Context) error {
 	for _, system := range r.deployment.Systems {
 		operators.Go(func() error {
 			for {
-				doubts, err := r.client.Doubts(ctx, system.Name)
+				doubts, err := r.client.Generic().Doubts(ctx, system.Name)
 				if err == nil && len(doubts) == 0 {
 					return nil
 				}
@@ -81,14 +81,14 @@ func (r *rig) restartGently(ctx context.Context, system *config.System) error {
 	return errors.Join(errs...)
 }
 
-func (r *rig) reconcile(ctx context.Context, system *config.System, listedBeforeRestart []client.Doubt) error {
+func (r *rig) reconcile(ctx context.Context, system *config.System, listedBeforeRestart []onceclient.Doubt) error {
 	log, err := os.Open(system.ActionLog())
 	if err != nil {
 		return err
 	}
 	defer log.Close()
 	began := time.Now()
-	tally, err := operator.NewReconciliation(r.deployment, system, log, listedBeforeRestart).Run(ctx, r.client)
+	tally, err := operator.NewReconciliation(r.deployment, system, log, listedBeforeRestart).Run(ctx, r.client.Generic())
 	r.logf("reconciled %s in %v: %v", system.Name, time.Since(began).Round(time.Millisecond), tally)
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -13,7 +13,11 @@ func Connect(deployment *config.Deployment, connections int) (*client.Client, er
 	if err != nil {
 		return nil, err
 	}
-	return operator.Connect(deployment, token, connections)
+	generic, err := operator.Connect(deployment, token, connections)
+	if err != nil {
+		return nil, err
+	}
+	return client.Wrap(generic), nil
 }
 
 // LogsBySystem returns each system's action logs, one for each region: the file

@@ -31,7 +31,7 @@ type moverRun struct {
 
 // runMover runs one command, and calls done with its result.
 func (w *world) runMover(run *moverRun, tenant string, command func(mover.Mover) error, done func(error)) {
-	m := mover.Mover{Cells: run, Hospital: tenant, Say: func(format string, args ...any) {
+	m := mover.Mover{App: w.load.App, Cells: run, Tenant: tenant, Say: func(format string, args ...any) {
 		w.logf("a mover of %s: %s", tenant, fmt.Sprintf(format, args...))
 	}, Copied: func(mover.Progress) {}, Untold: func(string, error) {}}
 	var err error

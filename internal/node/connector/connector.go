@@ -40,22 +40,22 @@ type Connection interface {
 	Close()
 }
 
-// Dial connects to a system in its protocol. A call is expected to take less
-// than callTime.
-func Dial(ctx context.Context, system *config.System, callTime time.Duration) (Connection, error) {
+// Dial connects to a system in its protocol, in the name of an application. A call is
+// expected to take less than callTime.
+func Dial(ctx context.Context, application string, system *config.System, callTime time.Duration) (Connection, error) {
 	dial, err := newDialer(system)
 	if err != nil {
 		return nil, err
 	}
 	if system.Protocol == config.ProtocolHTTP {
-		return dialHTTP(ctx, dial, system, callTime)
+		return dialHTTP(ctx, dial, application, system, callTime)
 	}
 	socket, err := dial(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if system.Protocol == config.ProtocolMLLP {
-		return newHL7(socket, system.Name), nil
+		return newHL7(socket, application, system.Name), nil
 	}
 	return newLines(socket), nil
 }

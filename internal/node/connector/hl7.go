@@ -27,17 +27,18 @@ type hl7 struct {
 	// limited lets an endless frame be given up on, which sets ended.
 	limited *io.LimitedReader
 	ended   bool
-	system  string
+
+	application, system string
 
 	mu         sync.Mutex
 	unanswered map[string]zcall.Question // by control id
 }
 
-func newHL7(socket net.Conn, system string) *hl7 {
+func newHL7(socket net.Conn, application, system string) *hl7 {
 	limited := &io.LimitedReader{R: socket}
 	return &hl7{
 		Spool: spool.New(socket), reader: mllp.NewReader(limited, maxMessageBytes), limited: limited,
-		system: system, unanswered: map[string]zcall.Question{},
+		application: application, system: system, unanswered: map[string]zcall.Question{},
 	}
 }
 
@@ -47,7 +48,7 @@ func (h *hl7) Send(votes []*wire.Vote) {
 	var frames []byte
 	for _, vote := range votes {
 		question, controlID := zcall.Question{Call: vote.Call, Request: vote.Request}, er7.NewControlID()
-		message, err := question.Encode(h.system, controlID)
+		message, err := question.Encode(h.application, h.system, controlID)
 		if err != nil || len(h.unanswered) == maxUnanswered {
 			// To skip it would let later calls pass it.
 			slog.Error("hanging up on a call that cannot be sent", "unanswered", len(h.unanswered), "error", err)

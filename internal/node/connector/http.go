@@ -33,9 +33,9 @@ var errNoSockets = errors.New("every socket has closed")
 // pool posts each call over HTTP/1.1, one at a time on each of a fixed set of
 // sockets. It does without http.Transport, whose job is to redial and retry.
 type pool struct {
-	url      string
-	callTime time.Duration
-	queue    chan *wire.Vote
+	url, application string
+	callTime         time.Duration
+	queue            chan *wire.Vote
 	// received is closed when the last socket is.
 	received chan received
 
@@ -48,9 +48,9 @@ type received struct {
 	err   error
 }
 
-func dialHTTP(ctx context.Context, dial dialer, system *config.System, callTime time.Duration) (Connection, error) {
+func dialHTTP(ctx context.Context, dial dialer, application string, system *config.System, callTime time.Duration) (Connection, error) {
 	p := &pool{
-		url: "http://" + system.Address + system.Path, callTime: callTime,
+		url: "http://" + system.Address + system.Path, application: application, callTime: callTime,
 		queue: make(chan *wire.Vote, maxUnanswered), received: make(chan received, system.Sockets),
 	}
 	p.closed, p.close = context.WithCancel(context.Background())
@@ -168,7 +168,7 @@ func (p *pool) post(socket net.Conn, vote *wire.Vote) error {
 	if err != nil {
 		return err
 	}
-	request.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {"unidose"}}
+	request.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {p.application}}
 	return request.Write(socket)
 }
 

@@ -151,7 +151,7 @@ func (n *node) flush() (more bool, err error) {
 
 // attendOutside makes one connection to the outside system and reads it to its end.
 func (n *node) attendOutside(number uint64) {
-	connection, err := connector.Dial(n.ctx, n.system, n.deployment.Timing.Call.Duration)
+	connection, err := connector.Dial(n.ctx, n.deployment.App.Name, n.system, n.deployment.Timing.Call.Duration)
 	if err == nil {
 		defer connection.Close()
 		defer context.AfterFunc(n.ctx, connection.Close)()

@@ -2,14 +2,14 @@
 // answer. HL7 has no message for "perform this once" or "settle that", so the
 // type and one segment are local, and each JSON field travels as an OBX.
 //
-//	MSH|^~\&|unidose||cabinet||20270104083000+0000||ZCL^Z01|CONTROL|P|2.5.1
+//	MSH|^~\&|payments||card||20270104083000+0000||ZCL^Z01|CONTROL|P|2.5.1
 //	ZCL|CALL
-//	OBX|1|NM|quantity||2
+//	OBX|1|NM|cents||250
 //
-//	MSH|^~\&|cabinet||unidose||20270104083000+0000||ACK^Z01^ACK|OTHER|P|2.5.1
+//	MSH|^~\&|card||payments||20270104083000+0000||ACK^Z01^ACK|OTHER|P|2.5.1
 //	MSA|AA|CONTROL|
 //	ZCL|CALL|PERFORMED
-//	OBX|1|ID|released||Y
+//	OBX|1|ID|approved||Y
 package zcall
 
 import (
@@ -37,9 +37,9 @@ type Question struct {
 	Request []byte
 }
 
-// Encode returns the question's message to the named system.
-func (q Question) Encode(system, controlID string) ([]byte, error) {
-	header := er7.Header{Application: "unidose", ToApplication: er7.Text(system), Type: er7.Text(name, performEvent), ControlID: controlID}
+// Encode returns the question's message from the named application to the named system.
+func (q Question) Encode(application, system, controlID string) ([]byte, error) {
+	header := er7.Header{Application: er7.Text(application), ToApplication: er7.Text(system), Type: er7.Text(name, performEvent), ControlID: controlID}
 	if len(q.Request) == 0 {
 		header.Type = er7.Text(name, settleEvent)
 		return er7.Append(header.Start(), name, er7.Text(q.Call)), nil

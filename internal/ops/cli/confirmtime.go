@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newConfirmTimeCommand() *cobra.Command {
@@ -34,7 +34,7 @@ fails the orders in flight that have released nothing, and brings back nothing t
 	cobra.CheckErr(cmd.MarkFlagRequired("time"))
 	only := cmd.Flags().String("cell", "", "tell only this cell")
 	why := requireWhy(cmd)
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		cells, started := deployment.Cells, time.Now()
 		if *only != "" {
 			cell, err := deployment.Cell(*only)

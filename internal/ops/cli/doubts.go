@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newDoubtsCommand() *cobra.Command {
@@ -22,7 +22,7 @@ func (p *Program) newDoubtsCommand() *cobra.Command {
 	}
 	system := cmd.Flags().String("system", "", "list only this outside system's calls")
 	asJSON := cmd.Flags().Bool("json", false, "print a JSON array, which reconcile --void-absent takes")
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		if _, err := deployment.System(*system); err != nil && *system != "" {
 			return err
 		}
@@ -31,22 +31,22 @@ func (p *Program) newDoubtsCommand() *cobra.Command {
 			return err
 		}
 		if !*asJSON {
-			return printDoubts(cmd.OutOrStdout(), doubts)
+			return printDoubts(cmd.OutOrStdout(), doubts, p.App.Recovery.DoubtColumns)
 		}
-		return PrintIndented(cmd.OutOrStdout(), append([]client.Doubt{}, doubts...))
+		return PrintIndented(cmd.OutOrStdout(), append([]onceclient.Doubt{}, doubts...))
 	})
 	return cmd
 }
 
-func printDoubts(w io.Writer, doubts []client.Doubt) error {
+func printDoubts(w io.Writer, doubts []onceclient.Doubt, members []string) error {
 	if len(doubts) == 0 {
 		_, err := fmt.Fprintln(w, "no call is in doubt")
 		return err
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "CALL\tHOSPITAL\tPATIENT\tCABINET\tDRUG\tQUANTITY")
+	fmt.Fprintln(table, "CALL"+headings(members))
 	for _, d := range doubts {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", d.Call, d.Hospital, d.Patient, d.Cabinet, d.Drug, d.Quantity)
+		fmt.Fprintln(table, d.Call+columns(d.JSON, members))
 	}
 	return table.Flush()
 }

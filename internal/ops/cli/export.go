@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newExportCommand() *cobra.Command {
@@ -30,7 +30,7 @@ The exit status is 1 if orders after that slot have already passed retention.`,
 	}
 	name := cmd.Flags().String("cell", "", "the cell (default: the only one)")
 	after := cmd.Flags().Uint64("after", 0, "begin after this `SLOT`")
-	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		if *name == "" && len(deployment.Cells) > 1 {
 			return errors.New("there are several cells: name one with --cell")
 		}
@@ -38,7 +38,7 @@ The exit status is 1 if orders after that slot have already passed retention.`,
 		if err != nil {
 			return err
 		}
-		through, err := operator.Export(cmd.OutOrStdout(), *after, func(after uint64) (client.Export, error) {
+		through, err := operator.Export(cmd.OutOrStdout(), *after, func(after uint64) (onceclient.Export, error) {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			return replicas.Export(ctx, cell.Replicas[0].URL(), after)

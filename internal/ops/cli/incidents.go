@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newIncidentsCommand() *cobra.Command {
@@ -34,7 +34,7 @@ name of your token. The dose goes on counting.`,
 	call := flags.String("close", "", "close the incidents of this `CALL`")
 	why := flags.String("why", "", "what was done about it")
 	cmd.MarkFlagsRequiredTogether("close", "why")
-	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *client.Client) error {
+	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
 		if flags.Changed("close") {
 			return replicas.CloseIncidents(ctx, *call, *why)
 		}
@@ -43,29 +43,26 @@ name of your token. The dose goes on counting.`,
 			return err
 		}
 		if *asJSON {
-			return PrintIndented(cmd.OutOrStdout(), append([]client.Incident{}, incidents...))
+			return PrintIndented(cmd.OutOrStdout(), append([]onceclient.Incident{}, incidents...))
 		}
-		return printIncidents(cmd.OutOrStdout(), incidents)
+		return printIncidents(cmd.OutOrStdout(), incidents, p.App.Recovery.IncidentColumns)
 	})
 	return cmd
 }
 
-func printIncidents(w io.Writer, incidents []client.Incident) error {
+func printIncidents(w io.Writer, incidents []onceclient.Incident, members []string) error {
 	if len(incidents) == 0 {
 		_, err := fmt.Fprintln(w, "no incident is open")
 		return err
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "AT\tKIND\tCALL\tPATIENT\tDRUG\tQUANTITY\tEXTRA DOSE\tSTATE")
+	fmt.Fprintln(table, "AT\tKIND\tCALL"+headings(members)+"\tSTATE")
 	for _, i := range incidents {
-		extra, state := "no", "open"
-		if i.ExtraDose {
-			extra = "yes"
-		}
+		state := "open"
 		if i.Closed != nil {
 			state = fmt.Sprintf("closed by %s: %q", i.Closed.By, i.Closed.Why)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n", i.At.Format(time.RFC3339), i.Kind, i.Call, i.Patient, i.Drug, i.Quantity, extra, state)
+		fmt.Fprintf(table, "%s\t%s\t%s%s\t%s\n", i.At.Format(time.RFC3339), i.Kind, i.Call, columns(i.JSON, members), state)
 	}
 	return table.Flush()
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newMoveCommand() *cobra.Command {
@@ -28,12 +28,13 @@ hospital where it was. A hospital with a call in doubt does not move.`,
 		Args: cobra.ExactArgs(3),
 	}
 	undo := cmd.Flags().Bool("undo", false, "end an unfinished move to CELL")
-	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		out := log.New(cmd.OutOrStdout(), "", log.Ltime|log.Lmicroseconds)
 		everySecond := rate.Sometimes{Interval: time.Second}
 		m := mover.Mover{
-			Cells:    mover.Remote{Deployment: deployment, Client: replicas, Patience: patience},
-			Hospital: cmd.Flags().Arg(1), Say: out.Printf,
+			App:    p.App,
+			Cells:  mover.Remote{Deployment: deployment, Client: replicas, Patience: patience},
+			Tenant: cmd.Flags().Arg(1), Say: out.Printf,
 			Untold: func(cell string, why error) {
 				out.Printf("cell %s was not told: run this again once it is back (%v)", cell, why)
 			},

@@ -11,18 +11,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // An operation is a command's work on the deployment named by its first argument.
-type operation func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error
+type operation func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error
 
 // Operate makes cmd run the operation, with the flags that all operations share.
 func (p *Program) Operate(cmd *cobra.Command, run operation) {
-	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		return run(ctx, deployment, replicas)
@@ -30,7 +30,7 @@ func (p *Program) Operate(cmd *cobra.Command, run operation) {
 }
 
 // operateAtLength is Operate for work of any length, whose patience is for each request.
-func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deployment, *client.Client, time.Duration) error) {
+func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deployment, *onceclient.Client, time.Duration) error) {
 	readToken := offerTokenFile(cmd)
 	patience := cmd.Flags().Duration("patience", time.Minute, "how long to keep trying")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newReconcileCommand() *cobra.Command {
@@ -42,7 +42,7 @@ whole, so check your copy against the original.`,
 	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("system"))
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
-	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		logged, err := deployment.SystemOf(*system, *cell)
 		if err != nil {
 			return err
@@ -71,7 +71,7 @@ whole, so check your copy against the original.`,
 	return cmd
 }
 
-func readDoubts(file string) (doubts []client.Doubt, err error) {
+func readDoubts(file string) (doubts []onceclient.Doubt, err error) {
 	if file == "" {
 		return nil, nil
 	}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newResolveCommand() *cobra.Command {
@@ -31,26 +33,47 @@ arrive either: the system has been restarted since the call was listed in doubt.
 	flags.StringVar(&finding.Why, "why", "", "how you know (required)")
 	flags.BoolVar(&finding.Performed, "performed", false, "the system performed the call")
 	never := flags.Bool("never-performed", false, "it did not, and never will")
-	remaining := flags.Int("remaining", 0, "cabinet: the dose was released, and left this much in the bin")
-	flags.BoolVar(&finding.OutOfStock, "out-of-stock", false, "cabinet: it refused, and released nothing")
-	entry := flags.Int("entry", 0, "register: the number of the entry")
+	offerReply(cmd, p.App.Recovery.Details, &finding)
 	cobra.CheckErr(cmd.MarkFlagRequired("call"))
 	cobra.CheckErr(cmd.MarkFlagRequired("why"))
-	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *client.Client) error {
+	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
 		if finding.Performed == *never {
 			return errors.New("give either --performed or --never-performed")
 		}
-		if flags.Changed("remaining") {
-			finding.Remaining = remaining
-		}
-		if flags.Changed("entry") {
-			finding.Entry = entry
-		}
-		resolved, err := operator.Resolve(ctx, replicas, finding)
+		resolved, err := operator.Resolve(ctx, p.App, replicas, finding)
 		if err != nil {
 			return err
 		}
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(resolved)
 	})
 	return cmd
+}
+
+// offerReply gives cmd the flags that say what a performed call's reply was: one for each
+// of the application's details, or else one for the reply itself.
+func offerReply(cmd *cobra.Command, details []app.Detail, finding *operator.Finding) {
+	flags := cmd.Flags()
+	if len(details) == 0 {
+		flags.Func("reply", "the fields of the reply that the system gave, as a `JSON` object", func(text string) error {
+			finding.Reply = json.RawMessage(text)
+			return nil
+		})
+	}
+	finding.Details = map[string]int{}
+	for _, detail := range details {
+		if detail.Switch {
+			flags.BoolFunc(detail.Name, detail.Usage, func(text string) error {
+				on, err := strconv.ParseBool(text)
+				if delete(finding.Details, detail.Name); on {
+					finding.Details[detail.Name] = 1
+				}
+				return err
+			})
+			continue
+		}
+		flags.Func(detail.Name, detail.Usage+" (an `int`)", func(text string) (err error) {
+			finding.Details[detail.Name], err = strconv.Atoi(text)
+			return err
+		})
+	}
 }

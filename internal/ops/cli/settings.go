@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newSettingsCommand() *cobra.Command {
@@ -35,7 +35,7 @@ The deadline and the call's time are shown with the slack that a cell adds to th
 	apply := cmd.Flags().Bool("apply", false, "make every cell go by the file's settings")
 	why := cmd.Flags().String("why", "", "the reason, which each cell records with your token's name")
 	cmd.MarkFlagsRequiredTogether("apply", "why")
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		wanted := replicad.Settings(deployment)
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "SOURCE\tORDERING\tWINDOW\tAHEAD\tDEADLINE\tRETENTION\tMAX IN FLIGHT\tCALL")

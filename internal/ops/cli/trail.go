@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newTrailCommand() *cobra.Command {
@@ -33,7 +33,7 @@ If a cell does not answer, trail prints what the others hold and exits with 1.`,
 	hospital := cmd.Flags().String("hospital", "", "the hospital's `ID`")
 	patient := cmd.Flags().String("patient", "", "the patient's `ID`")
 	asJSON := cmd.Flags().Bool("json", false, "print a JSON array")
-	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration) error {
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		entries, err := operator.Trail(ctx, deployment, replicas, patience, *hospital, *patient)
 		if len(entries) == 0 { // A cell that answers has at least this very read.
 			return err

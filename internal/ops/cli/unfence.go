@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newUnfenceCommand() *cobra.Command {
@@ -37,7 +37,7 @@ doubt, and hold up their bins and patients until a pharmacist has resolved them.
 		Args:    cobra.ExactArgs(2),
 	}
 	why := requireWhy(cmd)
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		cell, err := deployment.Cell(cmd.Flags().Arg(1))
 		if err != nil {
 			return err
@@ -52,7 +52,7 @@ doubt, and hold up their bins and patients until a pharmacist has resolved them.
 	return cmd
 }
 
-func printFence(w io.Writer, cell string, fence *client.Fence) {
+func printFence(w io.Writer, cell string, fence *onceclient.Fence) {
 	fmt.Fprintf(w, "\nCell %s is fenced, because it has forgotten something. It had orders up to position %d.\n", cell, fence.Position)
 	for _, witness := range fence.Witnesses {
 		fmt.Fprintf(w, "  %s saw entry %d, with orders up to position %d, at %s.\n",

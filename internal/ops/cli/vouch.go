@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 func (p *Program) newVouchCommand() *cobra.Command {
@@ -26,7 +26,7 @@ A running replica is told at once. For a stopped one, run this on its machine.`,
 		Example: "  unidose vouch run a1 a2 a3",
 		Args:    cobra.MinimumNArgs(2),
 	}
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *client.Client) error {
+	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		names := cmd.Flags().Args()[1:]
 		for _, name := range names {
 			if _, _, err := deployment.Replica(name); err != nil {

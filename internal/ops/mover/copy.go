@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	// pageGap leaves both cells to their orders while the bulk is copied.
+	// pageGap leaves both cells to their tasks while the bulk is copied.
 	pageGap = 2 * time.Millisecond
-	// The hospital is frozen once a pass has had no more than shortPass slots to copy.
+	// The tenant is frozen once a pass has had no more than shortPass slots to copy.
 	shortPass = 1024
-	// drainGap is how often a frozen hospital's last orders are looked for.
+	// drainGap is how often a frozen tenant's last tasks are looked for.
 	drainGap = 10 * time.Millisecond
 )
 
-// Progress says how far a copy has got. A slot holds any hospital's record.
+// Progress says how far a copy has got. A slot holds any tenant's record.
 type Progress struct {
 	Records        int
 	Slot, LastSlot uint64
@@ -38,12 +38,12 @@ func (c *copier) caughtUp() bool {
 	return c.progress.Slot >= c.progress.LastSlot && string(c.swept) == engine.SweepEnd
 }
 
-// copyAll returns nil once the hospital is frozen and every record is copied.
+// copyAll returns nil once the tenant is frozen and every record is copied.
 func (c *copier) copyAll(ctx context.Context) error {
 	if err := c.copyBulk(ctx); err != nil {
 		return err
 	}
-	c.Say("holding new orders until those in flight have ended")
+	c.Say("holding new %ss until those in flight have ended", c.App.Words.Task)
 	if err := c.step(ctx, c.move.From, &wire.MoveStep{Kind: &wire.MoveStep_Freeze{Freeze: c.move}}); err != nil {
 		if errors.Is(err, ErrOutOfStep) {
 			if why := c.look(ctx); why != nil {
@@ -90,19 +90,19 @@ func (c *copier) copyBulk(ctx context.Context) error {
 
 // look notes the source's newest slot, and undoes the move if a call is in doubt.
 func (c *copier) look(ctx context.Context) error {
-	source, err := c.Cells.Standing(ctx, c.move.From, c.Hospital)
+	source, err := c.Cells.Standing(ctx, c.move.From, c.Tenant)
 	if err != nil {
 		return err
 	}
 	if source.InDoubt > 0 {
-		return c.giveUp(ctx, c.move, errInDoubt(source))
+		return c.giveUp(ctx, c.move, c.errInDoubt(source))
 	}
 	c.progress.LastSlot = source.LastSlot
 	return nil
 }
 
 func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
-	page, err := c.Cells.Page(ctx, c.move.From, c.Hospital, c.progress.Slot, c.swept)
+	page, err := c.Cells.Page(ctx, c.move.From, c.Tenant, c.progress.Slot, c.swept)
 	if err != nil {
 		return false, err
 	}

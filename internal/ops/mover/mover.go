@@ -1,4 +1,4 @@
-// Package mover drives a hospital's move from one cell to another.
+// Package mover drives a tenant's move from one cell to another.
 //
 // It keeps no state, and no promise rests on it: each step is a command in a
 // cell's log, which refuses one that is out of turn (see package engine). So a
@@ -12,43 +12,46 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // ErrOutOfStep is a cell's word that the move is not at the stage for a step.
-var ErrOutOfStep = errors.New("the move was undone, by another command or because it held the hospital's orders too long")
+var ErrOutOfStep = errors.New("the move was undone, by another command or because it held up new requests too long")
 
 // ErrHandedOver is why a move can no longer be undone.
 var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
 
-// ErrTimesDiffer is why a hospital may not go to a cell that would age its doses.
-var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, or the source's was corrected within the last day, so doses would stop counting early")
+// ErrTimesDiffer is why a tenant may not go to a cell that would age its histories.
+var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, or the source's was corrected within the last day, so what is recent would stop counting early")
 
 // Cells reaches each cell by name. Every method resends until it has an answer.
 type Cells interface {
 	Names() []string
-	Standing(ctx context.Context, cell, hospital string) (*wire.Standing, error)
-	Page(ctx context.Context, cell, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error)
-	Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error
+	Standing(ctx context.Context, cell, tenant string) (*wire.Standing, error)
+	Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte) (*wire.Page, error)
+	Step(ctx context.Context, cell, tenant string, step *wire.MoveStep) error
 	Pause(ctx context.Context, d time.Duration) error
 }
 
-// Mover moves one hospital.
+// Mover moves one tenant.
 type Mover struct {
-	Cells    Cells
-	Hospital string
+	// App gives the words for messages.
+	App    *app.Definition
+	Cells  Cells
+	Tenant string
 	// Say is told of each stage, and Copied of each page.
 	Say    func(format string, args ...any)
 	Copied func(Progress)
-	// Untold is given each cell that could not be told where the hospital is now.
+	// Untold is given each cell that could not be told where the tenant is now.
 	Untold func(cell string, why error)
 }
 
 // announceTimeout keeps a cell that is down from holding up the end of a move.
 const announceTimeout = 2 * time.Second
 
-// Move returns nil once that cell owns the hospital. It takes up a move to that
+// Move returns nil once that cell owns the tenant. It takes up a move to that
 // cell wherever an earlier run left it.
 func (m Mover) Move(ctx context.Context, to string) error {
 	source, err := m.locate(ctx, to)
@@ -59,20 +62,20 @@ func (m Mover) Move(ctx context.Context, to string) error {
 	if source.Cell != to {
 		why = m.handOver(ctx, source, to)
 	}
-	// Whatever became of this attempt, the logs say where the hospital is.
+	// Whatever became of this attempt, the logs say where the tenant is.
 	owner, err := m.locate(ctx, source.Cell)
 	if err != nil {
 		return errors.Join(why, err)
 	}
 	if owner.Cell == to {
-		m.Say("cell %s serves %s", to, m.Hospital)
+		m.Say("cell %s serves %s", to, m.Tenant)
 		why = nil
 	} else if why == nil {
 		why = errors.New("another command has moved it on")
 	}
 	m.announce(ctx, owner)
 	if why != nil {
-		return fmt.Errorf("%s is in cell %s: %w", m.Hospital, owner.Cell, why)
+		return fmt.Errorf("%s is in cell %s: %w", m.Tenant, owner.Cell, why)
 	}
 	return nil
 }
@@ -94,18 +97,18 @@ func (m Mover) Undo(ctx context.Context, to string) error {
 	}
 	m.announce(ctx, owner)
 	if owner.Cell == to {
-		return fmt.Errorf("%s is in cell %s: %w", m.Hospital, to, ErrHandedOver)
+		return fmt.Errorf("%s is in cell %s: %w", m.Tenant, to, ErrHandedOver)
 	}
-	m.Say("%s stays in cell %s", m.Hospital, owner.Cell)
+	m.Say("%s stays in cell %s", m.Tenant, owner.Cell)
 	return nil
 }
 
-// locate asks one cell after another until it comes to the owner. If the hospital
+// locate asks one cell after another until it comes to the owner. If the tenant
 // was handed to a cell that has not heard, it gives that cell the receipt.
 func (m Mover) locate(ctx context.Context, cell string) (*wire.Standing, error) {
 	var told *wire.Home
 	for {
-		standing, err := m.Cells.Standing(ctx, cell, m.Hospital)
+		standing, err := m.Cells.Standing(ctx, cell, m.Tenant)
 		if err != nil {
 			return nil, err
 		}
@@ -124,7 +127,7 @@ func (m Mover) locate(ctx context.Context, cell string) (*wire.Standing, error) 
 
 // handOver takes the move as far as the point of no return.
 func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) error {
-	destination, err := m.Cells.Standing(ctx, to, m.Hospital)
+	destination, err := m.Cells.Standing(ctx, to, m.Tenant)
 	if err != nil {
 		return err
 	}
@@ -133,18 +136,18 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	case move != nil && move.To != to:
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
 	case source.InDoubt > 0:
-		return m.giveUp(ctx, move, errInDoubt(source))
+		return m.giveUp(ctx, move, m.errInDoubt(source))
 	case len(destination.ClosedSystems) > 0:
-		return m.giveUp(ctx, move, fmt.Errorf("cell %s has no shim for %s, so orders would fail there", to, strings.Join(destination.ClosedSystems, ", ")))
+		return m.giveUp(ctx, move, fmt.Errorf("cell %s has no shim for %s, so %ss would fail there", to, strings.Join(destination.ClosedSystems, ", "), m.App.Words.Task))
 	case engine.TooFarAhead(destination.WindowStartMs, source.WindowStartMs):
 		return m.giveUp(ctx, move, ErrTimesDiffer)
 	case move == nil:
-		move = &wire.Move{Tenant: m.Hospital, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}
+		move = &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}
 		if err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}); err != nil {
 			return err
 		}
 	}
-	m.Say("copying the records of %s from cell %s to cell %s", m.Hospital, move.From, move.To)
+	m.Say("copying the records of %s from cell %s to cell %s", m.Tenant, move.From, move.To)
 	c := copier{Mover: m, move: move}
 	if destination.Tenant.CopiedFrom == move.From {
 		c.progress.Slot = destination.Tenant.CopiedThrough
@@ -152,7 +155,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	if err := c.copyAll(ctx); err != nil {
 		return err
 	}
-	if destination, err = m.Cells.Standing(ctx, to, m.Hospital); err != nil {
+	if destination, err = m.Cells.Standing(ctx, to, m.Tenant); err != nil {
 		return err
 	}
 	if destination.Tenant.Move == nil {
@@ -162,8 +165,8 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	return m.step(ctx, move.From, &wire.MoveStep{Kind: &wire.MoveStep_HandOver{HandOver: destination.Tenant.Move}})
 }
 
-func errInDoubt(source *wire.Standing) error {
-	return fmt.Errorf("%d of its orders have a call in doubt, which only this cell can settle: see `unidose doubts`", source.InDoubt)
+func (m Mover) errInDoubt(source *wire.Standing) error {
+	return fmt.Errorf("%d of its %ss have a call in doubt, which only this cell can settle: see `%s doubts`", source.InDoubt, m.App.Words.Task, m.App.Name)
 }
 
 // giveUp undoes the move, if there is one, and returns why.
@@ -182,7 +185,7 @@ func (m Mover) undo(ctx context.Context, move *wire.Move) error {
 	return nil
 }
 
-// announce tells every cell where the hospital is. That shortens redirects, and
+// announce tells every cell where the tenant is. That shortens redirects, and
 // releases a destination that still waits for a move which was undone.
 func (m Mover) announce(ctx context.Context, owner *wire.Standing) {
 	home := owner.Tenant.Home
@@ -199,5 +202,5 @@ func (m Mover) announce(ctx context.Context, owner *wire.Standing) {
 }
 
 func (m Mover) step(ctx context.Context, cell string, step *wire.MoveStep) error {
-	return m.Cells.Step(ctx, cell, m.Hospital, step)
+	return m.Cells.Step(ctx, cell, m.Tenant, step)
 }

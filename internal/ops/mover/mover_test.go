@@ -12,6 +12,7 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // cells is mover.Cells over real engines. around is given each step to take.
@@ -46,7 +47,7 @@ func TestAMoveWhoseFreezeMetAPassingDoubtIsUndone(t *testing.T) {
 	founding := &wire.Placement{Cells: []string{"a"}}
 	a, doubted := et.NewIn(t, "a", founding), false
 	a.Place(a.Order("o1", "ann", "saline"), et.Free)
-	m := mover.Mover{Hospital: et.Hospital, Say: t.Logf, Copied: func(mover.Progress) {}, Cells: cells{
+	m := mover.Mover{App: pharmacy.Definition, Tenant: et.Hospital, Say: t.Logf, Copied: func(mover.Progress) {}, Cells: cells{
 		byName: map[string]*et.Cell{"a": a, "b": et.NewIn(t, "b", founding), "c": et.NewIn(t, "c", founding)},
 		around: func(step *wire.MoveStep, take func()) {
 			if step.GetFreeze() != nil && !doubted {

@@ -12,16 +12,16 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/sleep"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // Remote is the Cells of a running deployment, reached through their admin routes.
 type Remote struct {
 	Deployment *config.Deployment
-	Client     *client.Client
+	Client     *onceclient.Client
 	// Patience bounds each request. A whole move takes as long as its records need.
 	Patience time.Duration
 }
@@ -30,20 +30,20 @@ type Remote struct {
 func (r Remote) Names() []string { return r.Deployment.CellNames() }
 
 // Standing implements Cells.
-func (r Remote) Standing(ctx context.Context, cell, hospital string) (*wire.Standing, error) {
+func (r Remote) Standing(ctx context.Context, cell, tenant string) (*wire.Standing, error) {
 	standing := &wire.Standing{}
-	return standing, r.get(ctx, cell, movePath(hospital), standing)
+	return standing, r.get(ctx, cell, movePath(tenant), standing)
 }
 
 // Page implements Cells.
-func (r Remote) Page(ctx context.Context, cell, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error) {
+func (r Remote) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte) (*wire.Page, error) {
 	page := &wire.Page{}
-	return page, r.get(ctx, cell, fmt.Sprintf("%s/records?after=%d&swept_after=%s", movePath(hospital), after, url.QueryEscape(string(sweptAfter))), page)
+	return page, r.get(ctx, cell, fmt.Sprintf("%s/records?after=%d&swept_after=%s", movePath(tenant), after, url.QueryEscape(string(sweptAfter))), page)
 }
 
-// Step implements Cells. It refuses to offer a hospital to a cell that has other
-// outside systems, where its cabinets and their stock are unknown.
-func (r Remote) Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error {
+// Step implements Cells. It refuses to offer a tenant to a cell that has other
+// outside systems, which know nothing of its earlier calls.
+func (r Remote) Step(ctx context.Context, cell, tenant string, step *wire.MoveStep) error {
 	if offer := step.GetOffer(); offer != nil && !r.Deployment.ShareSystems(offer.From, offer.To) {
 		return fmt.Errorf("cells %s and %s have different outside systems", offer.From, offer.To)
 	}
@@ -51,7 +51,7 @@ func (r Remote) Step(ctx context.Context, cell, hospital string, step *wire.Move
 	if err != nil {
 		return err
 	}
-	return r.do(ctx, cell, http.MethodPut, movePath(hospital), json.RawMessage(body), nil)
+	return r.do(ctx, cell, http.MethodPut, movePath(tenant), json.RawMessage(body), nil)
 }
 
 // Pause implements Cells.
@@ -60,7 +60,7 @@ func (Remote) Pause(ctx context.Context, d time.Duration) error {
 	return ctx.Err()
 }
 
-func movePath(hospital string) string { return "/v1/moves/" + url.PathEscape(hospital) }
+func movePath(tenant string) string { return "/v1/moves/" + url.PathEscape(tenant) }
 
 func (r Remote) get(ctx context.Context, cell, path string, into proto.Message) error {
 	var body json.RawMessage
@@ -78,7 +78,7 @@ func (r Remote) do(ctx context.Context, name, method, path string, in, out any) 
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
 	err = r.Client.DoInCell(ctx, cell.Replicas[0].URL(), method, path, in, out)
-	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Status == http.StatusConflict {
+	if problem, ok := errors.AsType[*onceclient.Problem](err); ok && problem.Status == http.StatusConflict {
 		return ErrOutOfStep
 	}
 	if err != nil {

@@ -2,9 +2,12 @@ package operator
 
 import (
 	"encoding/json"
+	"errors"
+	"slices"
 
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/once/strictjson"
-	"larchfield.example/unidose/pharmacy"
 )
 
 const (
@@ -17,33 +20,62 @@ const (
 
 // usableReply returns a call's logged reply in a form that can resolve the call, or nil
 // if it doesn't say plainly what happened.
-func usableReply(system, call string, logged []byte) []byte {
-	reply, plain := fit(call, logged, maxResolvedBytes)
-	if !plain || pharmacy.CheckReply(system, reply) != nil {
+func usableReply(a *app.Definition, call string, logged []byte) []byte {
+	reply, plain := fit(a, call, logged, maxResolvedBytes)
+	if !plain || checkReply(a, call, reply) != nil {
 		return nil
 	}
 	return reply
 }
 
+func checkReply(a *app.Definition, call string, reply []byte) error {
+	index, known := engine.FindCall(a.Rules, engine.CallName(call))
+	if !known {
+		return errors.New("the application makes no such call")
+	}
+	return a.Rules.CheckReply(index, reply)
+}
+
 // fit abridges a logged reply that is too long, or can't be read whole, to the fields that
-// say what was done. Its ref then shows that no system gave it. If even those fields are
-// not plain, the ref is all that is left.
-func fit(call string, logged []byte, maxBytes int) (reply []byte, plain bool) {
+// the call declares. It is plain only if all of those could be kept: the rules would take a
+// field that was dropped for one that the system had left out.
+//
+// The reply's ref, which is the system's own name for what it did, becomes logged_ref,
+// and a ref in its place shows that no system gave this reply.
+func fit(a *app.Definition, call string, logged []byte, maxBytes int) (reply []byte, plain bool) {
 	if strictjson.Check(logged) == nil {
 		// Its length on the way is what counts, and some characters are escaped there.
 		if sent, err := json.Marshal(json.RawMessage(logged)); err == nil && len(sent) <= maxBytes {
 			return logged, true
 		}
 	}
-	fields := map[string]any{"ref": manualRef + call}
-	names, values := []string{"ref", "released", "remaining", "entry"}, make([][]byte, 4)
-	plain = strictjson.Members(logged, names, values) == nil && values[0] != nil
-	names[0] = "logged_ref"
+	nothing, _ := json.Marshal(map[string]string{"ref": manualRef + call})
+	declared := a.Recovery.ReplyFields[engine.CallName(call)]
+	names := declared
+	if !slices.Contains(declared, "ref") {
+		names = append(slices.Clip(declared), "ref")
+	}
+	values := make([][]byte, len(names))
+	if strictjson.Members(logged, names, values) != nil {
+		return nothing, false
+	}
+	fields, plain := map[string]any{}, true
 	for i, value := range values {
-		if plain && value != nil && len(value) <= maxKeptBytes && strictjson.Check(value) == nil {
-			fields[names[i]] = json.RawMessage(value)
+		name, isRef := names[i], i == len(declared)
+		if value == nil {
+			continue // Not even a ref is added, since rules may take one for proof that the call was done.
+		}
+		if isRef {
+			name, fields["ref"] = "logged_ref", manualRef+call
+		}
+		if len(value) <= maxKeptBytes && strictjson.Check(value) == nil {
+			fields[name] = json.RawMessage(value)
+		} else if !isRef {
+			plain = false
 		}
 	}
-	reply, _ = json.Marshal(fields) // Each value has been checked.
+	if reply, _ = json.Marshal(fields); len(reply) > maxBytes { // Each value has been checked.
+		return nothing, false
+	}
 	return reply, plain
 }

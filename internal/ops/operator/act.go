@@ -9,13 +9,13 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // Act gives one cell a command, and returns once it has taken effect.
-func Act(ctx context.Context, replicas *client.Client, cell *config.Cell, act *wire.Act) error {
+func Act(ctx context.Context, replicas *onceclient.Client, cell *config.Cell, act *wire.Act) error {
 	act.Id = rand.Uint64() | 1
 	body, err := protojson.Marshal(act)
 	if err == nil {
@@ -28,7 +28,7 @@ func Act(ctx context.Context, replicas *client.Client, cell *config.Cell, act *w
 }
 
 // Acts returns a cell's latest acts, oldest first.
-func Acts(ctx context.Context, replicas *client.Client, cell *config.Cell) ([]*wire.Act, error) {
+func Acts(ctx context.Context, replicas *onceclient.Client, cell *config.Cell) ([]*wire.Act, error) {
 	var listed []json.RawMessage
 	if err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/acts", nil, &listed); err != nil {
 		return nil, fmt.Errorf("cell %s: %w", cell.Name, err)

@@ -12,10 +12,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/lab/history"
-	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/once/strictjson"
 )
 
@@ -23,9 +22,9 @@ import (
 // are valid only until visit returns. Absence can lead to a second attempt, so a line
 // that can't be read is an error, unless it is the last and may still be being written.
 // That one is returned as torn.
-func readActions(log io.Reader, system string, visit func(*history.Action) error) (torn []byte, err error) {
-	others := slices.DeleteFunc(config.SystemNames(), func(name string) bool { return name == system })
-	reader := bufio.NewReaderSize(log, 1<<20)
+func (r Reconciliation) readActions(visit func(*outside.Action) error) (torn []byte, err error) {
+	others := slices.DeleteFunc(r.App.Systems(), func(name string) bool { return name == r.System })
+	reader := bufio.NewReaderSize(r.Log, 1<<20)
 	for number := 1; ; number++ {
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -50,18 +49,18 @@ func readActions(log io.Reader, system string, visit func(*history.Action) error
 
 // readAction doesn't look inside the reply. A log has the bad replies too, and one of
 // them must not keep every other call from being reconciled.
-func readAction(line []byte) (history.Action, error) {
+func readAction(line []byte) (outside.Action, error) {
 	var members [6][]byte
 	err := strictjson.Members(line, []string{"call", "request", "reply", "void", "ignored", "at_us"}, members[:])
 	call, _ := strictjson.Text(members[0])
 	atUS, _ := strconv.ParseInt(string(members[5]), 10, 64) // Only a performance has one.
-	return history.Action{
+	return outside.Action{
 		Call: string(call), Request: members[1], Reply: members[2],
 		Void: string(members[3]) == "true", Ignored: string(members[4]) == "true", AtUS: atUS,
 	}, err
 }
 
-func takeLine(line []byte, otherSystems []string, visit func(*history.Action) error) error {
+func takeLine(line []byte, otherSystems []string, visit func(*outside.Action) error) error {
 	action, err := readAction(line)
 	switch _, _, system := engine.ParseCall(action.Call); {
 	case err != nil:
@@ -74,20 +73,20 @@ func takeLine(line []byte, otherSystems []string, visit func(*history.Action) er
 	return visit(&action)
 }
 
-func performed(action *history.Action) bool { return bytes.HasPrefix(action.Reply, []byte("{")) }
+func performed(action *outside.Action) bool { return bytes.HasPrefix(action.Reply, []byte("{")) }
 
 // findings holds all that a log says of a few calls.
-type findings map[string]*client.Evidence
+type findings map[string]*onceclient.Evidence
 
 // add takes a line for a performance, unless it repeats an earlier line byte for byte.
 // Each performance has a ref and a time of its own, so that is one line copied twice.
-func (f findings) add(action *history.Action, seen map[uint64]bool) error {
+func (f findings) add(action *outside.Action, seen map[uint64]bool) error {
 	if !performed(action) && !action.Void && !action.Ignored {
 		return fmt.Errorf("%s has no reply, and is not void", action.Call)
 	}
 	evidence := f[action.Call]
 	if evidence == nil {
-		evidence = &client.Evidence{Call: strings.Clone(action.Call)}
+		evidence = &onceclient.Evidence{Call: strings.Clone(action.Call)}
 		f[evidence.Call] = evidence
 	}
 	if !performed(action) {
@@ -109,7 +108,7 @@ type logIndex struct {
 	voided    map[uint64]bool
 }
 
-func (x *logIndex) add(action *history.Action) {
+func (x *logIndex) add(action *outside.Action) {
 	if hash := xxhash.Sum64String(action.Call); performed(action) {
 		x.performed = append(x.performed, hash)
 	} else if action.Void || action.Ignored {
@@ -142,28 +141,28 @@ type reading struct {
 }
 
 // readLog reads the whole log, and shows each line to watch too.
-func readLog(log io.Reader, system string, wanted map[string]bool, watch func(*history.Action)) (*reading, error) {
-	r, seen := &reading{logIndex: logIndex{voided: map[uint64]bool{}}, wanted: findings{}}, map[uint64]bool{}
+func (r Reconciliation) readLog(wanted map[string]bool, watch func(*outside.Action)) (*reading, error) {
+	log, seen := &reading{logIndex: logIndex{voided: map[uint64]bool{}}, wanted: findings{}}, map[uint64]bool{}
 	var err error
-	r.torn, err = readActions(log, system, func(action *history.Action) error {
-		r.add(action)
+	log.torn, err = r.readActions(func(action *outside.Action) error {
+		log.add(action)
 		watch(action)
 		if !wanted[action.Call] {
 			return nil
 		}
-		return r.wanted.add(action, seen)
+		return log.wanted.add(action, seen)
 	})
-	slices.Sort(r.performed)
-	return r, err
+	slices.Sort(log.performed)
+	return log, err
 }
 
 // rereadLog returns what the log says of the calls with those hashes.
-func rereadLog(log io.ReadSeeker, system string, hashes map[uint64]bool) (findings, error) {
-	if _, err := log.Seek(0, io.SeekStart); err != nil {
+func (r Reconciliation) rereadLog(hashes map[uint64]bool) (findings, error) {
+	if _, err := r.Log.Seek(0, io.SeekStart); err != nil {
 		return nil, fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
 	}
 	found, seen := findings{}, map[uint64]bool{}
-	_, err := readActions(log, system, func(action *history.Action) error {
+	_, err := r.readActions(func(action *outside.Action) error {
 		if !hashes[xxhash.Sum64String(action.Call)] {
 			return nil
 		}

@@ -7,8 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 const (
@@ -39,14 +38,14 @@ type cellSurvey struct {
 	attestedSentUS int64
 	// Of the answered calls that the log lacks, these are the one that was answered first
 	// and the one with the lowest epoch.
-	firstLacking, oldestLacking *client.CallAttempt
+	firstLacking, oldestLacking *onceclient.CallAttempt
 }
 
 func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex) (*survey, error) {
 	s := &survey{log: log, attested: callsOf(r.VoidAbsent), cells: map[string]*cellSurvey{}, disputed: log.selfContradicting()}
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(surveyors)
-	readPage := func(cell string, after uint64) (page client.CallAttempts, err error) {
+	readPage := func(cell string, after uint64) (page onceclient.CallAttempts, err error) {
 		ctx, cancel := r.patiently(ctx)
 		defer cancel()
 		if page, err = service.CallAttempts(ctx, cell, r.System, after); err == nil {
@@ -55,7 +54,7 @@ func (r Reconciliation) survey(ctx context.Context, service Service, log *logInd
 		return page, err
 	}
 	for _, cell := range r.Cells {
-		// The first page has the orders in flight, so those that end after it are not needed.
+		// The first page has the tasks in flight, so those that end after it are not needed.
 		first, err := readPage(cell, 0)
 		if err != nil {
 			reading.Go(func() error { return err })
@@ -77,7 +76,7 @@ func (r Reconciliation) survey(ctx context.Context, service Service, log *logInd
 	return s, reading.Wait()
 }
 
-func (s *survey) take(page client.CallAttempts) {
+func (s *survey) take(page onceclient.CallAttempts) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	cell := s.cells[page.Cell]
@@ -92,10 +91,10 @@ func (s *survey) take(page client.CallAttempts) {
 		}
 		hash := xxhash.Sum64String(attempt.Call)
 		performed, voided := s.log.find(hash)
-		answered := attempt.Stage == pharmacy.Answered
+		answered := attempt.Stage == onceclient.Answered
 		// A reply that an earlier reconcile took from the log is the system's own word.
 		onWord := attempt.Why != "" && attempt.Why != whyPerformed
-		if attempt.Stage == pharmacy.Void && performed || answered && (voided || onWord && performed) {
+		if attempt.Stage == onceclient.Void && performed || answered && (voided || onWord && performed) {
 			s.disputed[hash] = true
 		}
 		if s.attested[attempt.Call] {
@@ -117,7 +116,7 @@ func (c *cellSurvey) past(us int64) int64 {
 	return us
 }
 
-func (c *cellSurvey) lacks(attempt client.CallAttempt) {
+func (c *cellSurvey) lacks(attempt onceclient.CallAttempt) {
 	if c.firstLacking == nil || attempt.AnsweredUS < c.firstLacking.AnsweredUS {
 		c.firstLacking = &attempt
 	}

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // maxSubmitting is low because each piece of evidence costs its cell a read of the disk.
@@ -22,26 +22,26 @@ func (r Reconciliation) submitDisputed(ctx context.Context, service Service, dis
 	if len(disputed) == 0 {
 		return nil
 	}
-	found, err := rereadLog(r.Log, r.System, disputed)
+	found, err := r.rereadLog(disputed)
 	if err != nil {
 		return err
 	}
 	submitting, ctx := errgroup.WithContext(ctx)
 	submitting.SetLimit(maxSubmitting)
 	for call, evidence := range found {
-		hospital, orderID, system := engine.ParseCall(call)
-		if system != r.System || pharmacy.CheckName("hospital", hospital) != nil || pharmacy.CheckName("order_id", orderID) != nil {
+		tenant, id, system := engine.ParseCall(call)
+		if system != r.System || app.CheckName("tenant", tenant) != nil || app.CheckName("id", id) != nil {
 			continue // The system has other callers too.
 		}
 		for i, reply := range evidence.Replies {
-			evidence.Replies[i], _ = fit(call, reply, maxEvidenceBytes)
+			evidence.Replies[i], _ = fit(r.App, call, reply, maxEvidenceBytes)
 		}
 		submitting.Go(func() error {
 			ctx, cancel := r.patiently(ctx)
 			defer cancel()
-			err := service.Submit(ctx, hospital, orderID, *evidence)
-			if problem, ok := errors.AsType[*client.Problem](err); err == nil || ok && problem.Status == http.StatusForbidden {
-				return nil // Like doubts, the calls of hospitals that the token lacks are left out.
+			err := service.SubmitEvidence(ctx, tenant, id, *evidence)
+			if problem, ok := errors.AsType[*onceclient.Problem](err); err == nil || ok && problem.Status == http.StatusForbidden {
+				return nil // Like doubts, the calls of tenants that the token lacks are left out.
 			}
 			return fmt.Errorf("%s: %w", call, err)
 		})

@@ -6,16 +6,16 @@ import (
 	"strings"
 	"testing"
 
-	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // busyCell has one order a page, has forgotten three, and takes one more for each read.
-func busyCell() func(after uint64) (client.Export, error) {
+func busyCell() func(after uint64) (onceclient.Export, error) {
 	last := uint64(5)
-	return func(after uint64) (client.Export, error) {
+	return func(after uint64) (onceclient.Export, error) {
 		slot := max(after, 3) + 1
 		last++
-		return client.Export{Orders: []json.RawMessage{fmt.Append(nil, slot)}, Through: slot, Last: last, Expired: 3}, nil
+		return onceclient.Export{Records: []json.RawMessage{fmt.Append(nil, slot)}, Through: slot, Last: last, Expired: 3}, nil
 	}
 }
 

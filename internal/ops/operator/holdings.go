@@ -11,10 +11,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/sleep"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 const (
@@ -27,7 +27,7 @@ type holdings map[string]*wire.Holding
 
 // askHoldings asks every replica once. A shim has no port of its own for this, so the
 // replicas speak for it.
-func askHoldings(ctx context.Context, deployment *config.Deployment, replicas *client.Client) (held holdings, silent []string) {
+func askHoldings(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) (held holdings, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
 	defer cancel()
 	held = holdings{}
@@ -61,7 +61,7 @@ func askHoldings(ctx context.Context, deployment *config.Deployment, replicas *c
 
 // awaitHoldings asks until check has no complaint, since a node takes a second or two
 // to see a new file. It returns the last complaint once its patience is over.
-func awaitHoldings(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration, check func(holdings) error) error {
+func awaitHoldings(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration, check func(holdings) error) error {
 	replicas.Warm(ctx)
 	for deadline := time.Now().Add(patience); ; {
 		held, silent := askHoldings(ctx, deployment, replicas)
@@ -76,7 +76,7 @@ func awaitHoldings(ctx context.Context, deployment *config.Deployment, replicas 
 }
 
 // AwaitEveryNode waits until every replica and shim is running with files that are ready.
-func AwaitEveryNode(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration, ready func(*wire.Holding) bool) error {
+func AwaitEveryNode(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration, ready func(*wire.Holding) bool) error {
 	return awaitHoldings(ctx, deployment, replicas, patience, func(held holdings) error {
 		var late []string
 		for _, node := range deployment.Nodes("") {

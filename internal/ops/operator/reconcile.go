@@ -15,9 +15,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // maxResolving bounds the resolutions that are on their way at once.
@@ -31,24 +33,25 @@ const (
 	whyAbsent    = "reconcile: absent from the action log after a restart"
 )
 
-// Service is the part of *client.Client that settles doubts and raises incidents.
+// Service is the part of *onceclient.Client that settles doubts and raises incidents.
 type Service interface {
-	Doubts(ctx context.Context, system string) ([]client.Doubt, error)
-	Resolve(ctx context.Context, hospital, orderID string, resolution client.Resolution) error
-	Get(ctx context.Context, hospital, orderID string) (client.Record, error)
-	CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (client.CallAttempts, error)
-	Submit(ctx context.Context, hospital, orderID string, evidence client.Evidence) error
-	Incidents(ctx context.Context, closedToo bool) ([]client.Incident, error)
+	Doubts(ctx context.Context, system string) ([]onceclient.Doubt, error)
+	Resolve(ctx context.Context, tenant, id string, resolution onceclient.Resolution) error
+	Record(ctx context.Context, tenant, id string) (onceclient.Record, error)
+	CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (onceclient.CallAttempts, error)
+	SubmitEvidence(ctx context.Context, tenant, id string, evidence onceclient.Evidence) error
+	Incidents(ctx context.Context, closedToo bool) ([]onceclient.Incident, error)
 }
 
 // Reconciliation holds one system's action log against what the cells believe. It settles
 // the calls in doubt, and raises an incident for each belief that the log contradicts.
 type Reconciliation struct {
+	App    *app.Definition
 	System string
 	Log    io.ReadSeeker
 	// VoidAbsent was listed before the system's last restart, and Log is read
 	// after it. So a call that is here and not in Log can no longer arrive.
-	VoidAbsent []client.Doubt
+	VoidAbsent []onceclient.Doubt
 	// Cells has the URL of a replica of each cell that the system serves.
 	Cells []string
 	// Total says that the deployment has one lane a system.
@@ -60,16 +63,16 @@ type Reconciliation struct {
 }
 
 // NewReconciliation returns one for that system of the deployment.
-func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []client.Doubt) Reconciliation {
+func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
-		System: system.Name, Log: log,
+		App: deployment.App, System: system.Name, Log: log,
 		Total: deployment.Ordering == config.OrderingTotal, OneConnection: system.Protocol != config.ProtocolHTTP,
 	}
 	for _, cell := range deployment.CellsOf(system) {
 		r.Cells = append(r.Cells, cell.Replicas[0].URL())
 	}
 	// Another region's calls are absent from this log, and may well have happened.
-	r.VoidAbsent = slices.DeleteFunc(slices.Clone(voidAbsent), func(doubt client.Doubt) bool { return !system.Serves(doubt.Cell) })
+	r.VoidAbsent = slices.DeleteFunc(slices.Clone(voidAbsent), func(doubt onceclient.Doubt) bool { return !system.Serves(doubt.Cell) })
 	return r
 }
 
@@ -92,8 +95,8 @@ func (t Tally) String() string {
 
 // A verdict is a resolution for one doubt.
 type verdict struct {
-	doubt      client.Doubt
-	resolution client.Resolution
+	doubt      onceclient.Doubt
+	resolution onceclient.Resolution
 }
 
 // Run settles nothing unless it can read the whole log. If a call is to be void for
@@ -109,9 +112,9 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, 
 	if err != nil {
 		return tally, err
 	}
-	counts := countBins(r.VoidAbsent)
+	counts := r.countLanes(doubts)
 	stranded := strandedAmong(doubts)
-	log, err := readLog(r.Log, r.System, callsOf(doubts), func(action *history.Action) {
+	log, err := r.readLog(callsOf(doubts), func(action *outside.Action) {
 		counts.follow(action)
 		stranded.follow(action)
 	})
@@ -157,7 +160,7 @@ func (r Reconciliation) patiently(ctx context.Context) (context.Context, context
 	return context.WithTimeout(ctx, r.Patience)
 }
 
-func callsOf(doubts []client.Doubt) map[string]bool {
+func callsOf(doubts []onceclient.Doubt) map[string]bool {
 	calls := make(map[string]bool, len(doubts))
 	for _, doubt := range doubts {
 		calls[doubt.Call] = true
@@ -166,7 +169,7 @@ func callsOf(doubts []client.Doubt) map[string]bool {
 }
 
 // judge also returns those of the void calls that are void only for being absent.
-func (r Reconciliation) judge(doubts []client.Doubt, logged findings) (performed, void []verdict, absent []client.Doubt) {
+func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (performed, void []verdict, absent []onceclient.Doubt) {
 	attested := callsOf(r.VoidAbsent)
 	for _, doubt := range doubts {
 		switch evidence := logged[doubt.Call]; {
@@ -175,13 +178,13 @@ func (r Reconciliation) judge(doubts []client.Doubt, logged findings) (performed
 			if doubt.Stranded {
 				why = whyStranded
 			}
-			if reply := usableReply(r.System, doubt.Call, evidence.Replies[0]); reply != nil {
-				performed = append(performed, verdict{doubt, client.Resolution{Call: doubt.Call, Reply: reply, Why: why}})
+			if reply := usableReply(r.App, doubt.Call, evidence.Replies[0]); reply != nil {
+				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Why: why}})
 			}
 		case evidence != nil:
-			void = append(void, verdict{doubt, client.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})
+			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})
 		case attested[doubt.Call]:
-			void = append(void, verdict{doubt, client.Resolution{Call: doubt.Call, Void: true, Why: whyAbsent}})
+			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyAbsent}})
 			absent = append(absent, doubt)
 		}
 	}
@@ -189,15 +192,24 @@ func (r Reconciliation) judge(doubts []client.Doubt, logged findings) (performed
 }
 
 // newestFirst splits verdicts into a queue for each lane. Any coarser, and a
-// busy hospital's voids would take hundreds of round trips, one after another.
+// busy tenant's voids would take hundreds of round trips, one after another.
 func (r Reconciliation) newestFirst(verdicts []verdict) (queues [][]verdict) {
-	slices.SortFunc(verdicts, func(a, b verdict) int { return cmp.Compare(b.doubt.Position, a.doubt.Position) })
-	type lane struct{ cell, hospital, cabinet, drug string }
-	places := map[lane]int{}
+	slices.SortFunc(verdicts, func(a, b verdict) int { return compareTurns(r.App.Rules, b.doubt.Call, a.doubt.Call) })
+	type queue struct {
+		cell string
+		tenantLane
+		// alone is the id of a call that has no lane.
+		alone string
+	}
+	places := map[queue]int{}
 	for _, v := range verdicts {
-		key := lane{v.doubt.Cell, v.doubt.Hospital, v.doubt.Cabinet, v.doubt.Drug}
-		if r.Total {
-			key = lane{cell: v.doubt.Cell}
+		key := queue{cell: v.doubt.Cell}
+		switch {
+		case r.Total:
+		case v.doubt.Lane == "":
+			key.alone = v.doubt.Call
+		default:
+			key.tenantLane = laneOf(v.doubt)
 		}
 		if _, known := places[key]; !known {
 			places[key], queues = len(queues), append(queues, nil)
@@ -205,6 +217,16 @@ func (r Reconciliation) newestFirst(verdicts []verdict) (queues [][]verdict) {
 		queues[places[key]] = append(queues[places[key]], v)
 	}
 	return queues
+}
+
+// compareTurns puts two calls of one cell in the order in which a lane makes them: by their
+// tasks' positions, and within a task as the application lists its calls.
+func compareTurns(rules engine.Rules, a, b string) int {
+	_, positionA := engine.ParseOrigin(a)
+	_, positionB := engine.ParseOrigin(b)
+	indexA, _ := engine.FindCall(rules, engine.CallName(a))
+	indexB, _ := engine.FindCall(rules, engine.CallName(b))
+	return cmp.Or(cmp.Compare(positionA, positionB), cmp.Compare(indexA, indexB))
 }
 
 // apply works through the queues side by side, and counts what took effect.
@@ -216,12 +238,13 @@ func (r Reconciliation) apply(ctx context.Context, service Service, queues [][]v
 		resolving.Go(func() error {
 			for _, v := range queue {
 				ctx, cancel := r.patiently(ctx)
-				err := service.Resolve(ctx, v.doubt.Hospital, v.doubt.OrderID, v.resolution)
+				tenant, id := v.doubt.Task()
+				err := service.Resolve(ctx, tenant, id, v.resolution)
 				cancel()
 				switch {
 				case err == nil:
 					applied.Add(1)
-				case !errors.Is(err, client.ErrNotInDoubt):
+				case !errors.Is(err, onceclient.ErrNotInDoubt):
 					return fmt.Errorf("%s: %w", v.doubt.Call, err)
 				}
 			}

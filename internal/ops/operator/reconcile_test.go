@@ -10,17 +10,25 @@ import (
 	"sync"
 	"testing"
 
-	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/once/onceclient"
 )
+
+// Pharmacy and Bank are the applications of these tests. They are set in apps_test.go,
+// because an application imports package once, and that imports this package.
+var Pharmacy, Bank *app.Definition
 
 // fakeService has cabinet calls in doubt at positions 1, 2, 3...
 type fakeService struct {
 	mu      sync.Mutex
-	doubts  []client.Doubt
+	doubts  []onceclient.Doubt
 	settled []string
-	record  client.Record
+	// calls has the ids of those that were settled.
+	calls  []string
+	record onceclient.Record
 	// attempts are those of the orders that have ended, one to a slot.
-	attempts  []client.CallAttempt
+	attempts  []onceclient.CallAttempt
 	submitted []string
 }
 
@@ -29,47 +37,50 @@ func callAt(position int) string { return fmt.Sprintf("a:%d:h1:o%[1]d:cabinet:1"
 func inDoubt(calls int) *fakeService {
 	s := &fakeService{}
 	for i := 1; i <= calls; i++ {
-		s.doubts = append(s.doubts, client.Doubt{Call: callAt(i), Position: uint64(i)})
+		s.doubts = append(s.doubts, onceclient.Doubt{Call: callAt(i), Position: uint64(i), Lane: "c/d"})
 	}
 	return s
 }
 
-func (s *fakeService) Doubts(context.Context, string) ([]client.Doubt, error) {
+func (s *fakeService) Doubts(context.Context, string) ([]onceclient.Doubt, error) {
 	return slices.Clone(s.doubts), nil
 }
 
-func (s *fakeService) Get(context.Context, string, string) (client.Record, error) {
+func (s *fakeService) Record(context.Context, string, string) (onceclient.Record, error) {
 	return s.record, nil
 }
 
-func (s *fakeService) Resolve(_ context.Context, _, _ string, r client.Resolution) error {
+func (s *fakeService) Resolve(_ context.Context, _, _ string, r onceclient.Resolution) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	i := slices.IndexFunc(s.doubts, func(d client.Doubt) bool { return d.Call == r.Call })
+	i := slices.IndexFunc(s.doubts, func(d onceclient.Doubt) bool { return d.Call == r.Call })
 	if i < 0 {
-		return client.ErrNotInDoubt
+		return onceclient.ErrNotInDoubt
 	}
 	s.settled = append(s.settled, fmt.Sprintf("%d%s", s.doubts[i].Position, r.Reply))
+	s.calls = append(s.calls, r.Call)
 	s.doubts = slices.Delete(s.doubts, i, i+1)
-	s.record.Replies = replies{"cabinet": r.Reply}
-	s.record.Resolutions = append(s.record.Resolutions, client.Resolved{Call: r.Call, Performed: !r.Void, Why: r.Why})
+	s.record.Replies = replies{engine.CallName(r.Call): r.Reply}
+	s.record.Resolutions = append(s.record.Resolutions, onceclient.Resolved{Call: r.Call, Performed: !r.Void, Why: r.Why})
 	return nil
 }
 
-func (s *fakeService) CallAttempts(_ context.Context, _, _ string, after uint64) (client.CallAttempts, error) {
+func (s *fakeService) CallAttempts(_ context.Context, _, _ string, after uint64) (onceclient.CallAttempts, error) {
 	last := uint64(len(s.attempts))
 	through := min(after+256, last)
-	return client.CallAttempts{Cell: "a", Attempts: s.attempts[after:through], Through: through, Last: last, NowUS: 1e9}, nil
+	return onceclient.CallAttempts{Cell: "a", Attempts: s.attempts[after:through], Through: through, Last: last, NowUS: 1e9}, nil
 }
 
-func (s *fakeService) Submit(_ context.Context, _, orderID string, e client.Evidence) error {
+func (s *fakeService) SubmitEvidence(_ context.Context, _, orderID string, e onceclient.Evidence) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.submitted = append(s.submitted, fmt.Sprintf("%s %s %v", orderID, e.Replies, e.Void))
 	return nil
 }
 
-func (s *fakeService) Incidents(context.Context, bool) ([]client.Incident, error) { return nil, nil }
+func (s *fakeService) Incidents(context.Context, bool) ([]onceclient.Incident, error) {
+	return nil, nil
+}
 
 type replies = map[string]json.RawMessage
 
@@ -91,7 +102,7 @@ func TestReconcile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			service := inDoubt(5)
 			for _, want := range []Tally{c.tally, {Left: c.tally.Left}} {
-				r := Reconciliation{System: "cabinet", Log: strings.NewReader(cabinetLog), VoidAbsent: inDoubt(c.listedBeforeRestart).doubts}
+				r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(cabinetLog), VoidAbsent: inDoubt(c.listedBeforeRestart).doubts}
 				tally, err := r.Run(t.Context(), service)
 				if got := strings.Join(service.settled, " "); err != nil || got != c.want || tally != want {
 					t.Fatalf("settled %s (%v, error %v), want %s (%v)", got, tally, err, c.want, want)
@@ -110,7 +121,7 @@ func TestALogThatCannotBeTrustedSettlesNothing(t *testing.T) {
 		"a lost reply":        `{"call":"a:1:h1:o1:cabinet:1"}` + "\n",
 	} {
 		service := inDoubt(2)
-		_, err := Reconciliation{System: "cabinet", Log: strings.NewReader(log), VoidAbsent: inDoubt(2).doubts}.Run(t.Context(), service)
+		_, err := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(log), VoidAbsent: inDoubt(2).doubts}.Run(t.Context(), service)
 		if err == nil || len(service.settled) > 0 {
 			t.Errorf("%s: settled %v, with error %v", name, service.settled, err)
 		}
@@ -119,22 +130,22 @@ func TestALogThatCannotBeTrustedSettlesNothing(t *testing.T) {
 
 func TestAPharmacistMayRepeatButNotContradictAFinding(t *testing.T) {
 	service := inDoubt(1)
-	counted := Finding{Call: callAt(1), Why: "counted", Performed: true, Remaining: new(0)}
+	counted := Finding{Call: callAt(1), Why: "counted", Performed: true, Details: map[string]int{"remaining": 0}}
 	for range 2 {
-		if _, err := Resolve(t.Context(), service, counted); err != nil {
+		if _, err := Resolve(t.Context(), Pharmacy, service, counted); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if want := `1{"ref":"manual:a:1:h1:o1:cabinet:1","released":true,"remaining":0}`; !slices.Equal(service.settled, []string{want}) {
 		t.Errorf("settled %v, want %s", service.settled, want)
 	}
-	if _, err := Resolve(t.Context(), service, Finding{Call: callAt(1), Why: "second thoughts"}); err == nil {
+	if _, err := Resolve(t.Context(), Pharmacy, service, Finding{Call: callAt(1), Why: "second thoughts"}); err == nil {
 		t.Error("a performed call was taken back")
 	}
-	if _, err := Resolve(t.Context(), service, Finding{Call: callAt(2), Why: "a slip"}); !errors.Is(err, client.ErrNotInDoubt) {
+	if _, err := Resolve(t.Context(), Pharmacy, service, Finding{Call: callAt(2), Why: "a slip"}); !errors.Is(err, onceclient.ErrNotInDoubt) {
 		t.Errorf("a call that is not in doubt gave %v", err)
 	}
-	if _, err := Resolve(t.Context(), inDoubt(1), Finding{Call: callAt(1), Why: "did not count", Performed: true}); err == nil {
+	if _, err := Resolve(t.Context(), Pharmacy, inDoubt(1), Finding{Call: callAt(1), Why: "did not count", Performed: true}); err == nil {
 		t.Error("the remaining stock was guessed")
 	}
 }
@@ -143,7 +154,8 @@ func FuzzFindInLog(f *testing.F) {
 	f.Add(cabinetLog)
 	f.Fuzz(func(t *testing.T, log string) {
 		wanted := callsOf(inDoubt(3).doubts)
-		found, _ := readLog(strings.NewReader(log), "cabinet", wanted, countBins(inDoubt(3).doubts).follow)
+		r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(log), VoidAbsent: inDoubt(3).doubts}
+		found, _ := r.readLog(wanted, r.countLanes(inDoubt(3).doubts).follow)
 		for call, evidence := range found.wanted {
 			madeUp := func(reply json.RawMessage) bool { return !strings.Contains(log, string(reply)) }
 			if !wanted[call] || slices.ContainsFunc(evidence.Replies, madeUp) {

@@ -5,82 +5,119 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
-	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/once/onceclient"
+	"larchfield.example/unidose/once/strictjson"
 )
 
 // manualRef starts the ref of a reply that no outside system gave.
 const manualRef = "manual:"
 
-// Finding is what a pharmacist found out about one call in doubt.
+// Finding is what a person found out about one call in doubt.
 type Finding struct {
 	Call, Why string
 	// Performed is false for a call that never happened and never will.
 	Performed bool
-	// A performed cabinet call has either Remaining, the bin's stock after the
-	// release, or OutOfStock.
-	Remaining  *int
-	OutOfStock bool
-	// Entry may be given for a performed register call.
-	Entry *int
+	// Details are for an application that makes the lost reply from them, by their names.
+	// For any other, Reply has the fields of that reply as a JSON object.
+	Details map[string]int
+	Reply   json.RawMessage
 }
 
-// Resolve records the finding, and returns it as the order's record has it. If
+// Resolve records the finding, and returns it as the task's record has it. If
 // the call was settled before, it is an error unless a person found the same.
-func Resolve(ctx context.Context, service Service, finding Finding) (client.Resolved, error) {
-	hospital, orderID, system := engine.ParseCall(finding.Call)
-	reply, err := finding.reply(system)
+func Resolve(ctx context.Context, a *app.Definition, service Service, finding Finding) (onceclient.Resolved, error) {
+	tenant, id, _ := engine.ParseCall(finding.Call)
+	reply, err := finding.reply(a)
 	if err != nil {
-		return client.Resolved{}, err
+		return onceclient.Resolved{}, err
 	}
-	resolution := client.Resolution{Call: finding.Call, Reply: reply, Void: !finding.Performed, Why: finding.Why}
-	if err := service.Resolve(ctx, hospital, orderID, resolution); err != nil && !errors.Is(err, client.ErrNotInDoubt) {
-		return client.Resolved{}, err
+	resolution := onceclient.Resolution{Call: finding.Call, Reply: reply, Void: !finding.Performed, Why: finding.Why}
+	if err := service.Resolve(ctx, tenant, id, resolution); err != nil && !errors.Is(err, onceclient.ErrNotInDoubt) {
+		return onceclient.Resolved{}, err
 	}
-	record, err := service.Get(ctx, hospital, orderID)
+	record, err := service.Record(ctx, tenant, id)
 	if err != nil {
-		return client.Resolved{}, err
+		return onceclient.Resolved{}, err
 	}
 	for _, resolved := range record.Resolutions {
 		if resolved.Call != finding.Call {
 			continue
 		}
-		if resolved.Performed != finding.Performed || finding.Performed && string(record.Replies[system]) != string(reply) {
+		if resolved.Performed != finding.Performed || finding.Performed && !sameJSON(record.Replies[engine.CallName(finding.Call)], reply) {
 			return resolved, fmt.Errorf("%s has already settled this call otherwise: %s", resolved.By, resolved.Why)
 		}
 		return resolved, nil
 	}
-	return client.Resolved{}, fmt.Errorf("%w, and its order is %s", client.ErrNotInDoubt, record.State)
+	return onceclient.Resolved{}, fmt.Errorf("%w, and its %s is %s", onceclient.ErrNotInDoubt, a.Words.Task, record.State)
+}
+
+// sameJSON overlooks spaces, and which characters are escaped on the way.
+func sameJSON(a, b json.RawMessage) bool {
+	a, errA := json.Marshal(a)
+	b, errB := json.Marshal(b)
+	return errA == nil && errB == nil && slices.Equal(a, b)
 }
 
 // reply makes up the reply that was lost. It fills in nothing by default.
-func (f Finding) reply(system string) ([]byte, error) {
-	aboutBin := f.Remaining != nil || f.OutOfStock
-	switch {
-	case system == "":
+func (f Finding) reply(a *app.Definition) ([]byte, error) {
+	name := engine.CallName(f.Call)
+	index, known := engine.FindCall(a.Rules, name)
+	if !known {
 		return nil, fmt.Errorf("%q is not the id of a call", f.Call)
-	case aboutBin && (!f.Performed || system != "cabinet"):
-		return nil, errors.New("only a performed cabinet call has remaining stock or is out of stock")
-	case f.Entry != nil && (!f.Performed || system != "register"):
-		return nil, errors.New("only a performed register call has an entry")
+	}
+	fields, err := f.fields(a.Recovery, name)
+	switch {
+	case err != nil || !f.Performed:
+		return nil, err
+	case a.Rules.Calls()[index].Harmless:
+		return nil, fmt.Errorf("a %s call changes nothing: settle it as never performed, and it is made again", name)
+	}
+	reply, err := markAsManual(fields, f.Call, slices.Contains(a.Recovery.ReplyFields[name], "ref"))
+	if err == nil {
+		err = a.Rules.CheckReply(index, reply)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("that is no reply to a %s call: %w", name, err)
+	}
+	return reply, nil
+}
+
+// fields returns what the person said of the reply, as compact JSON.
+func (f Finding) fields(recovery app.Recovery, callName string) ([]byte, error) {
+	switch {
+	case recovery.ReplyByHand != nil && len(f.Reply) > 0:
+		return nil, errors.New("this application makes a reply from details, and takes none that is written out")
+	case recovery.ReplyByHand != nil:
+		reply, err := recovery.ReplyByHand(callName, f.Performed, f.Details)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	case len(f.Reply) == 0:
+		return []byte("{}"), nil
 	case !f.Performed:
-		return nil, nil
-	case system == "formulary":
-		return nil, errors.New("a formulary call changes nothing: settle it as never performed, and it is made again")
-	case system == "cabinet" && (f.Remaining != nil) == f.OutOfStock:
-		return nil, errors.New("a performed cabinet call needs either the remaining stock or out of stock")
-	case f.Remaining != nil && *f.Remaining < 0, f.Entry != nil && *f.Entry < 1:
-		return nil, errors.New("the remaining stock starts at 0, and entries at 1")
+		return nil, errors.New("only a performed call has a reply")
 	}
-	reply := struct {
-		Ref       string `json:"ref"`
-		Released  *bool  `json:"released,omitempty"`
-		Remaining *int   `json:"remaining,omitempty"`
-		Entry     *int   `json:"entry,omitempty"`
-	}{Ref: manualRef + f.Call, Remaining: f.Remaining, Entry: f.Entry}
-	if system == "cabinet" {
-		reply.Released = new(!f.OutOfStock)
+	return json.Marshal(f.Reply)
+}
+
+// markAsManual begins a compact JSON object with a ref which shows that a person made it.
+// If the rules read the ref themselves, it is the person's to give, and is left alone.
+func markAsManual(object []byte, call string, rulesReadRef bool) ([]byte, error) {
+	var ref [1][]byte
+	switch err := strictjson.Members(object, []string{"ref"}, ref[:]); {
+	case err != nil || rulesReadRef:
+		return object, err
+	case ref[0] != nil:
+		return nil, errors.New("it must leave out ref")
 	}
-	return json.Marshal(reply)
+	marked, _ := json.Marshal(map[string]string{"ref": manualRef + call})
+	if len(object) == len("{}") {
+		return marked, nil
+	}
+	return slices.Concat(marked[:len(marked)-1], []byte(","), object[1:]), nil
 }

@@ -4,28 +4,28 @@ import (
 	"bytes"
 	"strings"
 
-	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // strandedCalls follows the calls that a forgotten history may have made. That history
 // may have voided the attempt in doubt and made another, so any attempt's reply counts.
 // They are keyed by their ids without the attempt's number.
-type strandedCalls map[string]*client.Evidence
+type strandedCalls map[string]*onceclient.Evidence
 
 func withoutAttempt(call string) string { return call[:strings.LastIndexByte(call, ':')+1] }
 
-func strandedAmong(doubts []client.Doubt) strandedCalls {
+func strandedAmong(doubts []onceclient.Doubt) strandedCalls {
 	calls := strandedCalls{}
 	for _, doubt := range doubts {
 		if doubt.Stranded {
-			calls[withoutAttempt(doubt.Call)] = &client.Evidence{Call: doubt.Call}
+			calls[withoutAttempt(doubt.Call)] = &onceclient.Evidence{Call: doubt.Call}
 		}
 	}
 	return calls
 }
 
-func (s strandedCalls) follow(action *history.Action) {
+func (s strandedCalls) follow(action *outside.Action) {
 	if evidence := s[withoutAttempt(action.Call)]; evidence != nil && performed(action) {
 		evidence.Replies = append(evidence.Replies, bytes.Clone(action.Reply))
 	}

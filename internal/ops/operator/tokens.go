@@ -13,10 +13,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // tokensPerAct keeps an act within the limit on a body.
@@ -26,7 +26,7 @@ const tokensPerAct = 16
 // tokens.toml in the deployment's folder.
 type TokenStores struct {
 	Deployment *config.Deployment
-	Replicas   *client.Client
+	Replicas   *onceclient.Client
 	// Patience is how long a cell that is not answering is waited for.
 	Patience time.Duration
 }
@@ -143,7 +143,7 @@ func (s TokenStores) stopped(ctx context.Context, cell *config.Cell) bool {
 // tell gives a cell those of the tokens that it lacks, and returns what it then holds.
 func (s TokenStores) tell(ctx context.Context, cell *config.Cell, held *wire.Tokens, tokens []*wire.Token) (*wire.Tokens, error) {
 	for news := range slices.Chunk(held.Lacks(tokens...), tokensPerAct) {
-		act := &wire.Act{Why: "unidose token", Kind: &wire.Act_MergeTokens{MergeTokens: &wire.Tokens{Tokens: news}}}
+		act := &wire.Act{Why: s.Deployment.App.Name + " token", Kind: &wire.Act_MergeTokens{MergeTokens: &wire.Tokens{Tokens: news}}}
 		if err := Act(ctx, s.Replicas, cell, act); err != nil {
 			return held, err
 		}

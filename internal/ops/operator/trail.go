@@ -11,21 +11,22 @@ import (
 	"sync"
 	"time"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
 )
 
-// Trail returns the trail of a patient, or with "" of a hospital or of everything, oldest
-// first. It asks every cell, because each keeps what happened while the hospital was
+// Trail returns the trail of a subject, or with "" of a tenant or of everything, oldest
+// first. It asks every cell, because each keeps what happened while the tenant was
 // there, and what it refused. With an error it returns what the other cells hold.
-func Trail(ctx context.Context, deployment *config.Deployment, replicas *client.Client, patience time.Duration, hospital, patient string) ([]trail.Entry, error) {
+func Trail(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration, tenant, subject string) ([]trail.Entry, error) {
 	byCell, errs := make([][]trail.Entry, len(deployment.Cells)), make([]error, len(deployment.Cells))
+	words := deployment.App.Words
 	var asking sync.WaitGroup
 	for i, cell := range deployment.Cells {
 		asking.Go(func() {
 			for after, more := uint64(0), true; more; {
-				query := url.Values{"hospital": {hospital}, "patient": {patient}, "after": {strconv.FormatUint(after, 10)}}
+				query := url.Values{words.Tenant: {tenant}, words.Subject: {subject}, "after": {strconv.FormatUint(after, 10)}}
 				var page trail.Page
 				ctx, cancel := context.WithTimeout(ctx, patience)
 				err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/trail?"+query.Encode(), nil, &page)

@@ -9,11 +9,11 @@ import (
 	"syscall"
 	"time"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/sleep"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 const vouchRetryGap = 100 * time.Millisecond
@@ -21,7 +21,7 @@ const vouchRetryGap = 100 * time.Millisecond
 // Vouch attests that the named replica's disk is current: to the replica if it
 // runs, or else by a marker if its data folder is on this machine. While the
 // replica may be starting or out of reach, it keeps trying until ctx ends.
-func Vouch(ctx context.Context, deployment *config.Deployment, replicas *client.Client, name string) (running bool, err error) {
+func Vouch(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, name string) (running bool, err error) {
 	cell, id, err := deployment.Replica(name)
 	if err != nil {
 		return false, err
@@ -29,7 +29,7 @@ func Vouch(ctx context.Context, deployment *config.Deployment, replicas *client.
 	member := cell.Replicas[id-1]
 	for {
 		err := replicas.Vouch(ctx, member.URL())
-		if problem, ok := errors.AsType[*client.Problem](err); err == nil || ok && problem.Status < http.StatusInternalServerError {
+		if problem, ok := errors.AsType[*onceclient.Problem](err); err == nil || ok && problem.Status < http.StatusInternalServerError {
 			return true, err
 		}
 		// Only a refusal shows that it is stopped, and not running somewhere else.

@@ -9,19 +9,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segmentio/encoding/json"
-
-	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/lab/history"
-	"larchfield.example/unidose/once/strictjson"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // A call that a log lacks was never performed only if the log is whole, from before the
 // call was sent until after the system's restart. Nothing can prove that it is. This file
 // looks for each thing that would prove that it is not.
 //
-// Orders go on while the operator works, so an honest log lacks the calls that were
+// Tasks go on while the operator works, so an honest log lacks the calls that were
 // performed after it was read. Only a call that must have been performed before the
 // reading, and is not in the log, tells against it.
 
@@ -31,7 +26,7 @@ var ErrNotWhole = errors.New("the action log is not whole, so nothing was settle
 // cellClockSkew is how far apart two cells' leaders' clocks are taken to be at most.
 const cellClockSkew = time.Second
 
-func (r Reconciliation) checkWhole(absent []client.Doubt, log *reading, counts *binCounts, s *survey) error {
+func (r Reconciliation) checkWhole(absent []onceclient.Doubt, log *reading, counts *laneCounts, s *survey) error {
 	for _, err := range []error{r.checkAnswered(s), counts.check(absent), checkTorn(log.torn, absent, r.loggedSinceList(s))} {
 		if err != nil {
 			return fmt.Errorf("%w: %w. Fetch the whole log again", ErrNotWhole, err)
@@ -94,9 +89,9 @@ func (r Reconciliation) loggedSinceList(s *survey) bool {
 var tornCall = regexp.MustCompile(`"call"\s*:\s*"([^"]*)("?)`)
 
 // checkTorn fails if a torn last line is, or may be, that of an absent call. A log that
-// is copied while orders flow can be torn anywhere, so a line that is too short to say
+// is copied while tasks flow can be torn anywhere, so a line that is too short to say
 // whose it is counts only if the log has nothing from after the list.
-func checkTorn(torn []byte, absent []client.Doubt, loggedSinceList bool) error {
+func checkTorn(torn []byte, absent []onceclient.Doubt, loggedSinceList bool) error {
 	start, whole := "", false
 	if match := tornCall.FindSubmatch(torn); match != nil {
 		start, whole = string(match[1]), len(match[2]) > 0
@@ -104,76 +99,6 @@ func checkTorn(torn []byte, absent []client.Doubt, loggedSinceList bool) error {
 	for _, doubt := range absent {
 		if whole && doubt.Call == start || len(torn) > 0 && !whole && !loggedSinceList && strings.HasPrefix(doubt.Call, start) {
 			return fmt.Errorf("it ends in a torn line that may be that of %s", doubt.Call)
-		}
-	}
-	return nil
-}
-
-type bin struct {
-	Hospital string `json:"hospital"`
-	Cabinet  string `json:"cabinet"`
-	Drug     string `json:"drug"`
-}
-
-// binCounts follows the cabinet's stock, or the register's entries, of the bins that have
-// an attested call. A count that skips shows an action which the log lacks.
-type binCounts struct {
-	hospitals map[string]bool
-	bins      map[bin]*binCount
-}
-
-type binCount struct {
-	remaining *int64
-	entry     int64
-	// afterGap is the latest call before which the count skipped.
-	afterGap string
-}
-
-func countBins(attested []client.Doubt) *binCounts {
-	c := &binCounts{map[string]bool{}, map[bin]*binCount{}}
-	for _, doubt := range attested {
-		c.hospitals[doubt.Hospital], c.bins[bin{doubt.Hospital, doubt.Cabinet, doubt.Drug}] = true, &binCount{}
-	}
-	return c
-}
-
-func (c *binCounts) follow(action *history.Action) {
-	var request struct {
-		bin
-		Quantity int64 `json:"quantity"`
-	}
-	var reply struct {
-		Released  bool   `json:"released"`
-		Remaining *int64 `json:"remaining"`
-		Entry     int64  `json:"entry"`
-	}
-	if hospital, _, _ := engine.ParseCall(action.Call); !c.hospitals[hospital] || json.Unmarshal(action.Request, &request) != nil {
-		return
-	}
-	count := c.bins[request.bin]
-	if count == nil || strictjson.Check(action.Reply) != nil || json.Unmarshal(action.Reply, &reply) != nil {
-		return
-	}
-	if !reply.Released {
-		request.Quantity = 0
-	}
-	// Stock that has risen was only refilled.
-	if reply.Remaining != nil && count.remaining != nil && *reply.Remaining < *count.remaining-request.Quantity || reply.Entry > count.entry+1 {
-		count.afterGap = strings.Clone(action.Call)
-	}
-	count.remaining, count.entry = reply.Remaining, reply.Entry
-}
-
-// check ignores a gap from before the absent call's turn, since a bin's calls keep their
-// order. Stock may have been taken out by hand long ago.
-func (c *binCounts) check(absent []client.Doubt) error {
-	for _, doubt := range absent {
-		count := c.bins[bin{doubt.Hospital, doubt.Cabinet, doubt.Drug}]
-		if count == nil {
-			continue
-		}
-		if cell, position := engine.ParseOrigin(count.afterGap); cell == doubt.Cell && position > doubt.Position {
-			return fmt.Errorf("its bin's count skips just before %s, which is where %s would be", count.afterGap, doubt.Call)
 		}
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // A day is a cabinet's history. Call n is sent at time 100n and answered at 100n+50.
@@ -29,18 +29,18 @@ type day struct {
 func newDay() day {
 	d := day{fakeService: &fakeService{}, lines: make([]string, 12)}
 	for n := 1; n <= 11; n++ {
-		order, remaining := client.Order{Hospital: "h1", Cabinet: fmt.Sprint("c", n), Drug: "d"}, 99
+		cabinet, remaining := fmt.Sprint("c", n), 99
 		if n >= 3 && n <= 5 {
-			order.Cabinet, remaining = "shared", 102-n
+			cabinet, remaining = "shared", 102-n
 		}
-		attempt := client.CallAttempt{Call: callAt(n), Stage: "answered", Epoch: uint64(1 + n/9), SentUS: int64(100 * n), AnsweredUS: int64(100*n + 50)}
+		attempt := onceclient.CallAttempt{Call: callAt(n), Stage: "answered", Epoch: uint64(1 + n/9), SentUS: int64(100 * n), AnsweredUS: int64(100*n + 50)}
 		if n == 4 || n == 5 || n == 7 {
 			attempt.Stage, attempt.AnsweredUS = "sent", 0
-			d.doubts = append(d.doubts, client.Doubt{Call: callAt(n), Order: order, Cell: "a", Position: uint64(n), ListedUS: 790})
+			d.doubts = append(d.doubts, onceclient.Doubt{Call: callAt(n), Lane: cabinet + "/d", Cell: "a", Position: uint64(n), ListedUS: 790})
 		}
 		d.attempts = append(d.attempts, attempt)
 		d.lines[n] = fmt.Sprintf(`{"call":%q,"request":{"hospital":"h1","cabinet":%q,"drug":"d","quantity":1},"reply":{"released":true,"remaining":%d}}`+"\n",
-			callAt(n), order.Cabinet, remaining)
+			callAt(n), cabinet, remaining)
 	}
 	return d
 }
@@ -54,7 +54,7 @@ func (d day) log(calls ...int) (log string) {
 
 func (d day) reconcile(t *testing.T, log string, oneConnection bool) (Tally, error) {
 	return Reconciliation{
-		System: "cabinet", Log: strings.NewReader(log), VoidAbsent: slices.Clone(d.doubts), Cells: []string{"a"}, OneConnection: oneConnection,
+		App: Pharmacy, System: "cabinet", Log: strings.NewReader(log), VoidAbsent: slices.Clone(d.doubts), Cells: []string{"a"}, OneConnection: oneConnection,
 	}.Run(t.Context(), d)
 }
 
@@ -123,17 +123,17 @@ func TestAStrandedCallThatAnotherAttemptAnsweredIsNeitherLackingNorContradicted(
 func TestARegisterEntryThatIsSkippedShowsAHole(t *testing.T) {
 	service := inDoubt(2)
 	for i := range service.doubts {
-		service.doubts[i].Cell, service.doubts[i].Order = "a", client.Order{Hospital: "h1", Cabinet: "c", Drug: "d"}
+		service.doubts[i].Cell = "a"
 	}
 	log := `{"call":"a:2:h1:o2:cabinet:1","request":{"hospital":"h1","cabinet":"c","drug":"d"},"reply":{"entry":2}}`
-	_, err := Reconciliation{System: "cabinet", Log: strings.NewReader(log), VoidAbsent: service.doubts}.Run(t.Context(), service)
+	_, err := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(log), VoidAbsent: service.doubts}.Run(t.Context(), service)
 	if !errors.Is(err, ErrNotWhole) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestOnlyTheCallsThatTheLogMayContradictAreShownToTheCell(t *testing.T) {
-	service := &fakeService{attempts: []client.CallAttempt{
+	service := &fakeService{attempts: []onceclient.CallAttempt{
 		{Call: callAt(1), Stage: "answered"},
 		{Call: callAt(2), Stage: "void"},
 		{Call: callAt(3), Stage: "void"},
@@ -155,7 +155,7 @@ func TestOnlyTheCallsThatTheLogMayContradictAreShownToTheCell(t *testing.T) {
 			fmt.Fprintf(&log, `{"call":%q,"reply":{"ref":%q}}`+"\n", callAt(line.call), line.ref)
 		}
 	}
-	_, err := Reconciliation{System: "cabinet", Log: strings.NewReader(log.String()), Cells: []string{"a"}}.Run(t.Context(), service)
+	_, err := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(log.String()), Cells: []string{"a"}}.Run(t.Context(), service)
 	want := []string{
 		`o3 [{"ref":"b"}] false`, `o4 [{"ref":"c"}] false`, `o6 [{"ref":"e"} {"ref":"f"}] false`, `o7 [{"ref":"g"}] true`, `o8 [] true`,
 		`o9 [{"ref":"h"}] false`, // One line, copied twice, is one performance.
@@ -169,11 +169,11 @@ func BenchmarkReconcilingAMillionLines(b *testing.B) {
 	d, log := newDay(), strings.Builder{}
 	log.WriteString(d.log(1, 2, 3, 4, 5, 6, 8))
 	for n := 100; n < 1_000_100; n++ {
-		d.attempts = append(d.attempts, client.CallAttempt{Call: callAt(n), Stage: "answered"})
+		d.attempts = append(d.attempts, onceclient.CallAttempt{Call: callAt(n), Stage: "answered"})
 		log.WriteString(strings.Replace(d.lines[1], callAt(1), callAt(n), 1))
 	}
 	for b.Loop() {
-		r := Reconciliation{System: "cabinet", Log: strings.NewReader(log.String()), VoidAbsent: newDay().doubts, Cells: []string{"a"}}
+		r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(log.String()), VoidAbsent: newDay().doubts, Cells: []string{"a"}}
 		if _, err := r.Run(b.Context(), d); err != nil {
 			b.Fatal(err)
 		}

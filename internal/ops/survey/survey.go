@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // timeout is how long a replica has to accept a connection and answer.
@@ -21,7 +21,7 @@ const timeout = 2 * time.Second
 // Report is what one replica said, or why it said nothing.
 type Report struct {
 	Node   config.Node
-	Status client.Status
+	Status onceclient.Status
 	// Body is the answer as it came, with any fields that Status lacks.
 	Body json.RawMessage
 	Err  error
@@ -50,7 +50,7 @@ func AskAs(ctx context.Context, dir, token string, nodes []config.Node) ([]Repor
 			reports = append(reports, Report{Node: node})
 		}
 	}
-	options := client.Options{Token: token, TLS: trust, Connections: 1, Silence: timeout}
+	options := onceclient.Options{Token: token, TLS: trust, Connections: 1, Silence: timeout}
 	var asking sync.WaitGroup
 	for i := range reports {
 		asking.Go(func() { reports[i].Err = reports[i].fill(ctx, options) })
@@ -60,11 +60,11 @@ func AskAs(ctx context.Context, dir, token string, nodes []config.Node) ([]Repor
 }
 
 // fill uses a client of its own, so that a frozen replica delays no other.
-func (r *Report) fill(ctx context.Context, options client.Options) error {
+func (r *Report) fill(ctx context.Context, options onceclient.Options) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	options.Cells = [][]string{{r.Node.URL}}
-	c, err := client.New(options)
+	c, err := onceclient.New(options)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,73 @@
+package once
+
+import (
+	"encoding/json"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+)
+
+// Recovery helps people to settle calls in doubt. All of it is optional: the commands
+// reconcile and resolve work for any application without it.
+type Recovery struct {
+	// Counts has, by the name of an outside system, a count that its replies carry.
+	Counts map[string]Count
+
+	// Details are what a person may find out about a call, such as a balance. Each becomes
+	// a flag of the resolve command, in place of its flag --reply.
+	Details []Detail
+	// ReplyByHand makes the reply that was lost from the details that were given, by their
+	// names. It should refuse details that don't fit the call or don't say enough, and never
+	// fill in a default. The reply is ignored if the call was not performed.
+	ReplyByHand func(call string, performed bool, details map[string]int) (reply any, err error)
+
+	// DoubtColumns and IncidentColumns name the JSON members, such as fields of the request,
+	// that the commands doubts and incidents show in their tables.
+	DoubtColumns, IncidentColumns []string
+}
+
+// Count is a number that a system's replies carry from one call of a lane to the next,
+// such as a balance or the number of an entry. Where it skips, the system's action log
+// lacks a line. Reconcile then won't take a call's absence from that log as proof that
+// the call was never performed.
+type Count struct {
+	// Lane returns the lane that [Call.InOrder] was given for the call with this request.
+	Lane func(request json.RawMessage) string
+	// Follow is called once for a lane. The function that it returns is shown each of the
+	// lane's performed calls, in the log's order, and reports whether the count skipped just
+	// before that call. It must not keep the bytes.
+	Follow func() (skipped func(request, reply json.RawMessage) bool)
+}
+
+// Detail is a whole number that a person may give about a call in doubt.
+type Detail struct {
+	// Name and Usage are those of its flag.
+	Name, Usage string
+	// Switch says that the flag takes no number, and stands for 1.
+	Switch bool
+}
+
+func (a *App[R]) recovery() app.Recovery {
+	r := app.Recovery{
+		ReplyFields: map[string][]string{}, Counts: map[string]app.Count{}, ReplyByHand: a.Recovery.ReplyByHand,
+		DoubtColumns: a.Recovery.DoubtColumns, IncidentColumns: a.Recovery.IncidentColumns,
+	}
+	var systems []string
+	for _, call := range a.Calls {
+		r.ReplyFields[call.Name()], systems = call.replyFields(), append(systems, engine.SystemOf(call.Name()))
+	}
+	for system, count := range a.Recovery.Counts {
+		if !slices.Contains(systems, system) || count.Lane == nil || count.Follow == nil {
+			panic("once: the count of " + system + " needs a Lane, a Follow and a call to that system")
+		}
+		r.Counts[system] = app.Count(count)
+	}
+	for _, detail := range a.Recovery.Details {
+		r.Details = append(r.Details, app.Detail(detail))
+	}
+	if (len(r.Details) == 0) != (r.ReplyByHand == nil) {
+		panic("once: Details and ReplyByHand need each other")
+	}
+	return r
+}

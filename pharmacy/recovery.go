@@ -1,0 +1,87 @@
+package pharmacy
+
+import (
+	"errors"
+
+	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/once"
+)
+
+// recovery tells the operator's commands what only a pharmacy knows.
+var recovery = once.Recovery{
+	Counts: map[string]once.Count{cabinet.Name(): binCount, register.Name(): binCount},
+	Details: []once.Detail{
+		{Name: "remaining", Usage: "cabinet: the dose was released, and left this much in the bin"},
+		{Name: "out-of-stock", Usage: "cabinet: it refused, and released nothing", Switch: true},
+		{Name: "entry", Usage: "register: the number of the entry"},
+	},
+	ReplyByHand:     replyByHand,
+	DoubtColumns:    []string{"hospital", "patient", "cabinet", "drug", "quantity"},
+	IncidentColumns: []string{"patient", "drug", "quantity", "extra_dose"},
+}
+
+// binCount is a bin's stock in the cabinet's log, and its entries in the register's.
+var binCount = once.Count{Lane: loggedBin, Follow: followBin}
+
+type loggedRequest struct {
+	Cabinet  string `json:"cabinet"`
+	Drug     string `json:"drug"`
+	Quantity int64  `json:"quantity"`
+}
+
+func loggedBin(request json.RawMessage) string {
+	var logged loggedRequest
+	if json.Unmarshal(request, &logged) != nil {
+		return ""
+	}
+	return binLane(logged.Cabinet, logged.Drug)
+}
+
+func followBin() func(request, reply json.RawMessage) bool {
+	type counts struct {
+		Released  bool   `json:"released"`
+		Remaining *int64 `json:"remaining"`
+		Entry     int64  `json:"entry"`
+	}
+	var before counts
+	return func(request, reply json.RawMessage) bool {
+		var asked loggedRequest
+		var now counts
+		if json.Unmarshal(request, &asked) != nil || json.Unmarshal(reply, &now) != nil {
+			return false
+		}
+		if !now.Released {
+			asked.Quantity = 0
+		}
+		// Stock that has risen was only refilled.
+		skipped := now.Remaining != nil && before.Remaining != nil && *now.Remaining < *before.Remaining-asked.Quantity || now.Entry > before.Entry+1
+		before = now
+		return skipped
+	}
+}
+
+// replyByHand makes up the reply that was lost. It fills in nothing by default.
+func replyByHand(call string, performed bool, details map[string]int) (any, error) {
+	remaining, counted := details["remaining"]
+	entry, hasEntry := details["entry"]
+	outOfStock := details["out-of-stock"] != 0
+	atCabinet := performed && call == cabinet.Name()
+	switch {
+	case (counted || outOfStock) && !atCabinet:
+		return nil, errors.New("only a performed cabinet call has remaining stock or is out of stock")
+	case hasEntry && (!performed || call != register.Name()):
+		return nil, errors.New("only a performed register call has an entry")
+	case atCabinet && counted == outOfStock:
+		return nil, errors.New("a performed cabinet call needs either the remaining stock or out of stock")
+	case remaining < 0, hasEntry && entry < 1:
+		return nil, errors.New("the remaining stock starts at 0, and entries at 1")
+	case counted:
+		return release{Released: true, Remaining: int64(remaining)}, nil
+	case outOfStock:
+		return map[string]bool{"released": false}, nil
+	case hasEntry:
+		return registerEntry{Entry: int64(entry)}, nil
+	}
+	return receipt{}, nil
+}
