@@ -21,12 +21,13 @@ const module = "larchfield.example/unidose/"
 // pure has each package that must be deterministic, with what it may import
 // beyond pureLibraries.
 var pure = map[string]string{
+	"internal/core/etcdraft":  "",
 	"internal/core/fair":      "",
 	"internal/core/pace":      "",
 	"internal/core/placement": "wire",
 	"internal/core/prefetch":  "reflect unsafe",
 	"internal/core/engine":    "fair placement prefetch wire",
-	"internal/core/replica":   "engine fair pace placement wire",
+	"internal/core/replica":   "engine etcdraft fair pace placement wire",
 	"internal/core/shim":      "pace wire",
 	"once/strictjson":         "",
 	"pharmacy":                "engine once strictjson wire",

@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [probation](probation.md) | Finding that a system hangs, and how many doses leave meanwhile |
 | [bad replies](bad-replies.md) | Replies that are too long or malformed |
 | [trust](trust.md) | Replicas that come back with an old or empty disk |
+| [etcd's Raft](etcd-raft.md) | The workarounds, and how an upgrade is checked |
 | [fence](fence.md) | How a cell finds out that it has forgotten something |
 | [builds](builds.md) | A changed rule must not rewrite a finished order |
 | [time](time.md) | What a dose counts from, and a time that wrong clocks can't move |

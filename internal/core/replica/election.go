@@ -7,9 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// election decides when to campaign. Raft's own timer draws on crypto/rand,
-// which a simulator can't replay, and can't be hurried when a leader is known to
-// be dead. So only a leader ticks Raft.
+// election decides when to campaign, in place of Raft's own timer. etcdraft.Node.Tick
+// says why.
 type election struct {
 	leaderHeardAt time.Duration
 	campaignAt    time.Duration
@@ -89,7 +88,7 @@ func (r *Replica) handOver() {
 	if !r.election.leaving && !crawling && !r.behind() || r.status.LeadTransferee != raft.None {
 		return
 	}
-	matches, best := r.matches(), raft.None
+	matches, best := r.node.Matches(), raft.None
 	for id, peer := range r.heard() {
 		if peer.heartbeat.Trusted && !peer.heartbeat.Leaving && matches[id] > matches[best] {
 			best = id

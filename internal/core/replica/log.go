@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"larchfield.example/unidose/internal/core/etcdraft"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -86,23 +87,16 @@ func openLog(saved Saved) (*log, error) {
 	return l, nil
 }
 
-// members never change, so the quorum never shrinks.
-func members() *raftpb.ConfState {
-	return &raftpb.ConfState{Voters: []uint64{1, 2, 3, 4, 5}}
-}
-
-func snapshotAt(id entryID) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &id.index, Term: &id.term, ConfState: members()}}
-}
-
 // InitialState implements raft.Storage. The commit index is never stored: a
 // leader soon says what it is.
 func (l *log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.saved.index)}, members(), nil
+	return &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.saved.index)}, etcdraft.Members(), nil
 }
 
 // Snapshot implements raft.Storage. The data travels apart from Raft's message.
-func (l *log) Snapshot() (*raftpb.Snapshot, error) { return snapshotAt(l.saved), nil }
+func (l *log) Snapshot() (*raftpb.Snapshot, error) {
+	return etcdraft.SnapshotAt(l.saved.term, l.saved.index), nil
+}
 
 func (l *log) base() entryID {
 	first, _ := l.FirstIndex()
@@ -145,7 +139,7 @@ func (l *log) append(entries []*raftpb.Entry) {
 // restart empties the log, so that it goes on from a checkpoint.
 func (l *log) restart(base entryID) {
 	l.MemoryStorage = raft.NewMemoryStorage()
-	must(l.ApplySnapshot(snapshotAt(base)))
+	must(l.ApplySnapshot(etcdraft.SnapshotAt(base.term, base.index)))
 	l.bytes, l.dirty = 0, true
 }
 

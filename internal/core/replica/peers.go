@@ -131,7 +131,7 @@ func (r *Replica) PeerLost(id uint64) {
 func (r *Replica) heartbeat() {
 	if r.leading() {
 		r.node.Tick()
-		r.probeSuspects()
+		r.informSuspects()
 		r.closeSilentEpochs()
 		r.handOver()
 		r.giveWay()

@@ -1,25 +1,28 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/etcdraft"
 )
 
 // stepPeer gives Raft a peer's message, unless this replica must not heed it.
 func (r *Replica) stepPeer(m *raftpb.Message, forThisIncarnation bool) {
+	if !etcdraft.Defuse(m, r.log.last().index) {
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		r.hearLeader(m)
-		if r.logIsFull() || !wellFormed(m) {
+		if r.logIsFull() {
 			return
 		}
 	case raftpb.MsgHeartbeat:
 		r.hearLeader(m)
 		// This commit index rests on what the leader remembers of our log, which
 		// a suspect may have lost. The one in an append is checked against the log.
-		if !r.trust.trusted || m.GetCommit() > r.log.last().index {
+		if !r.trust.trusted {
 			m.Commit = nil
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
@@ -37,53 +40,14 @@ func (r *Replica) stepPeer(m *raftpb.Message, forThisIncarnation bool) {
 		}
 	case raftpb.MsgAppResp:
 		if m.GetReject() {
-			r.forgetLostMatch(m)
-		} else if m.GetIndex() > r.log.last().index {
-			return
+			r.node.ForgetLostMatch(m)
 		}
-	case raftpb.MsgHeartbeatResp:
-		m.Context = nil
-	case raftpb.MsgPreVoteResp:
-	default:
-		return
 	}
 	r.step(m)
 }
 
-func wellFormed(m *raftpb.Message) bool {
-	for i, entry := range m.Entries {
-		if entry.GetIndex() != m.GetIndex()+1+uint64(i) || entry.GetType() != raftpb.EntryNormal {
-			return false
-		}
-	}
-	return true
-}
-
 func (r *Replica) step(m *raftpb.Message) {
 	_ = r.node.Step(m) // Raft refuses only what it is right to drop.
-}
-
-// forgetLostMatch helps a follower that has lost entries which it acknowledged.
-// Raft would never send those again. Removing the follower and at once adding it,
-// here and not through the log, resets that memory and changes nothing else: a
-// majority of four is three too. (As one change, Raft would go joint and keep it.)
-func (r *Replica) forgetLostMatch(rejection *raftpb.Message) {
-	if !r.leading() || rejection.GetTerm() != r.status.GetTerm() {
-		return
-	}
-	id := rejection.GetFrom()
-	if match := r.matches()[id]; match > 0 && rejection.GetIndex() <= match {
-		r.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
-		r.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
-	}
-}
-
-// matches returns how much of the leader's log each replica has acknowledged.
-func (r *Replica) matches() (matches [Size + 1]uint64) {
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		matches[id] = progress.Match
-	})
-	return matches
 }
 
 // drainRaft takes all that Raft has to say.
@@ -119,11 +83,12 @@ func (r *Replica) route(m *raftpb.Message) {
 		r.release(m.Responses)
 	case raftpb.MsgSnap:
 		r.sendSnapshot(m.GetTo())
-	case raftpb.MsgVote:
-		// A candidate must not forget, in a crash, that it stood in this term.
-		r.log.held = append(r.log.held, m)
 	default:
-		r.sendRaft(m)
+		if etcdraft.MustAwaitSync(m) {
+			r.log.held = append(r.log.held, m)
+		} else {
+			r.sendRaft(m)
+		}
 	}
 }
 

@@ -51,7 +51,7 @@ func (r *Replica) giveWay() {
 	if time.Duration(r.leader.outreached)*r.heartbeatInterval() <= r.Silence+r.Election || r.status.LeadTransferee != raft.None {
 		return
 	}
-	matches := r.matches()
+	matches := r.node.Matches()
 	for _, id := range better {
 		if matches[id] >= r.status.GetCommit() {
 			r.node.TransferLeader(id)

@@ -17,12 +17,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/etcdraft"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 const (
 	// Size is the number of replicas in a cell. Their ids are 1 to Size.
-	Size   = 5
+	Size   = etcdraft.Size
 	quorum = 3
 
 	// TickInterval is how often a leader puts the time into the log.
@@ -79,7 +80,7 @@ type Replica struct {
 	// drowsyUntil follows a pause. Heartbeats read before then may have waited through it.
 	drowsyUntil time.Duration
 
-	node *raft.RawNode
+	node etcdraft.Node
 	// status is the node's, as of the last look.
 	status raft.BasicStatus
 	log    *log
@@ -122,12 +123,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 		// Without them, it is sent the checkpoint.
 		r.log.compact(r.applier.index, 0)
 	}
-	r.node, err = raft.NewRawNode(&raft.Config{
-		ID: config.ID, Storage: r.log, Applied: r.applier.index, Logger: config.Logger,
-		HeartbeatTick: 1, ElectionTick: heartbeatsPerElection - 1,
-		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 32 << 20,
-	})
+	r.node, err = etcdraft.New(config.ID, r.log, r.applier.index, heartbeatsPerElection-1, config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("starting raft: %w", err)
 	}

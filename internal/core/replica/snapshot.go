@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
+	"larchfield.example/unidose/internal/core/etcdraft"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -40,10 +40,7 @@ func (r *Replica) SnapshotReceived(from uint64, offer *wire.SnapshotOffer, check
 	}
 	r.drainRaft()
 	before := r.log.saved
-	r.step(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: &from, To: &r.ID, Term: new(max(1, offer.Term)),
-		Snapshot: snapshotAt(entryID{checkpoint.Term, checkpoint.Index}),
-	})
+	r.node.OfferSnapshot(from, offer.Term, etcdraft.SnapshotAt(checkpoint.Term, checkpoint.Index))
 	r.drainRaft()
 	if r.log.saved == before {
 		return

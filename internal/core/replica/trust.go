@@ -71,13 +71,12 @@ func (r *Replica) askToRejoin() {
 	}
 }
 
-// probeSuspects tells suspects what is committed, while the leader has no new entry to
-// say it with. They can't take that from a heartbeat. Raft sends an append, even an
-// empty one, to a follower that it is probing.
-func (r *Replica) probeSuspects() {
+// informSuspects tells suspects what is committed, while the leader has no new entry to
+// say it with. They can't take that from a heartbeat.
+func (r *Replica) informSuspects() {
 	for id, peer := range r.heard() {
-		if !peer.heartbeat.Trusted && peer.decided.GetIndex() < r.status.GetCommit() && r.matches()[id] == r.log.last().index {
-			r.node.ReportUnreachable(id)
+		if !peer.heartbeat.Trusted && peer.decided.GetIndex() < r.status.GetCommit() && r.node.Matches()[id] == r.log.last().index {
+			r.node.ForceAppend(id)
 		}
 	}
 }
@@ -113,10 +112,7 @@ func (r *Replica) takeProbeAnswer(id uint64, heartbeat *wire.Heartbeat) {
 		t.floor.log = found.log
 	} else if t.round >= 2 && trustedPeers < quorum {
 		t.floor = &found
-		// Any message of that term makes Raft adopt it, and so ignore older leaders.
-		if found.term > r.node.BasicStatus().GetTerm() {
-			r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.ID, Term: new(found.term)})
-		}
+		r.node.AdoptTerm(id, found.term)
 	}
 	t.round++
 	t.answered, t.earlier, t.current = [Size + 1]bool{}, t.current, floor{}

@@ -1,0 +1,109 @@
+package etcdraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Tick does nothing unless the node leads.
+//
+// A follower's ticks would run the library's election timer. That timer draws on
+// crypto/rand, so a simulator could not replay it, and it can't be hurried when the
+// leader is known to be dead. The caller keeps a timer of its own, and calls Campaign.
+//
+// A follower that never ticks believes for ever that it has just heard its leader, and
+// so refuses every candidate. The caller must end that with ForgetLeader.
+func (n Node) Tick() {
+	if n.BasicStatus().RaftState == raft.StateLeader {
+		n.RawNode.Tick()
+	}
+}
+
+// ForgetLostMatch must see each rejected append before Step does. It helps a follower
+// that has lost entries which it once acknowledged.
+//
+// A leader never lowers what it has recorded for a follower, so it would never send
+// those entries again. To reset the record, we remove the follower from this node's own
+// configuration and add it back at once, without going through the log. That changes
+// nothing else, because a majority of four is three too. It has to be two changes: a
+// single one would enter a joint configuration, which keeps the record.
+func (n Node) ForgetLostMatch(rejection *raftpb.Message) {
+	if status := n.BasicStatus(); status.RaftState != raft.StateLeader || rejection.GetTerm() != status.GetTerm() {
+		return
+	}
+	id := rejection.GetFrom()
+	if match := n.Matches()[id]; match > 0 && rejection.GetIndex() <= match {
+		n.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+		n.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+	}
+}
+
+// AdoptTerm raises the node's term to one that a peer is known to have reached, so that
+// it ignores the leaders of earlier terms.
+//
+// The library has no call for that, but adopts the term of any message. So we forge the
+// most harmless one, the answer to a heartbeat, which a follower otherwise ignores.
+func (n Node) AdoptTerm(peer, term uint64) {
+	if status := n.BasicStatus(); term > status.GetTerm() {
+		_ = n.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &peer, To: &status.ID, Term: &term})
+	}
+}
+
+// OfferSnapshot tells the node that a snapshot has arrived from the leader of that term.
+// If the node wants it, its next MsgStorageAppend has it.
+//
+// The library would have the whole state travel in its MsgSnap. Ours is gigabytes of
+// files, which go over a connection of their own. So the sender drops the MsgSnap, and
+// the receiver forges another for the checkpoint that it finds in the files. That may
+// be a later one than the leader's library meant to send.
+func (n Node) OfferSnapshot(leader, term uint64, snapshot *raftpb.Snapshot) {
+	// The library takes a message with no term for a local one, and does not check its age.
+	_ = n.Step(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: &leader, To: new(n.BasicStatus().ID), Term: new(max(1, term)), Snapshot: snapshot,
+	})
+}
+
+// ForceAppend makes a leader send an append to a follower that lacks no entry, once that
+// follower next answers a heartbeat. It is how a follower that can't believe the commit
+// index in a heartbeat learns it while the log is idle.
+//
+// The library sends an empty append only to a follower that it is probing, and probes
+// one that is reported to be unreachable.
+func (n Node) ForceAppend(follower uint64) { n.ReportUnreachable(follower) }
+
+// MustAwaitSync reports whether a message that the library says may be sent at once has
+// to wait until the write in the same Ready is synced.
+//
+// The library lets a candidate ask for votes before its own term is on its disk. After
+// a crash it could then stand in the same term again, with a shorter log, and count the
+// votes that were given to the longer one.
+func MustAwaitSync(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVote }
+
+// Defuse reports whether a peer's message may be given to Step, by a node whose log ends
+// at that index. It removes from the message what would do harm.
+//
+// The library trusts its peers. It panics on a commit index beyond its log, which an
+// honest leader sends to a follower that has lost its disk. It also panics on, or
+// believes, several things that only a broken peer would send.
+func Defuse(m *raftpb.Message, lastIndex uint64) bool {
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		for i, entry := range m.Entries {
+			if entry.GetIndex() != m.GetIndex()+1+uint64(i) || entry.GetType() != raftpb.EntryNormal {
+				return false
+			}
+		}
+	case raftpb.MsgAppResp:
+		return m.GetReject() || m.GetIndex() <= lastIndex
+	case raftpb.MsgHeartbeat:
+		if m.GetCommit() > lastIndex {
+			m.Commit = nil
+		}
+	case raftpb.MsgHeartbeatResp:
+		m.Context = nil // It would confirm a ReadIndex request, and we make none.
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+	default:
+		return false
+	}
+	return true
+}
