@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"larchfield.example/unidose/internal/lab/bench"
@@ -142,7 +141,7 @@ func (c *restateCluster) startChild(name, binary string, args ...string) error {
 	// would override the file, and a proxy would take the load off loopback.
 	cmd.Env = []string{"DO_NOT_TRACK=1"}
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	cmd.SysProcAttr = cluster.ChildAttributes()
 	if err := cmd.Start(); err != nil {
 		return err
 	}

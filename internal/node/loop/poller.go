@@ -16,25 +16,25 @@ type poller struct {
 	sockets, due []*Socket
 	// polled has the bell, and then the sockets that there were at the last prepare.
 	polled []unix.PollFd
-	// bell is a File because ringing one that has been closed does no harm.
-	bell          *os.File
+	// heard and rung are the ends of the bell that wakes the loop. They are Files because
+	// writing to one that has been closed does no harm.
+	heard, rung   *os.File
 	asleep, woken atomic.Bool
 }
 
-func (p *poller) open() error {
-	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-	if err != nil {
-		return os.NewSyscallError("eventfd", err)
+func (p *poller) open() (err error) {
+	if p.heard, p.rung, err = openBell(); err == nil {
+		p.polled = []unix.PollFd{{Fd: int32(p.heard.Fd()), Events: unix.POLLIN}}
 	}
-	p.bell, p.polled = os.NewFile(uintptr(fd), "bell"), []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
-	return nil
+	return err
 }
 
 func (p *poller) close() {
 	for _, socket := range p.sockets {
 		unix.Close(socket.fd)
 	}
-	p.bell.Close()
+	p.rung.Close()
+	p.heard.Close()
 }
 
 // prepare lists what to wait for. Only here is a descriptor closed, so that its
@@ -71,7 +71,7 @@ func (p *poller) wait(patience time.Duration) error {
 	p.woken.Store(false)
 	if err == nil && p.polled[0].Revents != 0 {
 		var rings [8]byte
-		_, err = p.bell.Read(rings[:])
+		_, err = p.heard.Read(rings[:])
 	}
 	return os.NewSyscallError("poll", err)
 }
@@ -81,7 +81,7 @@ var oneRing = binary.NativeEndian.AppendUint64(nil, 1)
 func (p *poller) wake() {
 	p.woken.Store(true)
 	if p.asleep.CompareAndSwap(true, false) {
-		_, _ = p.bell.Write(oneRing) // It fails only once the loop has stopped.
+		_, _ = p.rung.Write(oneRing) // It fails only once the loop has stopped.
 	}
 }
 

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
@@ -70,7 +68,7 @@ func (l *log) write(write *replica.LogWrite) error {
 	}
 	l.offset += int64(size)
 	l.note(body)
-	return l.sync()
+	return durable.SyncData(l.file)
 }
 
 // note takes account of a frame in the last segment.
@@ -80,17 +78,6 @@ func (l *log) note(frame *wire.LogFrame) {
 		last := &l.segments[len(l.segments)-1]
 		last.lastIndex = max(last.lastIndex, frame.Entries[n-1].Index)
 	}
-}
-
-func (l *log) sync() error {
-	err := unix.Fdatasync(int(l.file.Fd()))
-	for err == unix.EINTR {
-		err = unix.Fdatasync(int(l.file.Fd()))
-	}
-	if err != nil {
-		return &os.PathError{Op: "sync", Path: l.file.Name(), Err: err}
-	}
-	return nil
 }
 
 // reserve gives a new log files to write over from its start, with room for what
@@ -107,7 +94,7 @@ func (l *log) reserve(keepBytes int) error {
 				return err
 			}
 		}
-		if err := l.sync(); err != nil {
+		if err := durable.SyncData(l.file); err != nil {
 			return err
 		}
 	}

@@ -1,3 +1,5 @@
+//go:build !portable
+
 package store
 
 // Pebble keeps its cache in C's heap. glibc gives each thread an arena of its own,

@@ -26,7 +26,7 @@ type marker struct {
 }
 
 func newMarker(dir, name string) *marker {
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	boot, err := bootID()
 	if err == nil {
 		err = os.MkdirAll(dir, 0o700)
 	}

@@ -44,7 +44,7 @@ func (l *log) open(dir string, keepBytes int, saved *replica.Saved) error {
 	if err := l.openLast(); err != nil {
 		return err
 	}
-	return l.sync() // The last incarnation may have died between its write and its sync.
+	return durable.SyncData(l.file) // The last incarnation may have died between its write and its sync.
 }
 
 func (l *log) replay(s segment, saved *replica.Saved) error {

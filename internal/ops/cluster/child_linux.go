@@ -2,8 +2,8 @@ package cluster
 
 import "syscall"
 
-// childAttributes has the kernel kill a node when its parent dies, however that
+// ChildAttributes has the kernel kill a node when its parent dies, however that
 // happens. A group of its own keeps Ctrl-C from reaching the node before Close.
-func childAttributes() *syscall.SysProcAttr {
+func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }

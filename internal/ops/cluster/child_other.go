@@ -4,6 +4,6 @@ package cluster
 
 import "syscall"
 
-// childAttributes leaves a node in its parent's process group. With no
+// ChildAttributes leaves a node in its parent's process group. With no
 // parent-death signal, Ctrl-C or a hang-up reaching it is the only backstop.
-func childAttributes() *syscall.SysProcAttr { return nil }
+func ChildAttributes() *syscall.SysProcAttr { return nil }

@@ -46,7 +46,7 @@ func startProcess(node config.Node, logFile string, onExit func(string, error)) 
 	defer log.Close()
 
 	cmd := exec.Command(node.Command[0], node.Command[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, ChildAttributes()
 	p := &process{name: node.Name, logFile: logFile, cmd: cmd, done: make(chan struct{})}
 	started := make(chan error)
 	go p.run(started, onExit)

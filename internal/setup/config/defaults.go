@@ -24,7 +24,7 @@ func Defaults(a *app.Definition) Deployment {
 	return Deployment{
 		App:          a,
 		Ordering:     OrderingLanes,
-		MarkerDir:    "/dev/shm/" + a.Name,
+		MarkerDir:    markersUnder + a.Name,
 		KeepLogBytes: 24 << 20,
 		Orders: Orders{
 			Window:      Duration{24 * time.Hour},
