@@ -33,3 +33,9 @@ left none for requests, so a node now runs at least four. Across zones p99 was 8
 though other machines led in those runs.
 
 **Wrong guess.** That spinning would be the large gain. It helps the median and harms the tail, for half as much CPU again.
+
+## Why there are two writers that never wait
+
+`loop.Socket` and `spool.Spool` look alike, and we considered dropping the second. But a `Socket` belongs to a loop and may be used only
+in its turns, while a connector writes a `net.Conn`, perhaps through TLS, and reads it with blocking parsers on a goroutine of its own. To
+share one writer, every connector's parser would have to be rewritten to stop and resume. That is more code than the 100 lines of `spool`.

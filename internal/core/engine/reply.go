@@ -26,7 +26,6 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	case void && call.Binding.Performed:
 		// The system contradicts itself, and a second attempt could be a second dose.
 		call.takeBadReply(&wire.BadReply{})
-	case void && call.Stranded: // A forgotten history may have gone on to the next attempt.
 	case void:
 		// This ends no probation: a system may settle calls and yet perform none.
 		e.settleAsVoid(call, reply.Shim)

@@ -17,7 +17,8 @@ const (
 	// checkpoints at the same entries and can compare them.
 	checkpointTicks = 10
 	keptDigests     = 4
-	// fewWrites take the disk no longer than an entry does, and need not wait their turn.
+	// A checkpoint with fewer than fewWrites is written at once. It takes the disk about as
+	// long as an entry does, so to wait would only leave more to replay after a crash.
 	fewWrites = 16
 )
 

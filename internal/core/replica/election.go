@@ -83,9 +83,7 @@ func (r *Replica) watchLeader() {
 // handOver passes the lead to the follower with the longest log, if this leader
 // is leaving or its disk can't keep up with the others'.
 func (r *Replica) handOver() {
-	write := r.log.writing
-	crawling := write != nil && r.now-write.since > r.Election && r.status.GetCommit() > write.lastIndex
-	if !r.election.leaving && !crawling && !r.behind() || r.status.LeadTransferee != raft.None {
+	if !r.election.leaving && !r.diskLags() && !r.behind() || r.status.LeadTransferee != raft.None {
 		return
 	}
 	matches, best := r.node.Matches(), raft.None

@@ -22,10 +22,13 @@ func (r *Replica) behind() bool {
 	return false
 }
 
-// crawling reports whether this follower's disk has lately been far slower than the
-// others'. The leader sends it entries only as fast as it syncs them, so its clients
-// are better off elsewhere. A leader never crawls: it hands over first.
-func (r *Replica) crawling() bool { return r.now < r.clients.crawlsUntil && !r.leading() }
+// diskLags reports whether this replica's disk has lately been far slower than the others'.
+func (r *Replica) diskLags() bool { return r.now < r.clients.crawlsUntil }
+
+// crawling reports whether this is a follower whose disk lags. The leader sends it entries
+// only as fast as it syncs them, so its clients are better off elsewhere. A leader whose
+// disk lags keeps its clients, and hands over the lead instead.
+func (r *Replica) crawling() bool { return r.diskLags() && !r.leading() }
 
 // watchDisk needs three quick peers to have gone on without us. Slowness that all
 // share is no reason to send anyone away, and three replicas must be left to serve.

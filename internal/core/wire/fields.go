@@ -46,11 +46,17 @@ type encodable interface {
 func AppendField(message []byte, number protowire.Number, content encodable) []byte {
 	size := content.SizeVT()
 	message = protowire.AppendVarint(protowire.AppendTag(message, number, protowire.BytesType), uint64(size))
-	message = slices.Grow(message, size)[:len(message)+size]
-	if _, err := content.MarshalToSizedBufferVT(message); err != nil {
-		panic(err) // As in Marshal.
+	return Append(message, content, size)
+}
+
+// Append encodes a message at the end of a buffer. The size must be the message's
+// SizeVT, which is slow to compute and which most callers need for a header anyway.
+func Append(buffer []byte, message encodable, size int) []byte {
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
+		panic(err) // Only foreign message types can fail to encode.
 	}
-	return message
+	return buffer
 }
 
 // The numbers of the lists that are handled in this way.

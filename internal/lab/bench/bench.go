@@ -163,12 +163,3 @@ func (r *run) live(ctx context.Context) (err error) {
 func (r *run) logf(format string, args ...any) {
 	fmt.Fprintf(r.Log, "%s %s: %s\n", time.Now().Format(time.TimeOnly), r.name, fmt.Sprintf(format, args...))
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

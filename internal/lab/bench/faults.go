@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 const (
@@ -47,7 +48,7 @@ func (r *run) zoneOf(replica config.Node) []config.Node {
 // strikeLeader measures a run in which fault strikes a third of the way in.
 func (r *run) strikeLeader(ctx context.Context, fault func(context.Context, config.Node) error) error {
 	return r.measure(ctx, func(ctx context.Context) error {
-		if err := sleep(ctx, r.Duration/3); err != nil {
+		if err := sleep.OrCause(ctx, r.Duration/3); err != nil {
 			return err
 		}
 		leader, err := r.leader(ctx)
@@ -65,7 +66,7 @@ func (r *run) killLeader(ctx context.Context) error {
 
 func (r *run) freezeLeader(ctx context.Context) error {
 	return r.strikeLeader(ctx, func(ctx context.Context, leader config.Node) error {
-		return errors.Join(r.cluster.Pause(leader.Name), sleep(ctx, r.Duration/3), r.cluster.Resume(leader.Name))
+		return errors.Join(r.cluster.Pause(leader.Name), sleep.OrCause(ctx, r.Duration/3), r.cluster.Resume(leader.Name))
 	})
 }
 
@@ -102,11 +103,11 @@ func (r *run) restartEach(ctx context.Context) error {
 	go func() { most <- r.mostInDoubt(watching) }()
 	err := r.measure(ctx, func(ctx context.Context) error {
 		for _, node := range r.nodes(isService) {
-			if err := errors.Join(sleep(ctx, restartGap), r.restart(ctx, node)); err != nil {
+			if err := errors.Join(sleep.OrCause(ctx, restartGap), r.restart(ctx, node)); err != nil {
 				return err
 			}
 		}
-		return sleep(ctx, restartGap)
+		return sleep.OrCause(ctx, restartGap)
 	})
 	stop()
 	r.figures = append(r.figures, atMost("orders in doubt", <-most, 0))
@@ -132,7 +133,7 @@ func (r *run) waitBack(ctx context.Context, replica config.Node, limit time.Dura
 		if status, err := r.watcher.Status(ctx, replica.URL); err == nil && status.Role != "recovering" {
 			return nil
 		}
-		if err := errors.Join(sleep(ctx, statusInterval), r.cluster.Crashed()); err != nil {
+		if err := errors.Join(sleep.OrCause(ctx, statusInterval), r.cluster.Crashed()); err != nil {
 			return errors.Join(errors.New(replica.Name+" is not back"), err)
 		}
 	}
@@ -150,7 +151,7 @@ func (r *run) inDoubt(ctx context.Context) (most int) {
 
 // mostInDoubt watches until ctx ends.
 func (r *run) mostInDoubt(ctx context.Context) (most int) {
-	for sleep(ctx, statusInterval) == nil {
+	for sleep.OrCause(ctx, statusInterval) == nil {
 		most = max(most, r.inDoubt(ctx))
 	}
 	return most

@@ -13,6 +13,7 @@ import (
 
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/usage"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // These name phases. An order's id starts with its phase's name and a dash.
@@ -37,10 +38,15 @@ type phase struct {
 }
 
 // measure plays the warm-up, and then the row's traffic while during runs.
-func (r *run) measure(ctx context.Context, during func(context.Context) error) (err error) {
+func (r *run) measure(ctx context.Context, during func(context.Context) error) error {
+	return r.measureRound(ctx, "", during)
+}
+
+// measureRound adds the suffix to the names of its two phases.
+func (r *run) measureRound(ctx context.Context, suffix string, during func(context.Context) error) (err error) {
 	r.measured, err = r.play(ctx,
-		phase{name: warmUp, rate: r.Rate, hotRate: r.hotRate, duration: r.WarmUp},
-		phase{name: measured, rate: r.Rate, hotRate: r.hotRate, duration: r.Duration, metered: true, during: during})
+		phase{name: warmUp + suffix, rate: r.Rate, hotRate: r.hotRate, duration: r.WarmUp},
+		phase{name: measured + suffix, rate: r.Rate, hotRate: r.hotRate, duration: r.Duration, metered: true, during: during})
 	return err
 }
 
@@ -91,7 +97,7 @@ func (r *run) accompany(ctx context.Context, start time.Time, phases []phase, sc
 		}
 		start = start.Add(p.duration)
 		if err == nil {
-			err = sleep(ctx, time.Until(start))
+			err = sleep.OrCause(ctx, time.Until(start))
 		}
 		if p.metered {
 			r.usage = meter.Stop()

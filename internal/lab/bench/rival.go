@@ -14,6 +14,7 @@ import (
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/usage"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // Rival is another way to take the same orders to the same stand-ins.
@@ -61,7 +62,7 @@ func (r *run) liveWithRival(ctx context.Context) (err error) {
 		return r.steady(ctx)
 	}
 	return r.measure(ctx, func(ctx context.Context) error {
-		if err := sleep(ctx, r.Duration/3); err != nil {
+		if err := sleep.OrCause(ctx, r.Duration/3); err != nil {
 			return err
 		}
 		return rival.Fault()
@@ -76,7 +77,7 @@ func (r *run) startStandin(ctx context.Context, system config.System) error {
 		if conn, err := net.Dial("tcp", system.Address); err == nil {
 			return conn.Close()
 		}
-		if err := errors.Join(sleep(ctx, 10*time.Millisecond), r.cluster.Crashed()); err != nil {
+		if err := errors.Join(sleep.OrCause(ctx, 10*time.Millisecond), r.cluster.Crashed()); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/usage"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 const (
@@ -77,7 +78,7 @@ func (r *run) leaveDoubt(ctx context.Context) error {
 	}
 	cabinet := r.nodes(func(n config.Node) bool { return n.Role == config.RoleStandin && n.System == "cabinet" })[0]
 	mended := setting{system: "cabinet", key: "lost_reply_share", value: "0.0"}
-	return errors.Join(edit(r.deployment.Dir, mended), r.restart(ctx, cabinet), sleep(ctx, restartGap))
+	return errors.Join(edit(r.deployment.Dir, mended), r.restart(ctx, cabinet), sleep.OrCause(ctx, restartGap))
 }
 
 func judgeSoak(r *run, result *Result) error {

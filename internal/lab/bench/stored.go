@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 const (
@@ -57,23 +58,21 @@ func (r *run) preload(ctx context.Context) error {
 }
 
 func (r *run) playRound(ctx context.Context, this round) (err error) {
-	this.peak, err = r.play(ctx,
-		phase{name: warmUp + this.suffix, rate: r.Rate, duration: r.WarmUp},
-		phase{name: measured + this.suffix, rate: r.Rate, duration: r.Duration, metered: true})
-	if err != nil {
+	if err := r.measureRound(ctx, this.suffix, nil); err != nil {
 		return err
 	}
+	this.peak = r.measured
 	atPeak := r.usage
 	r.figures = append(r.figures, atMost("replica MiB", r.peakMiB(config.RoleReplica), replicaLimitMiB))
 	this.wipe, err = r.play(ctx, phase{name: wiped + this.suffix, rate: r.Rate, metered: true, during: r.wipeFollower})
 	r.figures = append(r.figures, atMost("replica MiB around the wipe", r.peakMiB(config.RoleReplica), replicaLimitMiB))
-	r.usage, r.measured, r.rounds = atPeak, this.peak, append(r.rounds, this)
+	r.usage, r.rounds = atPeak, append(r.rounds, this)
 	return err
 }
 
 func (r *run) wipeFollower(ctx context.Context) error {
 	follower, err := r.follower(ctx)
-	if err := errors.Join(err, sleep(ctx, time.Second)); err != nil {
+	if err := errors.Join(err, sleep.OrCause(ctx, time.Second)); err != nil {
 		return err
 	}
 	r.logf("wiping %s", follower.Name)
@@ -88,7 +87,7 @@ func (r *run) wipeFollower(ctx context.Context) error {
 		return err
 	}
 	r.figures = append(r.figures, atMost("wiped replica back s", time.Since(start).Seconds(), 300))
-	return sleep(ctx, time.Second)
+	return sleep.OrCause(ctx, time.Second)
 }
 
 func judgeStored(r *run, result *Result) error {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // How a run has the machine for a while.
@@ -28,11 +30,11 @@ func (r *run) inTurn(ctx context.Context, how int, work func() error) error {
 	if err != nil {
 		return err
 	}
-	for err = unix.EWOULDBLOCK; err == unix.EWOULDBLOCK && sleep(ctx, turnGap/10) == nil; {
+	for err = unix.EWOULDBLOCK; err == unix.EWOULDBLOCK && sleep.OrCause(ctx, turnGap/10) == nil; {
 		err = unix.Flock(int(file.Fd()), how|unix.LOCK_NB)
 	}
 	if err == nil {
 		err = work()
 	}
-	return errors.Join(err, file.Close(), sleep(ctx, turnGap))
+	return errors.Join(err, file.Close(), sleep.OrCause(ctx, turnGap))
 }

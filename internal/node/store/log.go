@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -54,19 +53,15 @@ func (l *log) write(write *replica.LogWrite) error {
 	for _, entry := range write.Entries {
 		body.Entries = append(body.Entries, &wire.LogFrame_Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
 	}
-	size := frameHeaderBytes + body.SizeVT()
-	frame := slices.Grow(l.frame[:0], size)[:size]
-	if size <= maxKeptFrameBytes {
+	frame := wire.Append(append(l.frame[:0], make([]byte, frameHeaderBytes)...), body, body.SizeVT())
+	if len(frame) <= maxKeptFrameBytes {
 		l.frame = frame
-	}
-	if _, err := body.MarshalToSizedBufferVT(frame[frameHeaderBytes:]); err != nil {
-		return err
 	}
 	open.seal(frame)
 	if _, err := l.file.WriteAt(frame, l.offset); err != nil {
 		return err
 	}
-	l.offset += int64(size)
+	l.offset += int64(len(frame))
 	l.note(body)
 	return durable.SyncData(l.file)
 }
@@ -127,7 +122,7 @@ func (l *log) nextSegment() segment {
 }
 
 func (l *log) addSegment(next segment) error {
-	if err := l.close(); err != nil {
+	if err := closeIfOpen(&l.file); err != nil {
 		return err
 	}
 	l.segments, l.offset = append(l.segments, next), 0
@@ -158,11 +153,10 @@ func (l *log) openLast() (err error) {
 
 func (l *log) path(s segment) string { return filepath.Join(l.dir, s.name()) }
 
-func (l *log) close() error {
-	if l.file == nil {
-		return nil
+// closeIfOpen leaves the file nil, so it may be called again.
+func closeIfOpen(file **os.File) (err error) {
+	if *file != nil {
+		err, *file = (*file).Close(), nil
 	}
-	file := l.file
-	l.file = nil
-	return file.Close()
+	return err
 }

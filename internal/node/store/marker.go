@@ -56,7 +56,7 @@ func (m *marker) write(marker *wire.Marker) (err error) {
 		if err := os.Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return m.close()
+		return closeIfOpen(&m.file)
 	}
 	if m.file == nil {
 		if m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
@@ -66,15 +66,6 @@ func (m *marker) write(marker *wire.Marker) (err error) {
 	contents := binary.BigEndian.AppendUint64(bytes.Clone(m.boot), marker.Incarnation)
 	_, err = m.file.WriteAt(binary.BigEndian.AppendUint64(contents, marker.Syncs), 0)
 	return err
-}
-
-func (m *marker) close() error {
-	if m.file == nil {
-		return nil
-	}
-	file := m.file
-	m.file = nil
-	return file.Close()
 }
 
 // Vouch leaves the marker that a trusted replica would have, for one that is not

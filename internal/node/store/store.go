@@ -134,11 +134,11 @@ func (s *Store) Close() error {
 	s.swap.Lock()
 	defer s.swap.Unlock()
 	defer s.cache.Unref()
-	return errors.Join(s.closeFiles(), s.marker.close(), s.lock.Close())
+	return errors.Join(s.closeFiles(), closeIfOpen(&s.marker.file), s.lock.Close())
 }
 
 func (s *Store) closeFiles() error {
-	err := s.log.close()
+	err := closeIfOpen(&s.log.file)
 	if s.state != nil {
 		s.frozen.closeAll()
 		err, s.state = errors.Join(err, s.state.Close()), nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/loop"
 	"larchfield.example/unidose/internal/setup/keys"
 )
@@ -97,13 +98,7 @@ func (c *Conn) sendFrames(frames []byte) {
 
 func appendFrame(buffer []byte, message Message, flags uint32) []byte {
 	size := message.SizeVT()
-	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, headerBytes+size), uint32(size)|flags)
-	start := len(buffer)
-	buffer = buffer[:start+size]
-	if _, err := message.MarshalToSizedBufferVT(buffer[start:]); err != nil {
-		panic(err) // Only foreign message types can fail to encode.
-	}
-	return buffer
+	return wire.Append(binary.BigEndian.AppendUint32(buffer, uint32(size)|flags), message, size)
 }
 
 // Receive takes the next message. Only one goroutine may read.

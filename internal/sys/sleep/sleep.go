@@ -14,3 +14,9 @@ func For(ctx context.Context, d time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// OrCause is For, but returns why ctx has ended, or nil if it has lasted.
+func OrCause(ctx context.Context, d time.Duration) error {
+	For(ctx, d)
+	return context.Cause(ctx)
+}
