@@ -220,7 +220,7 @@ func (c *Conn) Crowded() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	busy := c.holder.bytes - c.holder.conns.Len()*connBytes
-	return busy > max(l.limits.MemberBytes-l.memberBytes, l.limits.MemberBytes/16)
+	return busy > max(l.memberRoom(), l.limits.MemberBytes/16)
 }
 
 // Read implements net.Conn.

@@ -2,7 +2,7 @@
 // nobody can keep an honest client out or use up a node's memory.
 //
 // A connection is a stranger until its door calls Admit, and then a member. The two
-// kinds have separate budgets, so no number of strangers can cost a member anything.
+// kinds have separate budgets, so no number of strangers can take from the members'.
 // When a budget is spent, the gate closes a connection that is already here. To refuse
 // the newcomer would give the port to whoever filled it first.
 //
@@ -34,6 +34,7 @@ type Limits struct {
 	// Patience is how long a stranger may stay without finishing a request.
 	Patience time.Duration
 	// MemberBytes is what members may hold between them, their connections included.
+	// They also have the use of any place that no stranger is in.
 	MemberBytes int
 }
 
@@ -63,6 +64,8 @@ type Listener struct {
 	refusals *rate.Limiter
 	// A flood must not be able to fill the log.
 	strangerWarnings, memberWarnings rate.Sometimes
+	// writes counts the HTTP requests under way that are not reads.
+	writes atomic.Int32
 
 	mu sync.Mutex
 	// strangers has a list of *Conn for each stage, in order of reaching it.
@@ -144,13 +147,20 @@ func (l *Listener) strangerCount() (count int) {
 	return count
 }
 
+// memberRoom is what members may still take. An HTTP/1.1 client opens thousands of
+// connections during one election, and should not be turned away to keep empty places
+// for a flood. If one comes, the port as a whole holds no more than it would have.
+func (l *Listener) memberRoom() int {
+	return l.limits.MemberBytes + (l.limits.Strangers-l.strangerCount())*connBytes - l.memberBytes
+}
+
 // shed evicts until both budgets of bytes are kept.
 func (l *Listener) shed() (evicted []*Conn) {
 	for l.strangerBytes > l.limits.StrangerBytes {
 		evicted = append(evicted, l.costliestStranger())
 		l.remove(evicted[len(evicted)-1])
 	}
-	for l.memberBytes > l.limits.MemberBytes {
+	for l.memberRoom() < 0 {
 		evicted = append(evicted, l.heaviestHolder().conns.Front().Value.(*Conn))
 		l.remove(evicted[len(evicted)-1])
 	}

@@ -183,3 +183,45 @@ func TestAFloodOfReadsOrMistakesSlowsNeitherOrdersNorAnotherToken(t *testing.T) 
 		}
 	})
 }
+
+func TestATokenThatHasThePortToItselfReadsAtFullSpeedUntilItOrders(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		door := gate.Meter(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				<-r.Context().Done()
+			}
+		}))
+		ctx, endOrder := context.WithCancel(gate.WithConn(t.Context(), p.member("checker").Conn))
+		defer endOrder()
+		timeReads := func() time.Duration {
+			request, began := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), time.Now()
+			for range 5000 {
+				door.ServeHTTP(httptest.NewRecorder(), request)
+			}
+			return time.Since(began)
+		}
+		if took := timeReads(); took != 0 {
+			t.Errorf("with nobody to give way to, 5,000 reads waited %v", took)
+		}
+		go door.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPut, "/", nil))
+		synctest.Wait()
+		if took := timeReads(); took < time.Second {
+			t.Errorf("beside an order, 5,000 reads took only %v", took)
+		}
+	})
+}
+
+func TestMembersMayUseTheStrangersPlacesUntilStrangersCome(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		quiet, loud := p.member("quiet"), p.member("loud")
+		if loud.Hold(limits.MemberBytes); loud.gone() {
+			t.Fatal("it was evicted while the strangers' places stood empty")
+		}
+		for range limits.Strangers {
+			p.connect()
+		}
+		if quiet.Hold(1); !loud.gone() || quiet.gone() {
+			t.Errorf("with every place taken: the borrower gone %t, the other gone %t", loud.gone(), quiet.gone())
+		}
+	})
+}

@@ -20,7 +20,10 @@ func Meter(next http.Handler) http.Handler {
 		conn.Digested()
 		conn.Hold(bytes)
 		defer conn.Release(bytes)
-		if reads(r) && !conn.awaitChore(r.Context()) {
+		if !reads(r) {
+			conn.countWrites(1)
+			defer conn.countWrites(-1)
+		} else if !conn.awaitChore(r.Context()) {
 			panic(http.ErrAbortHandler) // To return would be to answer 200.
 		}
 		next.ServeHTTP(meteredWriter{w, r, conn}, r)

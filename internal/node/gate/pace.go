@@ -51,7 +51,28 @@ func (l *Listener) choresOf(name string) turnstile {
 
 // awaitChore reports false if ctx ended first.
 func (c *Conn) awaitChore(ctx context.Context) bool {
-	return c == nil || c.at() != member || c.holder.chores.pass(1, ctx.Done())
+	if c == nil || c.at() != member {
+		return true
+	}
+	cost := 1
+	if c.gate.uncontested() {
+		cost = 0
+	}
+	return c.holder.chores.pass(cost, ctx.Done())
+}
+
+// uncontested reports whether one holder has the port to itself, and only reads. The rate
+// would then spare nobody, though its reads still give way to the replica's own work.
+func (l *Listener) uncontested() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.holders) == 1 && l.writes.Load() == 0
+}
+
+func (c *Conn) countWrites(change int32) {
+	if c != nil {
+		c.gate.writes.Add(change)
+	}
 }
 
 // AwaitRelease makes a stranger wait while it holds more than that many bytes. It is
