@@ -62,6 +62,20 @@ func (c *caller) wantRead(status int, names ...string) {
 	}
 }
 
+// getURL returns the status of the first final answer, from a replica of any cell.
+func (c *caller) getURL(url string) answer {
+	request, _ := http.NewRequest(http.MethodGet, url, nil) // The URL is a good one.
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	return insist(func() answer {
+		response, err := c.http.Do(request)
+		if err != nil {
+			return answer{err: err}
+		}
+		response.Body.Close()
+		return answer{status: response.StatusCode}
+	})
+}
+
 func TestOneCommandIssuesOrRevokesAtReplicasThatNeverSeeItsFile(t *testing.T) {
 	var old string
 	c := startCell(t, func(d *config.Deployment) {
@@ -109,22 +123,31 @@ func TestOneCommandIssuesOrRevokesAtReplicasThatNeverSeeItsFile(t *testing.T) {
 	must(t, err)
 	for _, url := range grown.Cells[1].URLs() {
 		for _, token := range []string{old, ward.token} {
-			request, _ := http.NewRequest(http.MethodGet, url+pathOf(order), nil) // The URL is a good one.
-			request.Header.Set("Authorization", "Bearer "+token)
-			got := insist(func() answer {
-				response, err := c.caller.http.Do(request)
-				if err != nil {
-					return answer{err: err}
-				}
-				response.Body.Close()
-				return answer{status: response.StatusCode}
-			})
-			if got.status != http.StatusUnauthorized {
+			if got := c.as(token).getURL(url + pathOf(order)); got.status != http.StatusUnauthorized {
 				t.Errorf("%s gave a revoked token %v", url, got)
 			}
 		}
 	}
 	c.auditAllAcknowledged()
+}
+
+func TestAnIssueThatOneCellRefusesLeavesNothingInAnother(t *testing.T) {
+	c := startCell(t)
+	ward := c.issue(c.laptop(), "ward", "reading")
+	_, err := c.grow().Leader(c.context(), "b")
+	must(t, err)
+
+	// Neither the new cell nor this second operator has heard of that token.
+	again := exec.Command(c.binary(), "token", "issue", c.laptop(), "ward", "--hospital", "*", "--role", "reading", "--patience", patience.String())
+	if output, err := again.CombinedOutput(); err == nil {
+		t.Fatalf("one name was issued twice: %s", output)
+	}
+	c.unidose("token", "sync", c.laptop(), "--patience", patience.String())
+	grown, err := config.Load(c.deployment.App, c.deployment.Dir)
+	must(t, err)
+	if got := c.as(ward).getURL(grown.Cells[1].URLs()[0] + "/v1/status"); got.status != http.StatusOK {
+		t.Errorf("in the new cell, the token that has the name got %v", got)
+	}
 }
 
 func TestACellWithNoMajorityKnowsItsOperatorButNotARevokedOne(t *testing.T) {

@@ -382,3 +382,14 @@ The design and the figures are in [floods](floods.md). Each is a case of `TestNo
 | Four HTTP/2 connections with stalled streams held 32,000 goroutines, with or without a token. | Streams were limited for each connection, and connections for each port, but not their product. | A stranger gets 8 streams, and a token has a budget of memory. |
 | 5,000 exports at a time caused elections, and other tokens got 503. | Each export read 256 records on the loop. | Scans take turns, and read a frozen view elsewhere. |
 | A flood of reads got orders and other tokens' reads refused (`TestAFloodOfReadsGetsNeitherAnOrderNorAnotherReaderRefused`). | Reads took the share of the hospital that they read, and all reads of the cell itself took one share. | Reads have a queue of their own, shared by token. |
+
+## The defences turned honest clients away
+
+An independent test of keys, tokens and the ports found these. None released a wrong dose.
+
+| What happened | The cause | The fix | The test |
+| --- | --- | --- | --- |
+| On two cores, a checker with the only token read 1,000 records a second from a replica, where it had read 10,000 to 14,000. | The rate for each token's reads applied even when there was nobody to spare. | It does not apply to a token that has the port to itself and only reads. That checker now reads 6,000 to 12,000. | `ATokenThatHasThePortToItselfReadsAtFullSpeedUntilItOrders` |
+| A client sent 3,000 orders a second to one replica over HTTP/1.1. One election got 3,201 of 21,000 refused, and a shim's pause of 4 s cost 3,324 their connections. | Members ran out of room while the strangers' places stood empty. | Members may use those places. The same election then refused none, and the same pause cut no connection. | `MembersMayUseTheStrangersPlacesUntilStrangersCome` |
+| An operator issued a name that one cell had and another had missed. The command failed, but from then on the second cell answered 401 to the true token, and `token sync` reported nothing. | Each cell was told of a new token before all had been asked. | A new token waits for all. A name that has two secrets is reported, and stops a move. | `AnIssueThatOneCellRefusesLeavesNothingInAnother`, `ANameThatStandsForTwoSecretsIsDisputedUntilItIsRevoked` |
+| The runbook's way back from a lost admin token printed a token that got 401, with no word of why. | The cell had already had a token named `rescue`, and the replica's file did not. | The replica logs it, and the runbook makes a new name each time. | `AFiledTokenWhoseNameTheLogHasGivenAwayIsComplainedOf` |

@@ -10,7 +10,7 @@ its heartbeats.
 ## The gate
 
 One package, `gate`, stands in front of all four kinds of port. A connection is a *stranger* until its door has seen a valid token
-or certificate, and then a *member*. The two have separate budgets, so strangers can only push out strangers.
+or certificate, and then a *member*. The two have separate budgets, so strangers cannot take from the members'.
 
 | Port | Strangers | Their extra memory | Safe for | Members' memory |
 | --- | --- | --- | --- | --- |
@@ -35,6 +35,9 @@ checked. Streams are counted in the write scheduler, since a stream outlives its
 
 A token gets 429 once its requests hold more than is still free, which for one token alone is half. If the members' budget runs
 out all the same, the token that holds most loses its least recently used connection.
+
+Members may also use the places that no stranger is in, 120 MiB at the HTTPS port. Without that, an HTTP/1.1 client that sent 3,000
+orders a second to one replica reached its limit during one election. To raise the members' budget would have raised the worst case too.
 
 ## Scans
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log"
 	"time"
 
@@ -48,7 +49,7 @@ hospital where it was. A hospital with a call in doubt does not move.`,
 		// The hospital's senders must find their tokens in the new cell, and its revocations.
 		stores := operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: tokenPatience}
 		tokens, err := stores.Merge(ctx)
-		if err != nil {
+		if err := errors.Join(err, tokens.Disputed); err != nil {
 			return err
 		}
 		if err := m.Move(ctx, cmd.Flags().Arg(2)); err != nil || tokens.Missed == nil {

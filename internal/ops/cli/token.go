@@ -69,6 +69,9 @@ var errUntold = errors.New("tokens.toml is up to date, but not every cell is")
 // mergeTokens returns once the changes are in force, or with errUntold.
 func mergeTokens(ctx context.Context, notes io.Writer, stores operator.TokenStores, changes ...*wire.Token) error {
 	merged, err := stores.Merge(ctx, changes...)
+	if merged.Disputed != nil {
+		fmt.Fprintln(notes, merged.Disputed)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,8 @@ type Merged struct {
 	Missed error
 	// Unfiled says why tokens.toml could not be written.
 	Unfiled error
+	// Disputed names the tokens that the stores can't agree on.
+	Disputed error
 }
 
 // List returns the tokens of all the stores, and changes none.
@@ -61,18 +64,23 @@ func (s TokenStores) Merge(ctx context.Context, changes ...*wire.Token) (Merged,
 	if err != nil {
 		return Merged{}, err
 	}
+	urgent := slices.Clone(filed.Tokens)
 	for _, change := range changes {
-		if err := access.CheckIssue(filed, change); change.Revoked == nil && err != nil {
+		if change.Revoked != nil {
+			urgent = append(urgent, change)
+		} else if err := access.CheckIssue(filed, change); err != nil {
 			return Merged{}, err
 		}
 	}
-	// Each cell is told as soon as it answers, so that one which is down delays no other.
+	// Each cell is told of a revocation as soon as it answers, so that one which is down
+	// delays no other. A new token waits until all have been asked: if one has its name
+	// already, the others must stay free for the token that has it.
 	held, missed := make([]*wire.Tokens, len(s.Deployment.Cells)), make([]error, len(s.Deployment.Cells))
 	s.eachCell(ctx, missed, func(ctx context.Context, i int, cell *config.Cell) (err error) {
 		if held[i], err = s.read(ctx, cell); err != nil {
 			return err
 		}
-		held[i], err = s.tell(ctx, cell, held[i], slices.Concat(filed.Tokens, changes))
+		held[i], err = s.tell(ctx, cell, held[i], urgent)
 		return err
 	})
 	for _, tokens := range held {
@@ -86,7 +94,29 @@ func (s TokenStores) Merge(ctx context.Context, changes ...*wire.Token) (Merged,
 		return err
 	})
 	_, unfiled := access.Record(s.Deployment.Dir, union(held), changes...)
-	return Merged{Tokens: all, Missed: errors.Join(missed...), Unfiled: unfiled}, nil
+	merged := Merged{Tokens: all, Missed: errors.Join(missed...), Unfiled: unfiled}
+	if names := disputed(append(held, filed)); names != nil {
+		merged.Disputed = fmt.Errorf("each of %q was issued twice, so some cell refuses its holder: revoke it, and issue a token with a new name", names)
+	}
+	return merged, nil
+}
+
+// disputed returns the names that stand for different secrets in different lists, and are
+// not revoked. That comes of two operators, each of whom could reach only some cells.
+func disputed(lists []*wire.Tokens) (names []string) {
+	standing := map[string]*wire.Token{}
+	for _, token := range union(lists).GetTokens() {
+		standing[token.Name] = token
+	}
+	for _, list := range lists {
+		for _, token := range list.GetTokens() {
+			if first := standing[token.Name]; first != nil && first.Revoked == nil && !bytes.Equal(first.Sha256, token.Sha256) {
+				names = append(names, token.Name)
+				delete(standing, token.Name)
+			}
+		}
+	}
+	return names
 }
 
 func union(lists []*wire.Tokens) (all *wire.Tokens) {

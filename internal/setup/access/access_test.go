@@ -105,7 +105,10 @@ func TestRunningKeeperFollowsIssueAndRevoke(t *testing.T) {
 	eventually(t, "the new token is accepted", func() bool { return accepts(keeper, token) })
 	t.Setenv("SUDO_USER", "ben")
 	succeed(t, revoke(dir, "ward"))
-	eventually(t, "the revoked token is refused", func() bool { return !accepts(keeper, token) })
+	eventually(t, "the revoked token is refused", func() bool {
+		_, err := keeper.Check(token)
+		return err == ErrUnauthorized
+	})
 
 	if ward := Entries(must(List(dir)))[1]; !strings.HasPrefix(ward.Issued.By, "asha@") || !strings.HasPrefix(ward.Revoked.By, "ben@") {
 		t.Errorf("got %+v and %+v, want who issued and who revoked", ward.Issued, ward.Revoked)

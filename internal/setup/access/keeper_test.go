@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"encoding/pem"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,4 +105,17 @@ func TestACertificateIsNoBearerToken(t *testing.T) {
 		t.Errorf("got %+v, %v", grant, err)
 	}
 	wantCheck(t, keeper, string(certificate.Bytes), ErrUnauthorized)
+}
+
+func TestAFiledTokenWhoseNameTheLogHasGivenAwayIsComplainedOf(t *testing.T) {
+	dir := t.TempDir()
+	earlier, _ := NewToken("rescue", []string{AllHospitals}, []Role{Admin})
+	known := new(wire.Tokens).With(earlier, Revocation("rescue"))
+	again := must(Issue(dir, "rescue", []string{AllHospitals}, []Role{Admin}))
+	keeper := follow(t, dir, &fakeLog{applied: known, committed: known, nowMS: 1})
+
+	wantCheck(t, keeper, again, ErrUnauthorized)
+	if err := keeper.checkFile(); err == nil || !strings.Contains(err.Error(), `"rescue"`) {
+		t.Errorf("got the error %v, want one that names the token", err)
+	}
 }

@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -33,6 +34,7 @@ func (k *Keeper) Watch(ctx context.Context) {
 		})
 	}
 	watchers.Go(func() { poll(ctx, "give the cell the tokens of tokens.toml", func() error { return k.offer(ctx) }) })
+	watchers.Go(func() { poll(ctx, "accept a token of tokens.toml", k.checkFile) })
 	poll(ctx, "read the tokens", k.reload)
 	watchers.Wait()
 }
@@ -70,6 +72,17 @@ func (k *Keeper) offer(ctx context.Context) error {
 	}
 	if news := lacking(); len(news) > 0 {
 		return k.log.Offer(ctx, &wire.Tokens{Tokens: news})
+	}
+	return nil
+}
+
+// checkFile complains of a token that is in the file and will never work. Whoever wrote
+// it there could not ask the cell, and has no other way to learn why it is refused.
+func (k *Keeper) checkFile() error {
+	for _, token := range k.file.Load().tokens {
+		if _, known := k.holders()[credential{digest(token.Sha256), token.Certificate}]; !known {
+			return fmt.Errorf("the cell has had another token named %q: issue one with a new name", token.Name)
+		}
 	}
 	return nil
 }
