@@ -11,12 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/lab/chaos"
+	"larchfield.example/unidose/internal/lab/pharmacychaos"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
 type chaosFlags struct {
 	chaos.Options
 	faults, abilities string
+	floods            time.Duration
 	json              bool
 }
 
@@ -54,7 +56,7 @@ must stay under 1 GiB. It needs about 16,000 file descriptors.`,
 	flags.IntVar(&f.Round, "round", 25, "heal everything after this many faults")
 	flags.DurationVar(&f.Gap, "gap", time.Second, "the mean time from one fault to the next")
 	flags.StringVar(&f.faults, "faults", "all", "all, or replicas: only two of a cell's replicas at a time")
-	flags.DurationVar(&f.Floods, "floods", 0, "flood every port for this long, in place of faults")
+	flags.DurationVar(&f.floods, "floods", 0, "flood every port for this long, in place of faults")
 	flags.StringVar(&f.abilities, "abilities", "both", "of the outside systems: both, ordered, settle or neither")
 	flags.StringVar(&f.Protocol, "protocol", config.ProtocolLines, "of the outside systems: lines, mllp or http, which can't be ordered")
 	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
@@ -91,7 +93,7 @@ func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 	f.Log = cmd.ErrOrStderr()
 	fmt.Fprintf(f.Log, "--seed %d, in %s\n", f.Seed, f.Dir)
 
-	report, err := chaos.Run(cmd.Context(), f.Options)
+	report, err := pharmacychaos.Run(cmd.Context(), f.Options, f.floods)
 	if f.json {
 		err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(report))
 	} else {

@@ -1,6 +1,8 @@
 // Package chaos runs a deployment's real processes under load, inflicts faults
 // drawn from a seed, and then checks that they cost time and nothing else.
 //
+// It knows no application: a Workload brings that, with its traffic and its audit.
+//
 // A seed fixes the traffic and the draws. It cannot fix how the processes are
 // scheduled, so unlike the simulator's, a run does not replay exactly.
 package chaos
@@ -14,25 +16,20 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"larchfield.example/unidose/internal/lab/audit"
 )
 
 // Options describes a run.
 type Options struct {
-	// Binary is the unidose executable, and Dir an empty folder for the run.
+	// Binary is the application's executable, and Dir an empty folder for the run.
 	Binary, Dir string
 	Seed        uint64
-	// Rate is new orders a second.
+	// Rate is new requests a second.
 	Rate float64
 	// Faults begin about Gap apart. After every Round of them, all is healed.
 	Faults, Round int
 	Gap           time.Duration
 	// Minority confines the faults to two replicas of a cell at a time.
 	Minority bool
-
-	// Floods, unless zero, is how long to flood the ports, in place of any fault.
-	Floods time.Duration
 
 	// Ordered and Settle are the outside systems' abilities.
 	Ordered, Settle bool
@@ -50,7 +47,7 @@ type Options struct {
 type Report struct {
 	// Faults counts those inflicted, by kind.
 	Faults map[string]int `json:"faults"`
-	// Moves counts the moves of hospitals, by how they ended.
+	// Moves counts the moves of tenants, by how they ended.
 	Moves map[string]int `json:"moves"`
 	// MostAtOnce is the most faults that overlapped.
 	MostAtOnce int `json:"most_at_once"`
@@ -60,20 +57,16 @@ type Report struct {
 	Performed int `json:"performed"`
 	Void      int `json:"void"`
 	ReadBack  int `json:"read_back"`
-	// Floods is nil unless they were asked for.
-	Floods *FloodReport `json:"floods,omitempty"`
-	// Audit is nil if the run did not get that far.
-	Audit *audit.Report `json:"audit"`
 }
 
 // Run returns an error unless every check passed. It leaves the evidence in Dir.
-func Run(ctx context.Context, options Options) (Report, error) {
+func Run(ctx context.Context, workload Workload, options Options) (Report, error) {
 	if options.Faults < 1 || options.Round < 1 || options.Gap <= 0 {
 		return Report{}, errors.New("the number of faults, the round and the gap must be above 0")
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r, err := newRig(options, abort)
+	r, err := newRig(workload, options, abort)
 	if err != nil {
 		return Report{}, err
 	}
@@ -83,37 +76,37 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	}
 	// Even a run that was cut short must have kept the promises so far.
 	err = errors.Join(err, r.close())
-	err = errors.Join(err, r.audit())
+	if r.traffic != nil {
+		err = errors.Join(err, workload.Audit(r))
+	}
 	return r.report, err
 }
 
-func (r *rig) exercise(ctx context.Context) error {
-	if err := r.cluster.StartAll(); err != nil {
+func (r *Rig) exercise(ctx context.Context) error {
+	if err := r.Cluster.StartAll(); err != nil {
 		return err
 	}
-	if err := r.awaitServing(ctx); err != nil {
+	if err := r.AwaitServing(ctx); err != nil {
 		return err
 	}
-	traffic, err := r.startTraffic(ctx)
-	if err != nil {
-		return err
-	}
-	defer traffic.abandon()
+	r.startTraffic(ctx)
+	defer r.traffic.abandon()
 
-	attack := r.inflictFaults
-	if r.Floods > 0 {
-		attack = r.floodPorts
+	attack := r.workload.Attack
+	if attack == nil {
+		attack = inflictFaults
 	}
-	if err := attack(ctx, traffic); err != nil {
+	if err := attack(ctx, r); err != nil {
 		return err
 	}
-	if err := r.checkOrdersEnd(ctx, traffic); err != nil {
-		return err
+	err := r.EndTraffic(ctx)
+	if err == nil {
+		r.report.ReadBack, err = r.workload.ReadBack(ctx, r)
 	}
-	return r.readBack(ctx)
+	return err
 }
 
-func (r *rig) inflictFaults(ctx context.Context, traffic *traffic) error {
+func inflictFaults(ctx context.Context, r *Rig) error {
 	storm := newStorm(ctx, r)
 	defer storm.close()
 	for done := 0; done < r.Faults; done += r.Round {
@@ -123,7 +116,7 @@ func (r *rig) inflictFaults(ctx context.Context, traffic *traffic) error {
 		if err := r.checkRecovery(ctx); err != nil {
 			return fmt.Errorf("after healing: %w", err)
 		}
-		r.logf("%v", traffic.lastLine.Load())
+		r.Logf("%v", r.workload.Progress())
 	}
 	return nil
 }
@@ -139,16 +132,10 @@ func (r Report) String() string {
 	for _, outcome := range slices.Sorted(maps.Keys(r.Moves)) {
 		fmt.Fprintf(&text, "%5d  moves %s\n", r.Moves[outcome], outcome)
 	}
-	if r.Floods != nil {
-		fmt.Fprint(&text, r.Floods)
-	}
 	if len(r.DoubtsLasted) > 0 {
 		fmt.Fprintf(&text, "doubts outlived each healing by %v\n", r.DoubtsLasted)
 	}
 	fmt.Fprintf(&text, "reconciled %d calls as performed and %d as void\n", r.Performed, r.Void)
-	fmt.Fprintf(&text, "read back %d acknowledged orders\n", r.ReadBack)
-	if r.Audit != nil {
-		fmt.Fprint(&text, r.Audit)
-	}
+	fmt.Fprintf(&text, "read back %d acknowledged requests\n", r.ReadBack)
 	return text.String()
 }

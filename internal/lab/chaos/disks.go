@@ -18,7 +18,7 @@ func (s *strike) disk(name string) string {
 
 // The marker is left in place by every fault here, to be caught out by the disk.
 func wipe(s *strike) error {
-	return s.outage(s.cluster.Kill, func(name string) error {
+	return s.outage(s.Cluster.Kill, func(name string) error {
 		return errors.Join(os.RemoveAll(s.disk(name)), s.start(name))
 	})
 }
@@ -39,7 +39,7 @@ func rollBack(s *strike) error {
 }
 
 func (s *strike) whileDown(name string, work func() error) error {
-	if err := s.cluster.Kill(name); err != nil {
+	if err := s.Cluster.Kill(name); err != nil {
 		return err
 	}
 	if err := work(); err != nil {
@@ -70,17 +70,17 @@ func corrupt(s *strike) error {
 	err := s.whileDown(name, func() error { return errors.Join(os.RemoveAll(setAside), s.damageFile(s.disk(name))) })
 	for until := time.Now().Add(s.lasts + corruptionTrial); err == nil && time.Now().Before(until) && sleep.For(s.raging, pollGap); {
 		if _, err := os.Stat(filepath.Join(setAside, "DAMAGED")); err == nil {
-			s.logf("%s has set its disk aside", name)
+			s.Logf("%s has set its disk aside", name)
 			return nil
 		}
-		if s.cluster.PID(name) == 0 {
+		if s.Cluster.PID(name) == 0 {
 			err = s.start(name)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	_ = s.cluster.Kill(name) // It may just have stopped.
+	_ = s.Cluster.Kill(name) // It may just have stopped.
 	return errors.Join(os.RemoveAll(s.disk(name)), s.start(name))
 }
 
@@ -110,7 +110,7 @@ func (s *strike) damageFile(disk string) error {
 	}
 	at := s.random.IntN(writtenBytes(contents))
 	how := oneOf(s.random, "flipping a bit of", "zeroing a sector of", "truncating", "removing")
-	s.logf("%s %s (byte %d of %d)", how, path, at, len(contents))
+	s.Logf("%s %s (byte %d of %d)", how, path, at, len(contents))
 	switch how {
 	case "flipping a bit of":
 		contents[at] ^= 1 << s.random.IntN(8)

@@ -9,10 +9,10 @@ import (
 	"slices"
 )
 
-func kill(s *strike) error { return s.outage(s.cluster.Kill, s.start) }
-func stop(s *strike) error { return s.outage(s.cluster.Stop, s.start) }
+func kill(s *strike) error { return s.outage(s.Cluster.Kill, s.start) }
+func stop(s *strike) error { return s.outage(s.Cluster.Stop, s.start) }
 
-func pause(s *strike) error { return s.outage(s.cluster.Pause, s.cluster.Resume) }
+func pause(s *strike) error { return s.outage(s.Cluster.Pause, s.Cluster.Resume) }
 
 func (s *strike) outage(begin, end func(name string) error) error {
 	if err := s.each(begin); err != nil {
@@ -26,7 +26,7 @@ func (s *strike) outage(begin, end func(name string) error) error {
 // survive. Writes that were not synced do: only the simulator drops those.
 func cutPower(s *strike) error {
 	heal := s.network.cut(slices.Concat(s.routes()))
-	err := s.each(func(name string) error { return errors.Join(s.cluster.Kill(name), os.RemoveAll(s.markerDir(name))) })
+	err := s.each(func(name string) error { return errors.Join(s.Cluster.Kill(name), os.RemoveAll(s.markerDir(name))) })
 	s.hold()
 	heal()
 	return errors.Join(err, s.each(s.start))
@@ -87,15 +87,15 @@ func (s *strike) start(name string) error { return s.startNode(s.ctx, name) }
 
 // startNode waits for a stand-in to read its log, since until then the system is
 // still down. The product's own nodes get no such allowance.
-func (r *rig) startNode(ctx context.Context, name string) error {
-	if err := r.cluster.Start(name); err != nil {
+func (r *Rig) startNode(ctx context.Context, name string) error {
+	if err := r.Cluster.Start(name); err != nil {
 		return err
 	}
-	system, err := r.deployment.Standin(name)
+	system, err := r.Deployment.Standin(name)
 	if err != nil {
 		return nil
 	}
-	return eventually(ctx, recoveryLimit, func(ctx context.Context) error {
+	return Eventually(ctx, RecoveryLimit, func(ctx context.Context) error {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", system.Address)
 		if err != nil {
 			return err

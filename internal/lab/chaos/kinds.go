@@ -63,7 +63,7 @@ var kinds = []kind{
 	{name: "lose a system's replies", weight: 2, aim: aSystem, inflict: loseReplies},
 	{name: "restart a system and reconcile", weight: 3, aim: aSystem, inflict: reconcileAmidFaults, operator: true},
 
-	{name: "move a hospital", weight: 15, aim: twoCells, inflict: move, minority: true, cells: true},
+	{name: "move a {tenant}", weight: 15, aim: twoCells, inflict: move, minority: true, cells: true},
 }
 
 func (k *kind) suits(o Options) bool {
@@ -72,7 +72,7 @@ func (k *kind) suits(o Options) bool {
 
 // A strike is one fault.
 type strike struct {
-	*rig
+	*Rig
 	kind           *kind
 	nodes, targets []*node
 	random         *rand.Rand
@@ -86,8 +86,10 @@ func (s *strike) String() string {
 	for _, n := range s.targets {
 		names = append(names, n.Name)
 	}
-	return fmt.Sprintf("%s %v for %v", s.kind.name, names, s.lasts)
+	return fmt.Sprintf("%s %v for %v", s.name(), names, s.lasts)
 }
+
+func (s *strike) name() string { return s.workload.App.Say(s.kind.name) }
 
 func (s *strike) exclusive() bool { return !s.kind.network || s.Minority }
 
@@ -108,7 +110,7 @@ func (s *strike) where(keep func(*node) bool) []*node {
 
 // aCell is in random order, but half the time the leader comes first.
 func aCell(s *strike) []*node {
-	cell := oneOf(s.random, s.deployment.Cells...).Name
+	cell := oneOf(s.random, s.Deployment.Cells...).Name
 	members := s.where(func(n *node) bool { return n.Cell == cell })
 	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	if i := slices.IndexFunc(members, func(n *node) bool { return n.leading }); s.random.IntN(2) == 0 && i > 0 {
@@ -129,8 +131,7 @@ func aZone(s *strike) []*node {
 func aShim(s *strike) []*node   { return s.atASystem(config.RoleShim) }
 func aSystem(s *strike) []*node { return s.atASystem(config.RoleStandin) }
 
-// atASystem favours the cabinet, where a mistake matters most.
 func (s *strike) atASystem(role config.Role) []*node {
-	system := oneOf(s.random, append(config.SystemNames(), "cabinet", "cabinet")...)
+	system := oneOf(s.random, append(s.workload.App.Systems(), s.workload.Favoured...)...)
 	return []*node{oneOf(s.random, s.where(func(n *node) bool { return n.Role == role && n.System == system })...)}
 }

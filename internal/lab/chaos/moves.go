@@ -11,9 +11,6 @@ import (
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
-// movedHospitals are the busiest, and few enough that they move back and forth.
-var movedHospitals = []string{"h001", "h002", "h003"}
-
 // twoCells is a replica of each of two cells.
 func twoCells(s *strike) []*node {
 	for first := aReplica(s)[0]; ; {
@@ -23,17 +20,17 @@ func twoCells(s *strike) []*node {
 	}
 }
 
-// move runs `unidose move` toward one target's cell. At some point it kills the
+// move runs the move command toward one target's cell. At some point it kills the
 // mover, the targets, or both. Then it does what an operator would.
 func move(s *strike) error {
-	hospital, to := oneOf(s.random, movedHospitals...), s.targets[0].Cell
-	_ = s.client.LearnPlacement(s.raging) // Without it, the hospital may be there already.
-	if s.client.CellOf(hospital) == to {
+	tenant, to := oneOf(s.random, s.workload.Moved...), s.targets[0].Cell
+	_ = s.Client.LearnPlacement(s.raging) // Without it, the tenant may be there already.
+	if s.Client.CellOf(tenant) == to {
 		to = s.targets[1].Cell
 	}
 	running, killMover := context.WithCancel(s.raging)
 	defer killMover()
-	command := exec.CommandContext(running, s.Binary, "move", s.deployment.Dir, hospital, to)
+	command := exec.CommandContext(running, s.Binary, "move", s.Deployment.Dir, tenant, to)
 	if err := command.Start(); err != nil && running.Err() == nil {
 		return err
 	}
@@ -46,22 +43,22 @@ func move(s *strike) error {
 		err = kill(s)
 	}
 	if command.Wait() == nil {
-		s.countMove(hospital, to, "done at the first try")
+		s.countMove(tenant, to, "done at the first try")
 		return err
 	}
-	return errors.Join(err, s.resumeMove(hospital, to))
+	return errors.Join(err, s.resumeMove(tenant, to))
 }
 
 // resumeMove finishes or undoes a move that was interrupted. It outlasts the other
-// faults, because the hospital may be between two cells.
-func (s *strike) resumeMove(hospital, to string) error {
+// faults, because the tenant may be between two cells.
+func (s *strike) resumeMove(tenant, to string) error {
 	untold := false
 	m := mover.Mover{
-		Cells: mover.Remote{Deployment: s.deployment, Client: s.client.Generic(), Patience: operatorPatience}, App: s.deployment.App, Tenant: hospital,
+		Cells: mover.Remote{Deployment: s.Deployment, Client: s.Client, Patience: operatorPatience}, App: s.Deployment.App, Tenant: tenant,
 		Say: func(string, ...any) {}, Copied: func(mover.Progress) {}, Untold: func(string, error) { untold = true },
 	}
 	if s.random.IntN(2) == 0 && m.Move(s.raging, to) == nil && !untold {
-		s.countMove(hospital, to, "finished by a second run")
+		s.countMove(tenant, to, "finished by a second run")
 		return nil
 	}
 	undo := func(ctx context.Context) error {
@@ -70,11 +67,11 @@ func (s *strike) resumeMove(hospital, to string) error {
 		case untold:
 			return errors.New("a cell was not told")
 		case errors.Is(err, mover.ErrHandedOver):
-			s.countMove(hospital, to, "past undoing, and finished")
+			s.countMove(tenant, to, "past undoing, and finished")
 		case err != nil:
 			return err
 		default:
-			s.countMove(hospital, to, "undone")
+			s.countMove(tenant, to, "undone")
 		}
 		return nil
 	}
@@ -84,14 +81,14 @@ func (s *strike) resumeMove(hospital, to string) error {
 		}
 		sleep.For(s.raging, pollGap)
 	}
-	if err := eventually(s.ctx, recoveryLimit, undo); err != nil {
-		return fmt.Errorf("the move of %s to cell %s could not be ended %w", hospital, to, err)
+	if err := Eventually(s.ctx, RecoveryLimit, undo); err != nil {
+		return fmt.Errorf("the move of %s to cell %s could not be ended %w", tenant, to, err)
 	}
 	return nil
 }
 
-func (r *rig) countMove(hospital, to, outcome string) {
-	r.logf("the move of %s to cell %s was %s", hospital, to, outcome)
+func (r *Rig) countMove(tenant, to, outcome string) {
+	r.Logf("the move of %s to cell %s was %s", tenant, to, outcome)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Moves[outcome]++

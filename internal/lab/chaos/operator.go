@@ -21,13 +21,13 @@ const operatorPatience = 5 * time.Second
 // load, with shims that may be paused or cut off, and given up half way if the
 // cell stays away.
 func reconcileAmidFaults(s *strike) error {
-	system, err := s.deployment.System(s.targets[0].System)
+	system, err := s.Deployment.System(s.targets[0].System)
 	if err != nil {
 		return err
 	}
 	listing, cancel := context.WithTimeout(s.raging, operatorPatience)
 	defer cancel()
-	doubts, _ := s.client.Generic().Doubts(listing, system.Name) // With no list, nothing is attested.
+	doubts, _ := s.Client.Doubts(listing, system.Name) // With no list, nothing is attested.
 	if err := s.whileDown(system.Standin.Name, func() error { return nil }); err != nil {
 		return err
 	}
@@ -41,14 +41,14 @@ func reconcileAmidFaults(s *strike) error {
 
 // clearDoubts reconciles until no system has any. Nothing else may be acting on
 // the nodes.
-func (r *rig) clearDoubts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+func (r *Rig) clearDoubts(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit)
 	defer cancel()
 	var operators errgroup.Group
-	for _, system := range r.deployment.Systems {
+	for _, system := range r.Deployment.Systems {
 		operators.Go(func() error {
 			for {
-				doubts, err := r.client.Generic().Doubts(ctx, system.Name)
+				doubts, err := r.Client.Doubts(ctx, system.Name)
 				if err == nil && len(doubts) == 0 {
 					return nil
 				}
@@ -69,27 +69,27 @@ func (r *rig) clearDoubts(ctx context.Context) error {
 
 // restartGently stops the shims first. Under load, a restart would otherwise
 // leave new calls in doubt each time.
-func (r *rig) restartGently(ctx context.Context, system *config.System) error {
+func (r *Rig) restartGently(ctx context.Context, system *config.System) error {
 	var errs []error
 	for _, shim := range system.Shims {
-		errs = append(errs, r.cluster.Stop(shim.Name))
+		errs = append(errs, r.Cluster.Stop(shim.Name))
 	}
-	errs = append(errs, r.cluster.Kill(system.Standin.Name), r.startNode(ctx, system.Standin.Name))
+	errs = append(errs, r.Cluster.Kill(system.Standin.Name), r.startNode(ctx, system.Standin.Name))
 	for _, shim := range system.Shims {
-		errs = append(errs, r.cluster.Start(shim.Name))
+		errs = append(errs, r.Cluster.Start(shim.Name))
 	}
 	return errors.Join(errs...)
 }
 
-func (r *rig) reconcile(ctx context.Context, system *config.System, listedBeforeRestart []onceclient.Doubt) error {
+func (r *Rig) reconcile(ctx context.Context, system *config.System, listedBeforeRestart []onceclient.Doubt) error {
 	log, err := os.Open(system.ActionLog())
 	if err != nil {
 		return err
 	}
 	defer log.Close()
 	began := time.Now()
-	tally, err := operator.NewReconciliation(r.deployment, system, log, listedBeforeRestart).Run(ctx, r.client.Generic())
-	r.logf("reconciled %s in %v: %v", system.Name, time.Since(began).Round(time.Millisecond), tally)
+	tally, err := operator.NewReconciliation(r.Deployment, system, log, listedBeforeRestart).Run(ctx, r.Client)
+	r.Logf("reconciled %s in %v: %v", system.Name, time.Since(began).Round(time.Millisecond), tally)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Performed += tally.Performed

@@ -19,7 +19,7 @@ const maxImpaired = 2
 
 // A storm draws faults, and keeps them within what the contract allows.
 type storm struct {
-	*rig
+	*Rig
 	nodes        []*node
 	drawn        uint64
 	stopWatching context.CancelFunc
@@ -39,10 +39,10 @@ type node struct {
 	leading    bool
 }
 
-func newStorm(ctx context.Context, r *rig) *storm {
-	s := &storm{rig: r}
+func newStorm(ctx context.Context, r *Rig) *storm {
+	s := &storm{Rig: r}
 	ctx, s.stopWatching = context.WithCancel(ctx)
-	for _, member := range r.cluster.Nodes() {
+	for _, member := range r.Cluster.Nodes() {
 		n := &node{Node: member}
 		s.nodes = append(s.nodes, n)
 		if n.Role == config.RoleReplica {
@@ -64,7 +64,7 @@ func (s *storm) watch(ctx context.Context, n *node) {
 			Trusted, Serving bool
 		}
 		askedAt := time.Now()
-		_ = s.client.DoAt(ctx, n.URL, http.MethodGet, "/v1/status", nil, &status) // silence is the zero status
+		_ = s.Client.DoAt(ctx, n.URL, http.MethodGet, "/v1/status", nil, &status) // silence is the zero status
 		s.state.Lock()
 		n.leading = status.Role == "leader"
 		if status.Trusted && status.Serving && !n.claimed && askedAt.After(n.releasedAt) {
@@ -89,7 +89,7 @@ func (s *storm) rage(ctx context.Context, faults int) error {
 			break
 		}
 		strike.ctx, strike.raging = ctx, raging
-		s.logf("fault %d: %v", s.drawn, strike)
+		s.Logf("fault %d: %v", s.drawn, strike)
 		strikes.Go(func() {
 			if err := strike.kind.inflict(strike); err != nil {
 				s.abort(fmt.Errorf("%v: %w", strike, err))
@@ -102,7 +102,7 @@ func (s *storm) rage(ctx context.Context, faults int) error {
 	}
 	heal()
 	strikes.Wait()
-	s.logf("all is healed")
+	s.Logf("all is healed")
 	return context.Cause(ctx)
 }
 
@@ -115,11 +115,11 @@ func (s *storm) draw(ctx context.Context, random *rand.Rand) (found *strike, err
 			urn = append(urn, slices.Repeat([]*kind{k}, k.weight)...)
 		}
 	}
-	err = eventually(ctx, recoveryLimit, func(context.Context) error {
+	err = Eventually(ctx, RecoveryLimit, func(context.Context) error {
 		s.state.Lock()
 		defer s.state.Unlock()
 		kind := oneOf(random, urn...)
-		found = &strike{rig: s.rig, kind: kind, nodes: s.nodes, random: random, lasts: lasts}
+		found = &strike{Rig: s.Rig, kind: kind, nodes: s.nodes, random: random, lasts: lasts}
 		found.targets = kind.aim(found)
 		return s.claim(found)
 	})
@@ -153,7 +153,7 @@ func (s *storm) claim(strike *strike) error {
 		n.claimed, n.impaired = n.claimed || exclusive, n.impaired || impairs
 	}
 	s.active++
-	s.report.Faults[strike.kind.name]++
+	s.report.Faults[strike.name()]++
 	s.report.MostAtOnce = max(s.report.MostAtOnce, s.active)
 	return nil
 }

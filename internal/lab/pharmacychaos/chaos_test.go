@@ -1,4 +1,4 @@
-package chaos
+package pharmacychaos
 
 import (
 	"os/exec"
@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/lab/chaos"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -20,10 +21,10 @@ func TestPromisesHoldUnderFaultsWithNoHelpFromTheOutsideSystems(t *testing.T) {
 	}
 	for _, protocol := range config.Protocols() {
 		t.Run(protocol, func(t *testing.T) {
-			report, err := Run(t.Context(), Options{
+			report, err := Run(t.Context(), chaos.Options{
 				Binary: binary, Dir: t.TempDir(), Log: t.Output(), Protocol: protocol,
 				Seed: 1, Rate: 100, Faults: 20, Round: 20, Gap: 600 * time.Millisecond, Cells: 1,
-			})
+			}, 0)
 			t.Log(report)
 			if err != nil {
 				t.Fatal(err)

@@ -1,4 +1,4 @@
-package chaos
+package pharmacychaos
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/lab/chaos"
 	"larchfield.example/unidose/internal/lab/flood"
 	"larchfield.example/unidose/internal/lab/usage"
 	"larchfield.example/unidose/internal/ops/survey"
@@ -33,9 +34,9 @@ const (
 // hostileTokens are valid, and belong to hostileHospital.
 type hostileTokens struct{ reading, ordering string }
 
-func (r *rig) issueHostileTokens() (err error) {
+func (r *run) issueHostileTokens() (err error) {
 	issue := func(role access.Role) (string, error) {
-		return access.Issue(r.deployment.Dir, "hostile-"+string(role), []string{hostileHospital}, []access.Role{role})
+		return access.Issue(r.Deployment.Dir, "hostile-"+string(role), []string{hostileHospital}, []access.Role{role})
 	}
 	if r.hostile.reading, err = issue(access.Reading); err == nil {
 		r.hostile.ordering, err = issue(access.Ordering)
@@ -78,14 +79,14 @@ func (f *FloodReport) check() (err error) {
 }
 
 // floodPorts runs every flood at once, beside honest clients at every door.
-func (r *rig) floodPorts(ctx context.Context, traffic *traffic) error {
+func (r *run) floodPorts(ctx context.Context) error {
 	sleep.For(ctx, warmUp)
 	targets, termBefore, err := r.floodTargets(ctx)
 	if err != nil {
 		return err
 	}
 	report := &FloodReport{}
-	r.report.Floods = report
+	r.floodReport = report
 	meter := r.meterReplicas()
 	report.Doors, err = r.endureFloods(ctx, targets)
 	for _, use := range meter.Stop().Nodes {
@@ -94,7 +95,7 @@ func (r *rig) floodPorts(ctx context.Context, traffic *traffic) error {
 	if err != nil {
 		return err
 	}
-	if err := r.awaitServing(ctx); err != nil {
+	if err := r.AwaitServing(ctx); err != nil {
 		return err
 	}
 	_, termAfter, err := r.floodTargets(ctx)
@@ -102,7 +103,7 @@ func (r *rig) floodPorts(ctx context.Context, traffic *traffic) error {
 		return err
 	}
 	report.Elections = termAfter - termBefore
-	if err := r.checkOrdersEnd(ctx, traffic); err != nil {
+	if err := r.EndTraffic(ctx); err != nil {
 		return err
 	}
 	if report.Doors["JSON order"], err = r.judgeTraffic(); err != nil {
@@ -111,8 +112,8 @@ func (r *rig) floodPorts(ctx context.Context, traffic *traffic) error {
 	return report.check()
 }
 
-func (r *rig) endureFloods(ctx context.Context, targets []config.Replica) (map[string]DoorReport, error) {
-	_, shim, err := r.deployment.Shim(restartedShim)
+func (r *run) endureFloods(ctx context.Context, targets []config.Replica) (map[string]DoorReport, error) {
+	_, shim, err := r.Deployment.Shim(restartedShim)
 	if err != nil {
 		return nil, err
 	}
@@ -131,20 +132,20 @@ func (r *rig) endureFloods(ctx context.Context, targets []config.Replica) (map[s
 	}
 	defer stop()
 
-	r.logf("the floods have begun")
+	r.Logf("the floods have begun")
 	restarted := make(chan error, 1)
-	time.AfterFunc(r.Floods/3, func() {
-		r.logf("restarting %s", shim.Name)
-		restarted <- errors.Join(r.cluster.Kill(shim.Name), r.cluster.Start(shim.Name))
+	time.AfterFunc(r.floodFor/3, func() {
+		r.Logf("restarting %s", shim.Name)
+		restarted <- errors.Join(r.Cluster.Kill(shim.Name), r.Cluster.Start(shim.Name))
 	})
-	doors := clients.run(ctx, r.Floods)
+	doors := clients.play(ctx, r.floodFor)
 	stop()
-	r.logf("the floods are over")
+	r.Logf("the floods are over")
 	return doors, errors.Join(<-restarted, clients.writeHistory(ctx, r.newHistory("doors.jsonl")))
 }
 
 // floods are each more than its port has room for.
-func (r *rig) floods(targets []config.Replica, shim *config.Shim) (floods []flood.Flood) {
+func (r *run) floods(targets []config.Replica, shim *config.Shim) (floods []flood.Flood) {
 	add := func(address string, connections int, behave flood.Behaviour) {
 		floods = append(floods, flood.Flood{Address: address, Connections: connections, Behave: behave})
 	}
@@ -170,10 +171,10 @@ func (r *rig) floods(targets []config.Replica, shim *config.Shim) (floods []floo
 }
 
 // floodTargets returns the first cell's leader and some of its peers, and the leader's term.
-func (r *rig) floodTargets(ctx context.Context) (targets []config.Replica, term uint64, err error) {
-	cell := r.deployment.Cells[0]
-	err = eventually(ctx, recoveryLimit, func(ctx context.Context) error {
-		reports, err := survey.Ask(ctx, r.deployment.Dir, r.cluster.Nodes())
+func (r *run) floodTargets(ctx context.Context) (targets []config.Replica, term uint64, err error) {
+	cell := r.Deployment.Cells[0]
+	err = chaos.Eventually(ctx, chaos.RecoveryLimit, func(ctx context.Context) error {
+		reports, err := survey.Ask(ctx, r.Deployment.Dir, r.Cluster.Nodes())
 		leader := slices.IndexFunc(reports, func(report survey.Report) bool {
 			return report.Node.Cell == cell.Name && report.Status.Role == "leader"
 		})
@@ -186,10 +187,10 @@ func (r *rig) floodTargets(ctx context.Context) (targets []config.Replica, term 
 	return targets, term, err
 }
 
-func (r *rig) meterReplicas() *usage.Meter {
+func (r *run) meterReplicas() *usage.Meter {
 	var subjects []usage.Subject
-	for _, member := range r.deployment.Cells[0].Replicas {
-		subjects = append(subjects, usage.Subject{Name: member.Name, PID: func() int { return r.cluster.PID(member.Name) }})
+	for _, member := range r.Deployment.Cells[0].Replicas {
+		subjects = append(subjects, usage.Subject{Name: member.Name, PID: func() int { return r.Cluster.PID(member.Name) }})
 	}
 	return usage.Start(subjects)
 }

@@ -1,4 +1,4 @@
-package chaos
+package pharmacychaos
 
 import (
 	"bytes"
@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"larchfield.example/unidose/internal/lab/chaos"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
@@ -62,8 +63,8 @@ func summarize(ordeals []ordeal) DoorReport {
 }
 
 // judgeTraffic sums up the orders of the load, which must have ended.
-func (r *rig) judgeTraffic() (DoorReport, error) {
-	attempts, err := history.Read[history.Attempt](r.histories[0])
+func (r *run) judgeTraffic() (DoorReport, error) {
+	attempts, err := history.Read[history.Attempt](r.loadHistory)
 	byOrder := map[history.Request]ordeal{}
 	for _, attempt := range attempts {
 		if o := byOrder[attempt.Request]; attempt.Op == "order" && !o.served {
@@ -77,7 +78,7 @@ func (r *rig) judgeTraffic() (DoorReport, error) {
 // honestClients use the doors that the load does not. They go only to the flooded
 // replicas, and dial anew for every attempt, since it is newcomers that a flood keeps out.
 type honestClients struct {
-	rig     *rig
+	run     *run
 	targets []config.Replica
 	shim    *config.Shim
 	token   string
@@ -90,20 +91,20 @@ type honestClients struct {
 	orders []history.Attempt
 }
 
-func (r *rig) newHonestClients(targets []config.Replica, shim *config.Shim) (*honestClients, error) {
-	token, err := access.Token(r.deployment.Dir)
+func (r *run) newHonestClients(targets []config.Replica, shim *config.Shim) (*honestClients, error) {
+	token, err := access.Token(r.Deployment.Dir)
 	if err != nil {
 		return nil, err
 	}
-	trust, err := keys.Trusting(r.deployment.Dir)
+	trust, err := keys.Trusting(r.Deployment.Dir)
 	return &honestClients{
-		rig: r, targets: targets, shim: shim, token: token, trust: trust, ordeals: map[string][]ordeal{},
+		run: r, targets: targets, shim: shim, token: token, trust: trust, ordeals: map[string][]ordeal{},
 		http: &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}},
 	}, err
 }
 
-// run makes a request of each kind every honestGap, and returns once all have ended.
-func (h *honestClients) run(ctx context.Context, lasts time.Duration) map[string]DoorReport {
+// play makes a request of each kind every honestGap, and returns once all have ended.
+func (h *honestClients) play(ctx context.Context, lasts time.Duration) map[string]DoorReport {
 	var requests sync.WaitGroup
 	for i, began := 0, time.Now(); time.Since(began) < lasts && sleep.For(ctx, honestGap); i++ {
 		target := h.targets[i%len(h.targets)]
@@ -126,7 +127,7 @@ func (h *honestClients) run(ctx context.Context, lasts time.Duration) map[string
 
 func (h *honestClients) insist(ctx context.Context, kind string, attempt func(context.Context) error) (served bool) {
 	o, began := ordeal{}, time.Now()
-	err := eventually(ctx, honestLimit, func(ctx context.Context) error {
+	err := chaos.Eventually(ctx, honestLimit, func(ctx context.Context) error {
 		o.attempts++
 		return attempt(ctx)
 	})
@@ -134,7 +135,7 @@ func (h *honestClients) insist(ctx context.Context, kind string, attempt func(co
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err != nil && !slices.ContainsFunc(h.ordeals[kind], func(o ordeal) bool { return !o.served }) {
-		h.rig.logf("the first %s to fail: %v", kind, err)
+		h.run.Logf("the first %s to fail: %v", kind, err)
 	}
 	h.ordeals[kind] = append(h.ordeals[kind], o)
 	return o.served
@@ -215,8 +216,8 @@ func (h *honestClients) writeHistory(ctx context.Context, path string) error {
 	for _, attempt := range h.orders {
 		if attempt.HTTP == http.StatusOK {
 			var record json.RawMessage
-			errs = append(errs, eventually(ctx, recoveryLimit, func(ctx context.Context) error {
-				return h.rig.client.DoAt(ctx, h.targets[0].URL(), http.MethodGet, "/v1/hospitals/"+honestHospital+"/orders/"+attempt.Request.OrderID, nil, &record)
+			errs = append(errs, chaos.Eventually(ctx, chaos.RecoveryLimit, func(ctx context.Context) error {
+				return h.run.Client.DoAt(ctx, h.targets[0].URL(), http.MethodGet, "/v1/hospitals/"+honestHospital+"/orders/"+attempt.Request.OrderID, nil, &record)
 			}))
 			attempt.Body = record
 		}
