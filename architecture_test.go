@@ -30,7 +30,7 @@ var pure = map[string]string{
 	"internal/core/replica":   "engine etcdraft fair pace placement wire",
 	"internal/core/shim":      "pace wire",
 	"once/strictjson":         "",
-	"pharmacy":                "engine once strictjson wire",
+	"pharmacy":                "engine once settings strictjson wire",
 }
 
 // pureLibraries are what any of them may import.

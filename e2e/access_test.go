@@ -119,8 +119,8 @@ func trustIssuer(t *testing.T, d *config.Deployment, hospital string) (sign func
 	name := fmt.Sprint("idp", len(d.Issuers))
 	must(t, os.WriteFile(filepath.Join(d.Dir, name+".json"), jwks, 0o600))
 	d.Issuers = append(d.Issuers, config.Issuer{
-		Name: name, Issuer: name, Audience: "unidose", JWKSFile: name + ".json", HospitalsClaim: "hospitals",
-		Hospitals: []string{hospital}, Roles: []string{"ordering", "reading", "pharmacist", "admin"},
+		Name: name, Issuer: name, Audience: "unidose", JWKSFile: name + ".json", TenantsClaim: "hospitals",
+		Tenants: []string{hospital}, Roles: []string{"ordering", "reading", "pharmacist", "admin"},
 	})
 	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.EdDSA, Key: private}, nil)
 	must(t, err)

@@ -52,7 +52,7 @@ func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 }
 
 func slackTiming(d *config.Deployment) {
-	d.Orders.Deadline.Duration = patience
+	d.Tasks.Deadline.Duration = patience
 	d.Timing.Election.Duration, d.Timing.Silence.Duration, d.Timing.Call.Duration = time.Second, 5*time.Second, 20*time.Second
 }
 

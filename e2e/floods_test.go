@@ -69,10 +69,10 @@ func TestNoFloodKeepsAnHonestClientOut(t *testing.T) {
 		dispense(t, c.caller, "a1", "peers")
 	})
 	t.Run("silence at the HL7 door", func(t *testing.T) {
-		c.flood(t, c.member("a1").MLLP, 1280, flood.Silent)
+		c.flood(t, c.member("a1").Ports["mllp"], 1280, flood.Silent)
 		ctx, cancel := context.WithTimeout(t.Context(), promptly)
 		defer cancel()
-		conn, err := (&tls.Dialer{Config: trust}).DialContext(ctx, "tcp", c.member("a1").MLLP)
+		conn, err := (&tls.Dialer{Config: trust}).DialContext(ctx, "tcp", c.member("a1").Ports["mllp"])
 		must(t, err)
 		conn.Close()
 	})

@@ -151,7 +151,7 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 }
 
 func TestAFailedOrderIsAsOpenAPIDescribesIt(t *testing.T) {
-	c := startCell(t, func(d *config.Deployment) { d.Orders.Deadline.Duration = time.Second })
+	c := startCell(t, func(d *config.Deployment) { d.Tasks.Deadline.Duration = time.Second })
 	must(t, c.Stop("shim-formulary"))
 	c.description().check("PUT "+orderRoute, 424, c.caller.place("a1", newOrder("o1", "p1", "d0003", 2)))
 	c.audit()

@@ -87,7 +87,7 @@ func (c *cell) sendUntilAE(replica, message string) {
 	c.t.Helper()
 	trust, err := keys.Trusting(c.deployment.Dir)
 	must(c.t, err)
-	conn, err := tls.Dial("tcp", c.member(replica).MLLP, trust)
+	conn, err := tls.Dial("tcp", c.member(replica).Ports["mllp"], trust)
 	must(c.t, err)
 	defer conn.Close()
 	must(c.t, conn.SetDeadline(time.Now().Add(patience)))

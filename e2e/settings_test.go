@@ -13,7 +13,7 @@ func TestSettingsChangeOnlyByARecordedCommand(t *testing.T) {
 	hourOld.OrderedAt = time.Now().Add(-time.Hour).UTC().Format(time.RFC3339)
 
 	// The file is edited, and every replica restarts with it. One of them then leads.
-	c.deployment.Orders.Window.Duration = time.Minute
+	c.deployment.Tasks.Window.Duration = time.Minute
 	must(t, c.deployment.Save())
 	c.kill(replicas...)
 	c.restart(replicas...)

@@ -129,7 +129,7 @@ func TestAClientThatWillNotWaitGets202AndLaterTheRecord(t *testing.T) {
 
 func TestAnOrderWhoseSystemIsAwayFailsWith424ForGood(t *testing.T) {
 	overBothProtocols(t, func(t *testing.T, protocol string) {
-		c := startCell(t, func(d *config.Deployment) { d.Orders.Deadline.Duration = time.Second })
+		c := startCell(t, func(d *config.Deployment) { d.Tasks.Deadline.Duration = time.Second })
 		caller, order := c.newCaller(protocol), newOrder("o1", "p1", "d0003", 2)
 		must(t, c.Stop("shim-formulary"))
 		first := caller.place("a1", order)

@@ -207,7 +207,7 @@ func (c *cell) dialHL7(name string, certificates ...tls.Certificate) hl7Sender {
 	trust, err := keys.Trusting(c.deployment.Dir)
 	must(c.t, err)
 	trust.Certificates = certificates
-	conn, err := tls.Dial("tcp", c.member(name).MLLP, trust)
+	conn, err := tls.Dial("tcp", c.member(name).Ports["mllp"], trust)
 	must(c.t, err)
 	c.t.Cleanup(func() { conn.Close() })
 	must(c.t, conn.SetDeadline(time.Now().Add(patience)))

@@ -24,7 +24,7 @@ func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
 		cabinet, err = d.System("cabinet")
 		must(t, err)
 		cabinet.Settle, cabinet.Standin.LostReplyShare = false, 1
-		d.Orders.Deadline.Duration = 2 * patience
+		d.Tasks.Deadline.Duration = 2 * patience
 		token, err = access.Issue(d.Dir, "asha", []string{"h017"}, []access.Role{access.Pharmacist, access.Reading})
 		must(t, err)
 	})

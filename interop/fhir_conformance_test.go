@@ -20,7 +20,7 @@ import (
 
 func TestHAPIAcceptsEveryKindOfFHIRResourceThatWeEmit(t *testing.T) {
 	s := startCell(t, slackTiming, func(d *config.Deployment) {
-		d.Orders.Deadline.Duration, d.Timing.Call.Duration = 8*time.Second, 4*time.Second
+		d.Tasks.Deadline.Duration, d.Timing.Call.Duration = 8*time.Second, 4*time.Second
 	})
 	at, emitted := s.leader(t), map[string][]byte{}
 	// keep asks until it gets the status, and a body that mentions the word.

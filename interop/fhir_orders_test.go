@@ -17,7 +17,7 @@ import (
 // slackTiming lets a test hold a stand-in still, or start many programs on a small
 // machine, without any call being put in doubt.
 func slackTiming(d *config.Deployment) {
-	d.Orders.Deadline.Duration, d.Timing.Silence.Duration, d.Timing.Call.Duration = patience, patience, patience
+	d.Tasks.Deadline.Duration, d.Timing.Silence.Duration, d.Timing.Call.Duration = patience, patience, patience
 	d.Timing.Election.Duration = time.Second
 }
 

@@ -46,7 +46,7 @@ func (s *hl7Sender) deliver(ctx context.Context, m *hl7Message) {
 func (s *hl7Sender) exchange(text string) (ack []byte) {
 	if s.socket == nil {
 		replicas := s.cell.replicas()
-		socket, err := tls.Dial("tcp", replicas[s.replica%len(replicas)].MLLP, s.trust)
+		socket, err := tls.Dial("tcp", replicas[s.replica%len(replicas)].Ports["mllp"], s.trust)
 		if err != nil {
 			return nil
 		}

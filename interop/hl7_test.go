@@ -128,7 +128,7 @@ func TestMLLPSendResendsAcrossALeaderKill(t *testing.T) {
 
 	// Every message goes to the leader first, which dies just after taking the 20th.
 	leader, passed := s.leader(t), make(chan struct{}, 20)
-	ports := []string{s.tunnel(t, leader.MLLP, func() {
+	ports := []string{s.tunnel(t, leader.Ports["mllp"], func() {
 		select {
 		case passed <- struct{}{}:
 		default:
@@ -136,7 +136,7 @@ func TestMLLPSendResendsAcrossALeaderKill(t *testing.T) {
 	})}
 	for _, replica := range s.replicas() {
 		if replica.Name != leader.Name {
-			ports = append(ports, s.tunnel(t, replica.MLLP, func() {}))
+			ports = append(ports, s.tunnel(t, replica.Ports["mllp"], func() {}))
 		}
 	}
 	messages, ctx := make([]*hl7Message, senders*messagesEach), patient(t)
@@ -216,7 +216,7 @@ func (s *cell) checkHL7(t *testing.T, m *hl7Message) (attempts []history.Attempt
 
 func TestMLLPSendCannotReuseAnOrderID(t *testing.T) {
 	s := startCell(t)
-	port := s.tunnel(t, s.replicas()[0].MLLP, func() {})
+	port := s.tunnel(t, s.replicas()[0].Ports["mllp"], func() {})
 	for n := range 2 { // undated, and dated
 		m := newHL7Message(n)
 		first := m.send(t, port, s.token)
@@ -232,7 +232,7 @@ func TestPythonHL7ReadsOurACK(t *testing.T) {
 	s := startCell(t)
 	m := newHL7Message(1)
 	m.orders[0].OrderID = `a\F\b\T\c`
-	m.send(t, s.tunnel(t, s.replicas()[0].MLLP, func() {}), s.token)
+	m.send(t, s.tunnel(t, s.replicas()[0].Ports["mllp"], func() {}), s.token)
 	got := run(t, "/usr/bin/python3", "-c", `import hl7, sys
 ack = hl7.parse(sys.argv[1])
 print(*(ack[path] for path in ("MSH.F9.R1.C1", "MSH.F6", "MSA.F1", "MSA.F2", "ERR.F3.R1.C1", "ERR.F6")))`,

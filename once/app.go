@@ -41,6 +41,8 @@ type App[R any] struct {
 	// so that it can add the missing entries with [History.Amend].
 	Amend func(incident *Incident, request R)
 
+	// Config adds settings of the application's own to the configuration file.
+	Config Config
 	// Standins play the outside systems in tests and demos.
 	Standins []Standin
 	// Recovery helps people to settle calls in doubt.

@@ -33,8 +33,14 @@ type Standin struct {
 // Like a real system, a stand-in sees only the request, and not which [Call] sent it. Where
 // there are several calls to one system, Q needs the fields of them all, and A likewise.
 func NewStandin[Q, A any](system string, start func() func(request Q) A) Standin {
-	return Standin{system, func(outside.Settings) outside.Model {
-		perform := start()
+	return NewStandinWithSettings(system, func(map[string]int) func(Q) A { return start() })
+}
+
+// NewStandinWithSettings is [NewStandin] for a stand-in that reads the settings which
+// Config.Standin declares.
+func NewStandinWithSettings[Q, A any](system string, start func(settings map[string]int) func(request Q) A) Standin {
+	return Standin{system, func(settings outside.Settings) outside.Model {
+		perform := start(settings)
 		return func(text []byte) (outside.Request, error) {
 			var request Q
 			if err := json.Unmarshal(text, &request); err != nil {

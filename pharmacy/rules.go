@@ -3,6 +3,7 @@ package pharmacy
 
 import (
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 // The states in which an order is acknowledged.
@@ -25,6 +26,7 @@ var app = &once.App[order]{
 	Amend: chartExtraDose,
 
 	Recovery: recovery,
+	Config: settings.Config,
 }
 
 // Definition plugs the pharmacy into the library, and Rules into its engine.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 func TestARequestThatContradictsItselfIsRefused(t *testing.T) {
@@ -13,7 +13,7 @@ func TestARequestThatContradictsItselfIsRefused(t *testing.T) {
 		dosage(`"timing":{"code":{"coding":[{"code":"ONCE","display":"Once PRN"}]}}`),
 		dosage(`"text":"10 mg now","doseAndRate":[{"doseQuantity":{"value":5,"unit":"mg"}}]`),
 	} {
-		if order, err := orderOf(e.body(), config.FHIR{}); err == nil {
+		if order, err := orderOf(e.body(), settings.FHIR{}); err == nil {
 			t.Errorf("%s: placed %+v", e.new, order)
 		}
 	}
@@ -28,7 +28,7 @@ func TestAContainedMedicationsStrengthChecksTheDose(t *testing.T) {
 	} {
 		dose := dosage(`"doseAndRate":[{"doseQuantity":{"value":500,"unit":"mg"}}]`)
 		body := strings.Replace(containing(`,"ingredient":[{"strength":{`+strength+`}}]`).body(), dose.old, dose.new, 1)
-		if _, err := orderOf(body, config.FHIR{}); (err == nil) != passes {
+		if _, err := orderOf(body, settings.FHIR{}); (err == nil) != passes {
 			t.Errorf("500 mg as two items of %s: got %v", strength, err)
 		}
 	}
@@ -36,7 +36,7 @@ func TestAContainedMedicationsStrengthChecksTheDose(t *testing.T) {
 
 func TestTheSameIDFromAnotherAssignerIsNoResend(t *testing.T) {
 	from := func(assigner string) string {
-		order, err := wholeOrderOf(edit{`"system":"urn:ehr"`, `"assigner":` + assigner}.body(), config.FHIR{})
+		order, err := wholeOrderOf(edit{`"system":"urn:ehr"`, `"assigner":` + assigner}.body(), settings.FHIR{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -49,7 +49,7 @@ func TestTheSameIDFromAnotherAssignerIsNoResend(t *testing.T) {
 
 func TestTheUsualCodesForATabletCount(t *testing.T) {
 	for _, unit := range []string{`"unit":"Tablet","code":"428673006"`, `"unit":"tablet","code":"{tab}"`, `"unit":"tablet(s)"`} {
-		if order, err := orderOf(adding(two, unit).body(), config.FHIR{}); err != nil || order != goodOrder {
+		if order, err := orderOf(adding(two, unit).body(), settings.FHIR{}); err != nil || order != goodOrder {
 			t.Errorf("%s: got %+v, %v", unit, order, err)
 		}
 	}

@@ -15,8 +15,8 @@ import (
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 // Path is the root of this door. A hospital's FHIR base is Path and its id.
@@ -28,14 +28,15 @@ type door struct {
 	node         httpdoor.Node
 	service      service.Service
 	tokens       httpdoor.Guard
-	settings     config.FHIR
+	settings     settings.FHIR
 	vocabularies intake.Vocabularies
 }
 
 // New returns the handler of every path under Path.
 func New(node httpdoor.Node, keeper *access.Keeper) http.Handler {
-	d := &door{node: node, service: service.Service{Replica: node}, settings: node.Deployment().FHIR}
-	d.vocabularies, _ = intake.Compile(node.Deployment().Vocabularies) // Loading the configuration has checked them.
+	tables := node.Deployment().Sections.(*settings.Tables)
+	d := &door{node: node, service: service.Service{Replica: node}, settings: tables.FHIR}
+	d.vocabularies, _ = intake.Compile(tables.Vocabularies) // Loading the configuration has checked them.
 	d.tokens = httpdoor.Guard{Door: trail.FHIR, Keeper: keeper, Service: d.service}
 	mux := http.NewServeMux()
 	// Clients read these to learn how to log in, so they need no token.

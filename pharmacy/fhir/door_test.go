@@ -14,6 +14,7 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 // A refuser gives every request the same answer, and knows of a cell b.
@@ -26,7 +27,7 @@ func (r refuser) Do(context.Context, *replica.Request, time.Duration) replica.An
 func (refuser) Trail() *trail.Recorder { return nil }
 
 func (refuser) Deployment() *config.Deployment {
-	return &config.Deployment{App: pharmacy.Definition, Cells: []config.Cell{{Name: "b", Replicas: []config.Replica{{API: "b1:7501"}}}}}
+	return &config.Deployment{App: pharmacy.Definition, Sections: &settings.Tables{}, Cells: []config.Cell{{Name: "b", Replicas: []config.Replica{{API: "b1:7501"}}}}}
 }
 
 func TestRefusalsTellTheClientWhatToDoNext(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 func dosage(members string) edit { return adding(active, `"dosageInstruction":[{`+members+`}]`) }
@@ -52,7 +52,7 @@ func TestAnythingButOneDoseIsRefusedByName(t *testing.T) {
 		{containing(`,"dose":1`), ".contained[0].dose"},
 		{edit{subject, `"subject":{"identifier":{"type":{"coding":[{"code":"SS"}]},"value":"p1"}}`}, ".subject"},
 	} {
-		_, err := orderOf(c.body(), config.FHIR{})
+		_, err := orderOf(c.body(), settings.FHIR{})
 		if err == nil {
 			t.Errorf("%s: was accepted", c.new)
 		} else if issues := explain(err).issues; len(issues) != 1 || !slices.Equal(issues[0].Expression, []string{root + c.named}) {
@@ -69,7 +69,7 @@ func TestAnOrdinaryRequestForOneDoseNowPasses(t *testing.T) {
 		adding(active, `"category":[{"coding":[{"code":"inpatient"}]}],"requester":{"reference":"#dr"},"reasonCode":[{"text":"pain"}],`+
 			`"contained":[{"resourceType":"Practitioner","id":"dr"}],"substitution":{"allowedBoolean":false}`),
 	} {
-		if order, err := orderOf(e.body(), config.FHIR{}); err != nil || order != goodOrder {
+		if order, err := orderOf(e.body(), settings.FHIR{}); err != nil || order != goodOrder {
 			t.Errorf("%s: got %+v, %v", e.new, order, err)
 		}
 	}
@@ -78,7 +78,7 @@ func TestAnOrdinaryRequestForOneDoseNowPasses(t *testing.T) {
 func TestAnNDCHasOneSpelling(t *testing.T) {
 	for _, code := range []string{"0002-1433-80", "00002-1433-80", "00002143380"} {
 		body := edit{`"urn:drugs","code":"d0003"`, `"http://hl7.org/fhir/sid/ndc","code":"` + code + `"`}.body()
-		if order, err := orderOf(body, config.FHIR{}); err != nil || order.Drug != "00002143380" {
+		if order, err := orderOf(body, settings.FHIR{}); err != nil || order.Drug != "00002143380" {
 			t.Errorf("%s: got %+v, %v", code, order, err)
 		}
 	}

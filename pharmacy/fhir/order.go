@@ -10,9 +10,9 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 type translation struct {
 	*intake.Draft
 	*medicationRequest
-	settings config.FHIR
+	settings settings.FHIR
 }
 
 // A translated request is an order, with no OrderedAt if it has no authoredOn.
@@ -44,7 +44,7 @@ type translated struct {
 }
 
 // translate reads no clock, so a resend means the same.
-func translate(hospital string, request *medicationRequest, settings config.FHIR, vocabulary *intake.Vocabulary) (translated, error) {
+func translate(hospital string, request *medicationRequest, settings settings.FHIR, vocabulary *intake.Vocabulary) (translated, error) {
 	t := &translation{vocabulary.NewDraft(), request, settings}
 	if t.DispenseRequest == nil {
 		t.DispenseRequest = &r4.MedicationRequestDispenseRequest{}

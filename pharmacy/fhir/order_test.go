@@ -10,9 +10,9 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 const (
@@ -33,13 +33,13 @@ var goodOrder = pharmacy.Order{
 }
 
 // orderOf returns the order's own fields, without its origin and validity.
-func orderOf(body string, settings config.FHIR, tables ...intake.Tables) (pharmacy.Order, error) {
+func orderOf(body string, settings settings.FHIR, tables ...intake.Tables) (pharmacy.Order, error) {
 	order, err := wholeOrderOf(body, settings, tables...)
 	order.Origin, order.Validity = pharmacy.Origin{}, engine.Validity{}
 	return order, err
 }
 
-func wholeOrderOf(body string, settings config.FHIR, tables ...intake.Tables) (pharmacy.Order, error) {
+func wholeOrderOf(body string, settings settings.FHIR, tables ...intake.Tables) (pharmacy.Order, error) {
 	vocabularies, err := intake.Compile(tables)
 	if err != nil {
 		return pharmacy.Order{}, err
@@ -79,7 +79,7 @@ var equivalent = []edit{
 
 func TestWaysOfSayingTheSameOrder(t *testing.T) {
 	for _, e := range equivalent {
-		if order, err := orderOf(e.body(), config.FHIR{}); err != nil || order != goodOrder {
+		if order, err := orderOf(e.body(), settings.FHIR{}); err != nil || order != goodOrder {
 			t.Errorf("%s: got %+v, %v", e.new, order, err)
 		}
 	}
@@ -132,7 +132,7 @@ var flawed = map[edit]string{
 
 func TestWhateverCouldChangeTheMeaningIsRefusedByName(t *testing.T) {
 	for e, want := range flawed {
-		_, err := orderOf(e.body(), config.FHIR{})
+		_, err := orderOf(e.body(), settings.FHIR{})
 		if err == nil {
 			t.Errorf("%s: was accepted", e.new)
 		} else if issues := explain(err).issues; len(issues) != 1 || !slices.Equal(issues[0].Expression, []string{root + want}) {
@@ -143,14 +143,14 @@ func TestWhateverCouldChangeTheMeaningIsRefusedByName(t *testing.T) {
 
 func TestSettingsNarrowWhatIsTaken(t *testing.T) {
 	translated := edit{`"code":"d0003"}`, `"code":"d0003"},{"system":"urn:rx","code":"197"}`}.body()
-	if order, err := orderOf(translated, config.FHIR{DrugSystem: "urn:drugs"}); err != nil || order != goodOrder {
+	if order, err := orderOf(translated, settings.FHIR{DrugSystem: "urn:drugs"}); err != nil || order != goodOrder {
 		t.Errorf("got %+v, %v, want the formulary's code", order, err)
 	}
-	if _, err := orderOf(good, config.FHIR{DrugSystem: "urn:rx"}); err == nil {
+	if _, err := orderOf(good, settings.FHIR{DrugSystem: "urn:rx"}); err == nil {
 		t.Error("took a code of another system")
 	}
 	undated := edit{authoredOn + ",", ""}.body()
-	if _, err := orderOf(undated, config.FHIR{RequireAuthoredOn: true}); err == nil {
+	if _, err := orderOf(undated, settings.FHIR{RequireAuthoredOn: true}); err == nil {
 		t.Error("took an undated order")
 	}
 }
@@ -176,7 +176,7 @@ func FuzzRequest(f *testing.F) {
 		f.Add(e.body())
 	}
 	f.Fuzz(func(t *testing.T, body string) {
-		order, err := orderOf(body, config.FHIR{})
+		order, err := orderOf(body, settings.FHIR{})
 		if err != nil {
 			if status := explain(err).status; status != http.StatusBadRequest && status != http.StatusUnprocessableEntity {
 				t.Fatalf("got %d: %v", status, err)
@@ -192,8 +192,8 @@ func FuzzRequest(f *testing.F) {
 		if _, err := order.Admit(); err != nil {
 			t.Fatal(err)
 		}
-		shown, _ := json.Marshal(showRequest(&pharmacy.Record{Order: order, State: pharmacy.Pending}, config.FHIR{}))
-		if again, err := orderOf(string(shown), config.FHIR{}); err != nil || again != order {
+		shown, _ := json.Marshal(showRequest(&pharmacy.Record{Order: order, State: pharmacy.Pending}, settings.FHIR{}))
+		if again, err := orderOf(string(shown), settings.FHIR{}); err != nil || again != order {
 			t.Fatalf("%+v is shown as %s, which is %+v, %v", order, shown, again, err)
 		}
 	})

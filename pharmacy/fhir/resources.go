@@ -13,8 +13,8 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // A view is a type of resource as which a record can be shown.
 type view struct {
 	kind r4.ResourceType
-	show func(*pharmacy.Record, config.FHIR) any
+	show func(*pharmacy.Record, settings.FHIR) any
 	// searchBy has the parameters, of which a search takes one.
 	searchBy []parameter
 }
@@ -58,7 +58,7 @@ type (
 	}
 )
 
-func showRequest(record *pharmacy.Record, settings config.FHIR) any {
+func showRequest(record *pharmacy.Record, settings settings.FHIR) any {
 	orderedAt, _ := time.Parse(time.RFC3339, strings.ToUpper(record.OrderedAt)) // checked at admission
 	return shownRequest{ResourceType: "MedicationRequest", OtherMedicationRequest: r4.OtherMedicationRequest{
 		Id: new(resourceID(record.OrderID)), Identifier: identifiers(record),
@@ -71,7 +71,7 @@ func showRequest(record *pharmacy.Record, settings config.FHIR) any {
 }
 
 // showDispense gives a quantity only once the cabinet has released it.
-func showDispense(record *pharmacy.Record, settings config.FHIR) any {
+func showDispense(record *pharmacy.Record, settings settings.FHIR) any {
 	id := resourceID(record.OrderID)
 	dispense := r4.OtherMedicationDispense{
 		Id: &id, Identifier: identifiers(record),
@@ -107,7 +107,7 @@ func reason(record *pharmacy.Record) *r4.CodeableConcept {
 	return nil
 }
 
-func drug(record *pharmacy.Record, settings config.FHIR) r4.CodeableConcept {
+func drug(record *pharmacy.Record, settings settings.FHIR) r4.CodeableConcept {
 	return *concept(cmp.Or(settings.DrugSystem, defaultDrugSystem), record.Drug)
 }
 

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
@@ -22,7 +22,7 @@ func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 		adding(performer, `"validityPeriod":{"start":"2027-01-05"}`):      {NotBeforeNS: midnight.UnixNano()},
 		adding(performer, `"validityPeriod":{"end":"2027-01-04"}`):        {NotAfterNS: midnight.UnixNano() - 1},
 	} {
-		if order, err := wholeOrderOf(e.body(), config.FHIR{}); err != nil || order.Validity != want {
+		if order, err := wholeOrderOf(e.body(), settings.FHIR{}); err != nil || order.Validity != want {
 			t.Errorf("%s: got %+v, %v, want %+v", e.new, order.Validity, err, want)
 		}
 	}
@@ -30,7 +30,7 @@ func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 
 func TestWhatTellsANextDoseFromAResendIsKeptWithTheOrder(t *testing.T) {
 	originOf := func(e edit) pharmacy.Origin {
-		order, err := wholeOrderOf(e.body(), config.FHIR{})
+		order, err := wholeOrderOf(e.body(), settings.FHIR{})
 		if err != nil || order.OrderID != "o_1" {
 			t.Fatalf("%s: got %+v, %v", e.new, order, err)
 		}
@@ -66,11 +66,11 @@ func TestASitesVocabularyServesFHIRToo(t *testing.T) {
 		`"urn:drugs","code":"d0003"}`, `"urn:local","code":"9"},{"system":"http://www.nlm.nih.gov/research/umls/rxnorm","code":"197"}`,
 		two, `"value":4,"unit":"milligrams","code":"mg"`,
 	).Replace(dosage(`"text":"Morphine for pain"`).body())
-	if order, err := orderOf(ordinary, config.FHIR{}, tables); err != nil || order != goodOrder {
+	if order, err := orderOf(ordinary, settings.FHIR{}, tables); err != nil || order != goodOrder {
 		t.Errorf("got %+v, %v", order, err)
 	}
 	for _, e := range []edit{{"urn:mrn", "urn:county"}, {"4 EAST", "5 WEST"}, {`"197"`, `"198"`}, {`"value":4`, `"value":3`}} {
-		if order, err := orderOf(strings.Replace(ordinary, e.old, e.new, 1), config.FHIR{}, tables); err == nil {
+		if order, err := orderOf(strings.Replace(ordinary, e.old, e.new, 1), settings.FHIR{}, tables); err == nil {
 			t.Errorf("%s: placed %+v", e.new, order)
 		}
 	}

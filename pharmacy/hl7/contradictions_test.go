@@ -3,9 +3,8 @@ package hl7
 import (
 	"testing"
 
-	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 func TestAUnitWhoseNameContradictsItsCodeIsRefused(t *testing.T) {
@@ -13,7 +12,7 @@ func TestAUnitWhoseNameContradictsItsCodeIsRefused(t *testing.T) {
 		{"RXE-11", "EA^Box of 10 tablets"}, {"RXE-11", "EA^each box"}, {"RXE-11", "EA^^L^BX^Box^X"}, {"RXE-11", "EA^each^L^BX"},
 		{"RXE-5", "mg^microgram", "RXE-3", "500"},
 	})
-	f := newConfiguredFixture(t, &config.Deployment{App: pharmacy.Definition, Vocabularies: []intake.Tables{{
+	f := newConfiguredFixture(t, &settings.Tables{Vocabularies: []intake.Tables{{
 		Hospitals: []string{"h1"}, Units: []string{"VIAL"},
 		Drugs: []intake.Drug{{ID: "d1", PerItem: map[string]string{"TAB": "1", "mg": "2"}}, {ID: "d2"}},
 	}}})

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 func edit(text string, oldNew ...string) string { return strings.NewReplacer(oldNew...).Replace(text) }
@@ -59,7 +59,7 @@ func TestAnOrderWithNoTimeIsPlacedAsUndated(t *testing.T) {
 }
 
 func TestASiteChangesTheMapping(t *testing.T) {
-	f := newFixture(t, config.Site{
+	f := newFixture(t, settings.Site{
 		Facility: "ST MARY", Hospital: "h1", TimeZone: "America/New_York",
 		Fields: map[string][]string{"cabinet": {"PV1-3.2"}, "patient": {"PID-3(2)"}},
 	})
@@ -124,7 +124,7 @@ func TestTheCodeSaysWhetherToSendAgain(t *testing.T) {
 }
 
 func TestOnlyTheHospitalsOwnOrderingTokenPlacesAnOrder(t *testing.T) {
-	f := newFixture(t, config.Site{Facility: "h2", Hospital: "h1"})
+	f := newFixture(t, settings.Site{Facility: "h2", Hospital: "h1"})
 	for name, want := range map[string]string{
 		"reading": "AE o1:forbidden", "pharmacist": "AE o1:forbidden", "admin": "AE o1:forbidden", "h2": "AE o1:forbidden",
 		"revoked": "AE :unauthorized", "none": "AE :unauthorized",

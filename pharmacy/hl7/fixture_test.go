@@ -13,6 +13,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 // fakeDesk ends each order as its drug says. It checks no token, so that what it
@@ -57,11 +58,11 @@ type fixture struct {
 	tokens map[string]string
 }
 
-func newFixture(t testing.TB, sites ...config.Site) *fixture {
-	return newConfiguredFixture(t, &config.Deployment{App: pharmacy.Definition, Sites: sites})
+func newFixture(t testing.TB, sites ...settings.Site) *fixture {
+	return newConfiguredFixture(t, &settings.Tables{Sites: sites})
 }
 
-func newConfiguredFixture(t testing.TB, deployment *config.Deployment) *fixture {
+func newConfiguredFixture(t testing.TB, tables *settings.Tables) *fixture {
 	f, dir := &fixture{fakeDesk: &fakeDesk{}, tokens: map[string]string{}}, t.TempDir()
 	must(t, access.Init(dir))
 	issue := func(name, hospital string, role access.Role) {
@@ -78,7 +79,7 @@ func newConfiguredFixture(t testing.TB, deployment *config.Deployment) *fixture 
 	must(t, err)
 	keeper, err := access.Load(dir)
 	must(t, err)
-	f.Door, err = New(f.fakeDesk, keeper, deployment)
+	f.Door, err = New(f.fakeDesk, keeper, &config.Deployment{Sections: tables})
 	must(t, err)
 	return f
 }

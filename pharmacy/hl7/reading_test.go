@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 func validity(from, until string) engine.Validity {
@@ -70,8 +70,8 @@ func TestWhatTellsANextDoseFromAResendIsKeptWithTheOrder(t *testing.T) {
 }
 
 func TestASitesOrdinaryOrderPassesWithOnlyItsConfiguration(t *testing.T) {
-	f := newConfiguredFixture(t, &config.Deployment{App: pharmacy.Definition,
-		Sites: []config.Site{{
+	f := newConfiguredFixture(t, &settings.Tables{
+		Sites: []settings.Site{{
 			Facility: "ST MARY", Hospital: "h1", TimeZone: "America/New_York", RequireOrderedAt: true,
 			OrderControls: []string{"NW", "RE"}, OrderStatuses: []string{"ORDERED"}, Fields: map[string][]string{"order_id": {"ORC-3"}},
 		}},
@@ -122,10 +122,10 @@ func TestASitesOrdinaryOrderPassesWithOnlyItsConfiguration(t *testing.T) {
 }
 
 func TestASiteThatMovesTheQuantityCannotLeaveItsUnitBehind(t *testing.T) {
-	given := newFixture(t, config.Site{Facility: "h1", Fields: map[string][]string{"quantity": {"RXE-3"}}})
+	given := newFixture(t, settings.Site{Facility: "h1", Fields: map[string][]string{"quantity": {"RXE-3"}}})
 	given.wantRefusal(t, with("RXE-3", "4", "RXE-5", "mg", "RXE-10", ""), "RXE-5")
 	given.wantRefusal(t, with("RXE-3", "1", "RXE-5", "TAB", "RXE-10", "21"), "RXE-10")
-	own := newFixture(t, config.Site{Facility: "h1", Fields: map[string][]string{"quantity": {"ZRX-1"}, "unit": {"ZRX-2"}}})
+	own := newFixture(t, settings.Site{Facility: "h1", Fields: map[string][]string{"quantity": {"ZRX-1"}, "unit": {"ZRX-2"}}})
 	own.wantRefusal(t, with("ZRX-1", "2", "ZRX-2", "mg"), "ZRX-2")
 	own.orderOf(t, with("ZRX-1", "2", "ZRX-2", "TAB"))
 }

@@ -9,9 +9,10 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
-// sites has a site for each facility in the configuration, and for config.AnyFacility.
+// sites has a site for each facility in the configuration, and for settings.AnyFacility.
 type sites map[string]*site
 
 // A site is how one facility's messages are read.
@@ -33,12 +34,13 @@ type source struct {
 }
 
 func newSites(deployment *config.Deployment) (sites, error) {
-	vocabularies, err := intake.Compile(deployment.Vocabularies)
+	tables := deployment.Sections.(*settings.Tables)
+	vocabularies, err := intake.Compile(tables.Vocabularies)
 	if err != nil {
 		return nil, err
 	}
 	all := sites{}
-	for _, setting := range append([]config.Site{{Facility: config.AnyFacility}}, deployment.Sites...) {
+	for _, setting := range append([]settings.Site{{Facility: settings.AnyFacility}}, tables.Sites...) {
 		s, err := newSite(setting)
 		if err != nil {
 			return nil, err
@@ -49,7 +51,7 @@ func newSites(deployment *config.Deployment) (sites, error) {
 	return all, nil
 }
 
-func newSite(setting config.Site) (s *site, err error) {
+func newSite(setting settings.Site) (s *site, err error) {
 	s = &site{
 		hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, "P"), sources: map[string]source{},
 		controls: setting.OrderControls, statuses: append([]string{"IP", "SC"}, setting.OrderStatuses...),
@@ -63,7 +65,7 @@ func newSite(setting config.Site) (s *site, err error) {
 			return nil, err
 		}
 	}
-	fields := config.UsualFields()
+	fields := settings.UsualFields()
 	maps.Copy(fields, setting.Fields)
 	for field, texts := range fields {
 		from := source{name: field + " (" + strings.Join(texts, " or ") + ")"}
@@ -80,7 +82,7 @@ func newSite(setting config.Site) (s *site, err error) {
 }
 
 func (s sites) of(header er7.Segment) *site {
-	return cmp.Or(s[header.Field(4)], s[config.AnyFacility])
+	return cmp.Or(s[header.Field(4)], s[settings.AnyFacility])
 }
 
 // find looks only in the first of its segments that is there. An RDE carries the

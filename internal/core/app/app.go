@@ -25,6 +25,7 @@ type Definition struct {
 	// followed by a comma.
 	Show func(object, request []byte) ([]byte, error)
 
+	Config Config
 	// Standins has, by the name of an outside system, what makes a fresh model of it.
 	// A system may have none.
 	Standins map[string]func(outside.Settings) outside.Model

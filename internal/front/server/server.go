@@ -53,7 +53,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	recording, stopRecording := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopRecording()
 	go node.trail.Run(recording)
-	stopMLLP, err := serveMLLP(member.MLLP, deployment, service.Service{Replica: node}, keeper, identity.Serving())
+	stopMLLP, err := serveMLLP(member.Ports["mllp"], deployment, service.Service{Replica: node}, keeper, identity.Serving())
 	if err != nil {
 		return errors.Join(err, node.Close())
 	}
@@ -69,7 +69,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	go func() {
 		served <- https.ServeTLS(guard(listener), "", "")
 	}()
-	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.MLLP, "peer", member.Peer)
+	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.Ports["mllp"], "peer", member.Peer)
 
 	select {
 	case err = <-served:

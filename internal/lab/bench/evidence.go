@@ -32,7 +32,7 @@ func (r *run) audit(ctx context.Context) (*audit.Report, error) {
 	}
 	r.logf("auditing")
 	report, err := auditFiles(ctx, r.histories, load.ActionLogs(r.deployment), partBytes, audit.Evidence{
-		Window: r.deployment.Orders.Window.Duration, Retention: r.deployment.Orders.Retention.Duration,
+		Window: r.deployment.Tasks.Window.Duration, Retention: r.deployment.Tasks.Retention.Duration,
 		Total: r.deployment.Ordering == config.OrderingTotal, Stock: stock, SearchLimit: 5 * time.Minute,
 	})
 	if err == nil && !report.OK() {

@@ -16,8 +16,8 @@ import (
 func ReadEvidence(deployment *config.Deployment, histories []string, logs map[string]string) (audit.Evidence, error) {
 	evidence := audit.Evidence{
 		Actions:   map[string][]history.Action{},
-		Window:    deployment.Orders.Window.Duration,
-		Retention: deployment.Orders.Retention.Duration,
+		Window:    deployment.Tasks.Window.Duration,
+		Retention: deployment.Tasks.Retention.Duration,
 		Total:     deployment.Ordering == config.OrderingTotal,
 	}
 	for name := range logs {
@@ -51,7 +51,7 @@ func ReadEvidence(deployment *config.Deployment, histories []string, logs map[st
 	for i, system := range deployment.Systems {
 		evidence.Actions[system.Name] = append(evidence.Actions[system.Name], actions[i]...)
 		if system.Name == "cabinet" && system.Standin != nil && logs[system.Name] == "" {
-			evidence.Stock = system.Standin.Stock
+			evidence.Stock = system.Standin.Settings["stock"]
 		}
 	}
 	return evidence, err

@@ -153,7 +153,7 @@ func (r *run) floods(targets []config.Replica, shim *config.Shim) (floods []floo
 	leader, reading := targets[0], r.hostile.reading
 	add(shim.Monitor, 640, flood.Silent)
 	add(leader.Peer, 320, flood.HalfHello)
-	add(leader.MLLP, 64, flood.HalfMessage())
+	add(leader.Ports["mllp"], 64, flood.HalfMessage())
 	add(leader.API, 3200, flood.Silent)
 	add(leader.API, 256, flood.SwollenHeader())
 	add(leader.API, 1, flood.Streams{Count: 1000, Path: "/v1/status", Token: reading}.Behave)
@@ -162,7 +162,7 @@ func (r *run) floods(targets []config.Replica, shim *config.Shim) (floods []floo
 	add(leader.API, 4, flood.Streams{Count: 8000, Path: hospital + "/orders/o", Token: r.hostile.ordering, Unfinished: true}.Behave)
 	for _, target := range targets {
 		add(target.Peer, 1280, flood.Silent)
-		add(target.MLLP, 1280, flood.Silent)
+		add(target.Ports["mllp"], 1280, flood.Silent)
 		add(target.API, 4, flood.Streams{Count: 8000, Path: "/v1/status", Stalled: true}.Behave)
 		add(target.API, 1, flood.Streams{Count: 1000, Path: "/readyz"}.Behave)
 		add(target.API, 1, flood.Streams{Count: 5000, Path: "/v1/export", Token: reading}.Behave)

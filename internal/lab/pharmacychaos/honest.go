@@ -189,7 +189,7 @@ func (h *honestClients) overFHIR(ctx context.Context, target config.Replica, ord
 }
 
 func (h *honestClients) overMLLP(ctx context.Context, target config.Replica, order history.Request) error {
-	conn, err := (&tls.Dialer{Config: h.trust}).DialContext(ctx, "tcp", target.MLLP)
+	conn, err := (&tls.Dialer{Config: h.trust}).DialContext(ctx, "tcp", target.Ports["mllp"])
 	if err != nil {
 		return err
 	}

@@ -56,9 +56,9 @@ type systemSetup struct {
 // calmSetup is a deployment as init writes it, with no faults and no traffic.
 func calmSetup(load *workload.Workload) setup {
 	defaults := config.Defaults(load.App)
-	tasks, timing, standin := defaults.Orders, defaults.Timing, config.DefaultStandin(0)
+	tasks, timing, standin := defaults.Tasks, defaults.Timing, config.DefaultStandin(load.App, 0)
 	s := setup{
-		load: load, cells: 1, supply: standin.Stock, maxInFlight: tasks.MaxInFlight, keepLogBytes: 1 << 20,
+		load: load, cells: 1, supply: standin.Settings["stock"], maxInFlight: tasks.MaxInFlight, keepLogBytes: 1 << 20,
 		window: tasks.Window.Duration, ahead: tasks.Ahead.Duration,
 		deadline: tasks.Deadline.Duration, retention: tasks.Retention.Duration,
 		election: timing.Election.Duration, silence: timing.Silence.Duration, call: timing.Call.Duration,

@@ -11,8 +11,8 @@ import (
 func Settings(d *config.Deployment) *wire.Settings {
 	return replica.AllowingForLag(&wire.Settings{
 		Total:    d.Ordering == config.OrderingTotal,
-		WindowMs: d.Orders.Window.Milliseconds(), AheadMs: d.Orders.Ahead.Milliseconds(),
-		DeadlineMs: d.Orders.Deadline.Milliseconds(), RetentionMs: d.Orders.Retention.Milliseconds(),
-		MaxInFlight: uint32(d.Orders.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
+		WindowMs: d.Tasks.Window.Milliseconds(), AheadMs: d.Tasks.Ahead.Milliseconds(),
+		DeadlineMs: d.Tasks.Deadline.Milliseconds(), RetentionMs: d.Tasks.Retention.Milliseconds(),
+		MaxInFlight: uint32(d.Tasks.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
 	})
 }

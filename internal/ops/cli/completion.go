@@ -22,12 +22,12 @@ func (p *Program) offerCompletion(root *cobra.Command) {
 	p.teach(root)
 }
 
-var flagValues = map[string][]string{
-	"system":    config.SystemNames(),
-	"ordering":  {config.OrderingLanes, config.OrderingTotal},
-	"role":      {string(access.Ordering), string(access.Reading), string(access.Pharmacist), string(access.Admin)},
-	"abilities": {"both", "ordered", "settle", "neither"},
-	"faults":    {"all", "replicas"},
+func (p *Program) flagValues() map[string][]string {
+	return map[string][]string{
+		"system":   p.App.Systems(),
+		"ordering": {config.OrderingLanes, config.OrderingTotal},
+		"role":     {string(access.Ordering), string(access.Reading), string(access.Pharmacist), string(access.Admin)},
+	}
 }
 
 func (p *Program) teach(cmd *cobra.Command) {
@@ -37,7 +37,7 @@ func (p *Program) teach(cmd *cobra.Command) {
 	if strings.HasPrefix(cmd.Use, cmd.Name()+" DIR") {
 		cmd.ValidArgsFunction = p.completeArgument
 	}
-	for flag, values := range flagValues {
+	for flag, values := range p.flagValues() {
 		if cmd.Flags().Lookup(flag) != nil {
 			cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 		}

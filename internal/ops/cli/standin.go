@@ -47,7 +47,7 @@ drops a duplicate. Its protocol, abilities, latency and stock are set in unidose
 				listener = tls.NewListener(listener, identity.Serving())
 			}
 			slog.Info("stand-in listening", "system", system.Name, "address", listener.Addr(), "log", system.ActionLog())
-			return standin.Serve(cmd.Context(), listener, system, newModel(map[string]int{"stock": system.Standin.Stock}), system.ActionLog())
+			return standin.Serve(cmd.Context(), listener, system, newModel(system.Standin.Settings), system.ActionLog())
 		},
 	}
 }

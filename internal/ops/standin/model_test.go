@@ -12,15 +12,16 @@ import (
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/systems"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func specOf(name string) *config.System {
-	settings := config.DefaultStandin(1)
+	settings := config.DefaultStandin(pharmacy.Definition, 1)
 	return &config.System{Name: name, Ordered: true, Settle: true, Standin: &settings}
 }
 
 func modelOf(spec *config.System) outside.Model {
-	return systems.Models[spec.Name](map[string]int{"stock": spec.Standin.Stock})
+	return systems.Models[spec.Name](spec.Standin.Settings)
 }
 
 // start makes a model from whatever the log already holds.
@@ -83,7 +84,7 @@ func TestFormularyFollowsTheContract(t *testing.T) {
 
 func TestCabinetReleasesADuplicateAgainUntilItRunsOut(t *testing.T) {
 	spec, log := specOf("cabinet"), &MemoryLog{}
-	spec.Standin.Stock = 5
+	spec.Standin.Settings["stock"] = 5
 	m := start(t, spec, log)
 	wantReply(t, m, callFor(m, "a", "d0001", 2), `{"ref":"r0","released":true,"remaining":3}`)
 	wantReply(t, m, callFor(m, "a", "d0001", 2), `{"ref":"r1","released":true,"remaining":1}`)

@@ -18,6 +18,7 @@ import (
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 type running struct {
@@ -202,7 +203,7 @@ func FuzzMessage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, name := range config.SystemNames() {
+		for _, name := range pharmacy.Definition.Systems() {
 			log := &MemoryLog{}
 			m := start(t, specOf(name), log)
 			if message.Settle != "" {

@@ -119,16 +119,16 @@ func (c *jwtChecker) verify(token string, now time.Time) *knownJWT {
 // that names nobody gets nothing, since its acts could not be recorded.
 func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
 	subject, _ := claims[cmp.Or(i.NameClaim, "sub")].(string)
-	grant = Grant{Name: i.Name + ":" + subject, hospitals: i.Hospitals}
+	grant = Grant{Name: i.Name + ":" + subject, hospitals: i.Tenants}
 	for _, role := range words(claims[cmp.Or(i.RolesClaim, "roles")]) {
 		if slices.Contains(i.roles, Role(role)) {
 			grant.roles = append(grant.roles, Role(role))
 		}
 	}
-	if i.HospitalsClaim == "" {
+	if i.TenantsClaim == "" {
 		return grant, subject != ""
 	}
-	if claimed := words(claims[i.HospitalsClaim]); !slices.Contains(claimed, AllHospitals) {
+	if claimed := words(claims[i.TenantsClaim]); !slices.Contains(claimed, AllHospitals) {
 		grant.hospitals = slices.DeleteFunc(claimed, func(hospital string) bool { return !grant.Covers(hospital) })
 	}
 	return grant, subject != ""

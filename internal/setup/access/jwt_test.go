@@ -54,7 +54,7 @@ func signWith(key jose.SigningKey, changes claims) string {
 func issuerOf(name string, hospitals ...string) config.Issuer {
 	return config.Issuer{
 		Name: name, Issuer: "https://" + name + ".example", Audience: "unidose", JWKSFile: name + ".json",
-		Hospitals: hospitals, Roles: []string{"ordering", "reading"}, HospitalsClaim: "sites",
+		Tenants: hospitals, Roles: []string{"ordering", "reading"}, TenantsClaim: "sites",
 	}
 }
 

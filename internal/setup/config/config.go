@@ -1,19 +1,19 @@
-// Package config describes a deployment: the one file, unidose.toml, that a
-// person edits, and the folder around it.
+// Package config describes a deployment: the one file that a person edits, and the
+// folder around it. The file is named for the application, as NAME.toml.
 package config
 
 import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/internal/core/outside"
 )
 
 // CellSize is the number of replicas in every cell. It is fixed so that the
 // quorum can never shrink.
 const CellSize = 5
 
-// Deployment is the contents of unidose.toml.
+// Deployment is the contents of the configuration file.
 type Deployment struct {
 	// App is the application that the deployment runs.
 	App *app.Definition `toml:"-"`
@@ -23,16 +23,13 @@ type Deployment struct {
 	// ID is random, and tells this deployment's disks from any other's.
 	ID       string   `toml:"id"`
 	Ordering string   `toml:"ordering"` // "lanes" or "total"
-	Orders   Orders   `toml:"orders"`
+	Tasks    Tasks    `toml:"-"`        // The table is named in the application's words.
 	Timing   Timing   `toml:"timing"`
 	Cells    []Cell   `toml:"cell"`
 	Systems  []System `toml:"system"`
-	Sites    []Site   `toml:"hl7_site"`
-
-	Vocabularies []intake.Tables `toml:"vocabulary"`
-
-	FHIR    FHIR     `toml:"fhir"`
-	Issuers []Issuer `toml:"issuer"`
+	Issuers  []Issuer `toml:"issuer"`
+	// Sections points to the application's own part of the file, if it has one.
+	Sections any `toml:"-"`
 
 	// MarkerDir holds each replica's marker. It must be outside every data
 	// folder, on a file system that does not outlive the boot.
@@ -41,17 +38,17 @@ type Deployment struct {
 	KeepLogBytes int `toml:"keep_log_bytes"`
 }
 
-// Orders holds the settings that decide what happens to an order.
-type Orders struct {
-	// Window is how far back doses count, and how old a new order may be.
+// Tasks holds the settings that decide what happens to a task.
+type Tasks struct {
+	// Window is how far back a history counts, and how old a new task may be.
 	Window Duration `toml:"window"`
-	// Ahead is how far in the future a new order may be dated.
+	// Ahead is how far in the future a new task may be dated.
 	Ahead Duration `toml:"ahead"`
-	// Deadline is how long an order that has released nothing may wait.
+	// Deadline is how long a task that has changed nothing outside may wait.
 	Deadline Duration `toml:"deadline"`
-	// Retention is how long records and doses are kept after an order ends.
+	// Retention is how long records and histories are kept after a task ends.
 	Retention Duration `toml:"retention"`
-	// MaxInFlight bounds the unfinished orders of one cell.
+	// MaxInFlight bounds the unfinished tasks of one cell.
 	MaxInFlight int `toml:"max_in_flight"`
 }
 
@@ -64,14 +61,6 @@ type Timing struct {
 	Silence Duration `toml:"silence"`
 	// Call is how long a call may go unanswered before it is in doubt.
 	Call Duration `toml:"call"`
-}
-
-// FHIR holds the settings of the FHIR front door.
-type FHIR struct {
-	// DrugSystem, if set, is the only code system in which a drug is looked for.
-	DrugSystem string `toml:"drug_system"`
-	// RequireAuthoredOn refuses an order that carries no date of its own.
-	RequireAuthoredOn bool `toml:"require_authored_on"`
 }
 
 // Cell is five replicas and one Raft group.
@@ -89,9 +78,9 @@ type Replica struct {
 	// replicas and shims do.
 	API  string `toml:"api"`
 	Peer string `toml:"peer"`
-	// MLLP, if set, is the HOST:PORT at which it takes HL7 v2 messages.
-	MLLP string `toml:"mllp"`
-	Data string `toml:"data"`
+	// Ports has the HOST:PORT of each of the application's own ports that is open, by its key.
+	Ports map[string]string `toml:"-"`
+	Data  string            `toml:"data"`
 	// Host, if set, names the machine that runs it.
 	Host string `toml:"host"`
 }
@@ -144,7 +133,8 @@ type Standin struct {
 	SlowLatency Duration `toml:"slow_latency"`
 	// LostReplyShare of the calls are performed but never answered.
 	LostReplyShare float64 `toml:"lost_reply_share"`
-	Stock          int     `toml:"stock"`
+	// Settings has a value for each of the application's own keys.
+	Settings outside.Settings `toml:"-"`
 }
 
 // Duration is a time.Duration written as text, such as "30s".

@@ -72,10 +72,10 @@ func equal[T any](t *testing.T, what string, got, want T) {
 
 func TestOmittedSettingsGetDefaults(t *testing.T) {
 	d := mustLoad(t, minimal+"[orders]\ndeadline = '5s'\n")
-	equal(t, "the deadline", d.Orders.Deadline.Duration, 5*time.Second)
-	equal(t, "the window", d.Orders.Window.Duration, 24*time.Hour)
+	equal(t, "the deadline", d.Tasks.Deadline.Duration, 5*time.Second)
+	equal(t, "the window", d.Tasks.Window.Duration, 24*time.Hour)
 	equal(t, "the timing", d.Timing, Defaults(pharmacy.Definition).Timing)
-	equal(t, "the stock", d.Systems[1].Standin.Stock, 100_000)
+	equal(t, "the stock", d.Systems[1].Standin.Settings["stock"], 100_000)
 	equal(t, "the least latency", d.Systems[1].Standin.MinLatency.Duration, 20*time.Millisecond)
 	equal(t, "a relative folder", d.Cells[0].Replicas[0].Data, filepath.Join(d.Dir, "data/a1"))
 	equal(t, "an absolute folder", d.Cells[0].Replicas[4].Data, "/var/a5")
@@ -85,11 +85,11 @@ func TestSaveKeepsEverySettingIncludingZeroes(t *testing.T) {
 	d := mustLoad(t, minimal)
 	d.Ordering = OrderingTotal
 	d.MarkerDir = "/run/a \"quoted\\\" näme"
-	d.Orders = Orders{Duration{90 * time.Minute}, Duration{}, Duration{10 * time.Second}, Duration{10*time.Hour + time.Second}, 7}
+	d.Tasks = Tasks{Duration{90 * time.Minute}, Duration{}, Duration{10 * time.Second}, Duration{10*time.Hour + time.Second}, 7}
 	d.Timing = Timing{Duration{150 * time.Millisecond}, Duration{10 * time.Minute}, Duration{1500 * time.Millisecond}}
 	d.Systems[0].Ordered, d.Systems[2].Settle = true, true
 	standin := d.Systems[1].Standin
-	*standin = Standin{Name: standin.Name, Data: standin.Data, SlowShare: 1e-7, LostReplyShare: 1}
+	*standin = Standin{Name: standin.Name, Data: standin.Data, SlowShare: 1e-7, LostReplyShare: 1, Settings: map[string]int{"stock": 0}}
 	if err := d.Save(); err != nil {
 		t.Fatal(err)
 	}
@@ -108,31 +108,44 @@ func TestSaveKeepsEverySettingIncludingZeroes(t *testing.T) {
 func TestBadSettingsAreRefusedByName(t *testing.T) {
 	swap := func(old, new string) string { return strings.Replace(minimal, old, new, 1) }
 	for want, text := range map[string]string{
-		"unknown setting orders.dedline":  minimal + "[orders]\ndedline = '1s'",
-		"deadline = 'soon'":               minimal + "[orders]\ndeadline = 'soon'",
-		"orders.retention":                minimal + "[orders]\nretention = '24h5m29s'",
-		"orders.window":                   minimal + "[orders]\nwindow = '2000000h'",
-		"orders.max_in_flight":            minimal + "[orders]\nmax_in_flight = 0",
-		"timing.election":                 minimal + "[timing]\nelection = '1ms'",
-		"ordering":                        "ordering = 'any'\n" + minimal,
-		"is inside the folder of replica": "marker_dir = 'data/a1/markers'\n" + minimal,
-		"marker_dir: is missing":          "marker_dir = ''\n" + minimal,
-		`id: ""`:                          swap(`id = "test"`, ""),
-		"has 4 replicas":                  swap(`{name = "a5"`, "#"),
-		`zone "z1" holds a majority`:      swap("z3", "z1"),
-		`"a1" is already used`:            swap(`"shim-f"`, `"a1"`),
-		`"../a1" must be`:                 swap(`"a1"`, `"../a1"`),
-		`"h1:1" is already used`:          swap("f:1", "h1:1"),
-		"replica a2: peer":                swap("h2:2", "h2:70000"),
-		"replica a2: data":                swap("data/a2", "data/x/../a1"),
-		"shim shim-f: data":               swap("data/shim-f", "data/a1/shim"),
-		"the configuration file":          swap("data/a2", "."),
-		"system billing: is missing":      swap(`"billing"`, `"ledger"`),
-		"f:1 is not on loopback":          swap("insecure = true", ""),
-		"can't have both":                 swap("insecure = true", "insecure = true\ntls = {}"),
-		"needs at least one shim":         swap(`shim = [{name = "shim-r"`, "#"),
-		"max_latency":                     swap("standin = {", "standin = {max_latency = '1ms', "),
-		"slow_share":                      swap("standin = {", "standin = {slow_share = nan, "),
+		"unknown setting orders.dedline":   minimal + "[orders]\ndedline = '1s'",
+		"unknown setting tasks":            minimal + "[tasks]\ndeadline = '1s'",
+		"unknown setting fhir.drug":        minimal + "[fhir]\ndrug = 'x'",
+		"unknown setting hl7_site.zone":    minimal + "[[hl7_site]]\nzone = 'x'",
+		"unknown setting issuer.tenants":   minimal + "[[issuer]]\ntenants = ['x']",
+		"hospitals: h1 is not":             minimal + "[[issuer]]\nhospitals = 'h1'",
+		"unknown setting mllp":             "mllp = 'h1:3'\n" + minimal,
+		"unknown setting orders.windo":     "orders = {windo = '1h'}\n" + minimal,
+		"line 2: unknown setting colour":   "\ncolour = 1\n" + minimal,
+		"unknown setting system.stock":     minimal + "stock = 1",
+		"unknown setting cell.replica.mlp": swap(`peer = "h1:2"`, `peer = "h1:2", mlp = "h1:3"`),
+		"replica a1: mllp":                 swap(`peer = "h1:2"`, `peer = "h1:2", mllp = "h1"`),
+		"stock: -1 is negative":            swap("standin = {", "standin = {stock = -1, "),
+		"stock: many is not":               swap("standin = {", "standin = {stock = 'many', "),
+		"deadline = 'soon'":                minimal + "[orders]\ndeadline = 'soon'",
+		"orders.retention":                 minimal + "[orders]\nretention = '24h5m29s'",
+		"orders.window":                    minimal + "[orders]\nwindow = '2000000h'",
+		"orders.max_in_flight":             minimal + "[orders]\nmax_in_flight = 0",
+		"timing.election":                  minimal + "[timing]\nelection = '1ms'",
+		"ordering":                         "ordering = 'any'\n" + minimal,
+		"is inside the folder of replica":  "marker_dir = 'data/a1/markers'\n" + minimal,
+		"marker_dir: is missing":           "marker_dir = ''\n" + minimal,
+		`id: ""`:                           swap(`id = "test"`, ""),
+		"has 4 replicas":                   swap(`{name = "a5"`, "#"),
+		`zone "z1" holds a majority`:       swap("z3", "z1"),
+		`"a1" is already used`:             swap(`"shim-f"`, `"a1"`),
+		`"../a1" must be`:                  swap(`"a1"`, `"../a1"`),
+		`"h1:1" is already used`:           swap("f:1", "h1:1"),
+		"replica a2: peer":                 swap("h2:2", "h2:70000"),
+		"replica a2: data":                 swap("data/a2", "data/x/../a1"),
+		"shim shim-f: data":                swap("data/shim-f", "data/a1/shim"),
+		"the configuration file":           swap("data/a2", "."),
+		"system billing: is missing":       swap(`"billing"`, `"ledger"`),
+		"f:1 is not on loopback":           swap("insecure = true", ""),
+		"can't have both":                  swap("insecure = true", "insecure = true\ntls = {}"),
+		"needs at least one shim":          swap(`shim = [{name = "shim-r"`, "#"),
+		"max_latency":                      swap("standin = {", "standin = {max_latency = '1ms', "),
+		"slow_share":                       swap("standin = {", "standin = {slow_share = nan, "),
 	} {
 		if _, err := load(t, text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got the error %v, want one that says %q", err, want)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/outside"
 )
 
 // The values of Deployment.Ordering.
@@ -11,12 +12,6 @@ const (
 	OrderingLanes = "lanes"
 	OrderingTotal = "total"
 )
-
-// SystemNames returns the outside systems that every deployment has, in the
-// order in which an order calls them.
-func SystemNames() []string {
-	return []string{"formulary", "cabinet", "billing", "register"}
-}
 
 // Defaults returns the settings that apply where the file is silent. It has no
 // id, cells or systems.
@@ -26,7 +21,8 @@ func Defaults(a *app.Definition) Deployment {
 		Ordering:     OrderingLanes,
 		MarkerDir:    markersUnder + a.Name,
 		KeepLogBytes: 24 << 20,
-		Orders: Orders{
+		Sections:     a.Config.NewSections(),
+		Tasks: Tasks{
 			Window:      Duration{24 * time.Hour},
 			Ahead:       Duration{5 * time.Minute},
 			Deadline:    Duration{30 * time.Second},
@@ -43,12 +39,16 @@ func Defaults(a *app.Definition) Deployment {
 
 // DefaultStandin returns the stand-in settings that apply where the file is
 // silent. It has no name or data folder.
-func DefaultStandin(seed uint64) Standin {
+func DefaultStandin(a *app.Definition, seed uint64) Standin {
+	settings := outside.Settings{}
+	for _, setting := range a.Config.Standin {
+		settings[setting.Key] = setting.Default
+	}
 	return Standin{
 		Seed:        seed,
 		MinLatency:  Duration{20 * time.Millisecond},
 		MaxLatency:  Duration{200 * time.Millisecond},
 		SlowLatency: Duration{2 * time.Second},
-		Stock:       100_000,
+		Settings:    settings,
 	}
 }

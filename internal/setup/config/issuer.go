@@ -13,13 +13,14 @@ type Issuer struct {
 	JWKSURL  string `toml:"jwks_url"`
 	CAFile   string `toml:"ca_file"`
 
-	// Hospitals and Roles are the most that its tokens can be given.
-	Hospitals []string `toml:"hospitals"`
-	Roles     []string `toml:"roles"`
+	// Tenants and Roles are the most that its tokens can be given. The keys of Tenants and
+	// TenantsClaim are in the application's words.
+	Tenants []string `toml:"-"`
+	Roles   []string `toml:"roles"`
 
-	NameClaim      string `toml:"name_claim"`
-	RolesClaim     string `toml:"roles_claim"`
-	HospitalsClaim string `toml:"hospitals_claim"`
+	NameClaim    string `toml:"name_claim"`
+	RolesClaim   string `toml:"roles_claim"`
+	TenantsClaim string `toml:"-"`
 }
 
 func (v *validator) issuers(issuers []Issuer) {
@@ -33,7 +34,7 @@ func (v *validator) issuers(issuers []Issuer) {
 		v.require((i.JWKSFile == "") != (i.JWKSURL == ""), "%sneeds jwks_file or jwks_url, and not both", at)
 		address, err := url.Parse(i.JWKSURL)
 		v.require(i.JWKSURL == "" || err == nil && address.Scheme == "https", "%sjwks_url must start with https://", at)
-		v.require(len(i.Hospitals) > 0, "%shospitals is empty", at)
+		v.require(len(i.Tenants) > 0, "%s%ss is empty", at, v.app.Words.Tenant)
 		v.require(len(i.Roles) > 0, "%sroles is empty", at)
 	}
 }

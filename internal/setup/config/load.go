@@ -1,16 +1,11 @@
 package config
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"larchfield.example/unidose/internal/core/app"
 )
@@ -44,10 +39,7 @@ func Load(a *app.Definition, dir string) (*Deployment, error) {
 
 func parse(a *app.Definition, dir string, text []byte) (*Deployment, error) {
 	d := Defaults(a)
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&d); err != nil {
-		return nil, explain(err, text)
-	}
-	if err := d.defaultStandins(text); err != nil {
+	if err := d.decode(text); err != nil {
 		return nil, err
 	}
 	for i := range d.Systems {
@@ -59,61 +51,6 @@ func parse(a *app.Definition, dir string, text []byte) (*Deployment, error) {
 		return nil, err
 	}
 	return &d, nil
-}
-
-// explain rewrites a decoding error so that it names the setting at fault.
-func explain(err error, text []byte) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var errs []error
-		for _, e := range unknown.Errors {
-			row, _ := e.Position()
-			errs = append(errs, fmt.Errorf("line %d: unknown setting %s", row, strings.Join(e.Key(), ".")))
-		}
-		return errors.Join(errs...)
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		row, _ := bad.Position()
-		if lines := bytes.Split(text, []byte("\n")); row >= 1 && row <= len(lines) {
-			return fmt.Errorf("line %d, `%s`: %w", row, bytes.TrimSpace(lines[row-1]), err)
-		}
-	}
-	return err
-}
-
-// defaultStandins fills in what each stand-in's table omits. It has to look at
-// the text again because zero is a meaningful latency, stock and seed.
-func (d *Deployment) defaultStandins(text []byte) error {
-	var file struct {
-		Systems []struct {
-			Standin map[string]any `toml:"standin"`
-		} `toml:"system"`
-	}
-	if err := toml.Unmarshal(text, &file); err != nil {
-		return err
-	}
-	// The id is random, and unlike a fresh draw it is the same after a restart.
-	defaults := DefaultStandin(uint64(crc32.ChecksumIEEE([]byte(d.ID))))
-	for i, system := range file.Systems {
-		s, written := d.Systems[i].Standin, system.Standin
-		if s == nil {
-			continue
-		}
-		fallBack(written, "seed", &s.Seed, defaults.Seed)
-		fallBack(written, "min_latency", &s.MinLatency, defaults.MinLatency)
-		fallBack(written, "max_latency", &s.MaxLatency, defaults.MaxLatency)
-		fallBack(written, "slow_latency", &s.SlowLatency, defaults.SlowLatency)
-		fallBack(written, "stock", &s.Stock, defaults.Stock)
-	}
-	return nil
-}
-
-func fallBack[T any](written map[string]any, key string, setting *T, value T) {
-	for k := range written {
-		if strings.EqualFold(k, key) { // as the decoder matches keys
-			return
-		}
-	}
-	*setting = value
 }
 
 func (d *Deployment) resolvePaths() {

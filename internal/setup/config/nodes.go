@@ -1,5 +1,10 @@
 package config
 
+import (
+	"encoding/json"
+	"slices"
+)
+
 // Role is a kind of node, and the name of the command that runs it.
 type Role string
 
@@ -10,7 +15,7 @@ const (
 	RoleStandin Role = "standin"
 )
 
-// Node is one process of a deployment, as `unidose nodes --json` prints it.
+// Node is one process of a deployment, as the command `nodes --json` prints it.
 type Node struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
@@ -21,16 +26,30 @@ type Node struct {
 	// Command is the argv that runs the node in the foreground.
 	Command []string `json:"command"`
 
-	// Cell, Zone, URL and MLLP are set for a replica, and System for the others.
-	Cell   string `json:"cell,omitempty"`
-	Zone   string `json:"zone,omitempty"`
-	URL    string `json:"url,omitempty"`
-	MLLP   string `json:"mllp,omitempty"`
-	System string `json:"system,omitempty"`
+	// Cell, Zone, URL and Ports are set for a replica, and System for the others.
+	Cell   string            `json:"cell,omitempty"`
+	Zone   string            `json:"zone,omitempty"`
+	URL    string            `json:"url,omitempty"`
+	System string            `json:"system,omitempty"`
+	Ports  map[string]string `json:"-"`
+}
+
+// MarshalJSON shows each of the application's ports as a field of its own.
+func (n Node) MarshalJSON() ([]byte, error) {
+	type plain Node
+	object, err := json.Marshal(plain(n))
+	if err != nil || len(n.Ports) == 0 {
+		return object, err
+	}
+	ports, err := json.Marshal(n.Ports)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(object[:len(object)-1], []byte(","), ports[1:]), nil
 }
 
 // Nodes lists every process of the deployment, replicas first, with commands
-// that run the given unidose binary.
+// that run the given binary.
 func (d *Deployment) Nodes(binary string) []Node {
 	var nodes []Node
 	add := func(n Node) {
@@ -39,7 +58,7 @@ func (d *Deployment) Nodes(binary string) []Node {
 	}
 	for _, cell := range d.Cells {
 		for _, r := range cell.Replicas {
-			add(Node{Name: r.Name, Role: RoleReplica, Data: r.Data, Host: r.Host, Cell: cell.Name, Zone: r.Zone, URL: r.URL(), MLLP: r.MLLP})
+			add(Node{Name: r.Name, Role: RoleReplica, Data: r.Data, Host: r.Host, Cell: cell.Name, Zone: r.Zone, URL: r.URL(), Ports: r.Ports})
 		}
 	}
 	for _, system := range d.Systems {

@@ -51,7 +51,7 @@ func (v *validator) protocol(s System) {
 	s.DefaultProtocol()
 	at := "system " + s.Name + ": "
 	v.require(slices.Contains(Protocols(), s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, Protocols())
-	// Calls carry patients' data, and a forged reply can release a dose.
+	// Calls carry private data, and the rules would act on a forged reply.
 	v.require(s.TLS != nil || s.Insecure || s.OnLoopback(),
 		"%s%s is not on loopback, so it needs TLS: give it a system.tls table, or else insecure = true (after --outside, add ,tls or ,insecure)", at, s.Address)
 	v.require(s.TLS == nil || !s.Insecure, "%sinsecure: it also has TLS, and can't have both", at)

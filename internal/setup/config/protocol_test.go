@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 func TestProtocolsAndSitesSurviveSaving(t *testing.T) {
@@ -20,9 +21,10 @@ func TestProtocolsAndSitesSurviveSaving(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d.Sites = []config.Site{{Facility: `ST "MARY"`, TimeZone: "Europe/London", Fields: map[string][]string{"drug": {"RXE-2.4", "RXO-1.4"}}}}
-	d.Sites[0].OrderControls, d.Sites[0].OrderStatuses, d.Sites[0].RequireOrderedAt = []string{"NW", "RE"}, []string{"ORDERED"}, true
-	d.Vocabularies = []intake.Tables{{
+	own := d.Sections.(*settings.Tables)
+	own.Sites = []settings.Site{{Facility: `ST "MARY"`, TimeZone: "Europe/London", Fields: map[string][]string{"drug": {"RXE-2.4", "RXO-1.4"}}}}
+	own.Sites[0].OrderControls, own.Sites[0].OrderStatuses, own.Sites[0].RequireOrderedAt = []string{"NW", "RE"}, []string{"ORDERED"}, true
+	own.Vocabularies = []intake.Tables{{
 		Hospitals: []string{"h1"}, PatientIDType: "MR", Wards: map[string]string{"4 EAST": "c4e"}, IgnoreNotes: true,
 		Drugs: []intake.Drug{{ID: "d1", Codes: []string{"NDC|0002-1433-80"}, PerItem: map[string]string{"[iU]": "1000"}}},
 	}, {Hospitals: []string{"*"}, Units: []string{"VIAL"}}}
@@ -30,16 +32,15 @@ func TestProtocolsAndSitesSurviveSaving(t *testing.T) {
 		t.Fatal(err)
 	}
 	loaded, err := config.Load(d.App, d.Dir)
-	if err != nil || !reflect.DeepEqual(loaded.Systems, d.Systems) || !reflect.DeepEqual(loaded.Sites, d.Sites) ||
-		!reflect.DeepEqual(loaded.Vocabularies, d.Vocabularies) {
+	if err != nil || !reflect.DeepEqual(loaded.Systems, d.Systems) || !reflect.DeepEqual(loaded.Sections, own) {
 		t.Fatalf("loaded %+v, %v", loaded, err)
 	}
 
 	d.Systems[0].Protocol, d.Systems[1].Sockets, d.Systems[2].Ordered = "soap", 2, true
-	d.Sites[0].TimeZone, d.Sites[0].Fields = "Local", map[string][]string{"drug": {"RXE"}, "dose": {"RXE-3"}}
-	d.Sites[0].OrderControls, d.Sites[0].OrderStatuses = []string{"DC"}, []string{"HD"}
-	d.Vocabularies[0].Drugs = append(d.Vocabularies[0].Drugs, intake.Drug{ID: "d2", Codes: []string{"NDC|00002143380"}, PerItem: map[string]string{"mg": "0"}})
-	d.Vocabularies[1] = intake.Tables{Hospitals: []string{"h1"}, Units: []string{"mg"}}
+	own.Sites[0].TimeZone, own.Sites[0].Fields = "Local", map[string][]string{"drug": {"RXE"}, "dose": {"RXE-3"}}
+	own.Sites[0].OrderControls, own.Sites[0].OrderStatuses = []string{"DC"}, []string{"HD"}
+	own.Vocabularies[0].Drugs = append(own.Vocabularies[0].Drugs, intake.Drug{ID: "d2", Codes: []string{"NDC|00002143380"}, PerItem: map[string]string{"mg": "0"}})
+	own.Vocabularies[1] = intake.Tables{Hospitals: []string{"h1"}, Units: []string{"mg"}}
 	for _, want := range []string{
 		"formulary: protocol", "cabinet: path and sockets", "billing: ordered", "time_zone", "fields.drug", "has no dose",
 		"order_controls", "order_statuses", "d2: codes", "per_item.mg", "named twice", "vocabulary.units",

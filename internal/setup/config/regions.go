@@ -55,7 +55,7 @@ func (d *Deployment) Part(cells []string) (*Deployment, error) {
 }
 
 // service checks that each cell has exactly one of each system. With two, calls of
-// one bin could go to different cabinets.
+// one lane could go to different systems.
 func (v *validator) service(d *Deployment) {
 	cells := d.CellNames()
 	for _, s := range d.Systems {
@@ -69,7 +69,7 @@ func (v *validator) service(d *Deployment) {
 		}
 	}
 	for _, cell := range cells {
-		for _, name := range SystemNames() {
+		for _, name := range d.App.Systems() {
 			served := slices.ContainsFunc(d.Systems, func(s System) bool { return s.Name == name && s.Serves(cell) })
 			v.require(served, "system %s: is missing for cell %s", name, cell)
 		}

@@ -13,7 +13,7 @@ import (
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
-//go:embed unidose.toml.tmpl
+//go:embed file.toml.tmpl
 var fileTemplate string
 
 // Save validates the deployment and replaces its file with a freshly commented
@@ -31,18 +31,38 @@ func (d *Deployment) Save() error {
 }
 
 func (d *Deployment) render() ([]byte, error) {
+	text, err := d.fill(d.App.Say(fileTemplate), d)
+	return []byte(text), err
+}
+
+func (d *Deployment) renderSections() (text string, err error) {
+	switch sections := d.App.Config.Sections; {
+	case sections == nil:
+	case sections.Template != "":
+		text, err = d.fill(sections.Template, d.Sections)
+	default:
+		var plain []byte
+		plain, err = toml.Marshal(d.Sections)
+		text = string(plain)
+	}
+	return strings.TrimSpace(text), err
+}
+
+func (d *Deployment) fill(form string, data any) (string, error) {
 	tmpl, err := template.New("").Funcs(template.FuncMap{
 		"quote":    quote,
+		"list":     list,
 		"path":     func(path string) string { return quote(d.relative(path)) },
 		"tables":   tables,
 		"duration": func(d Duration) string { return quote(compact(d)) },
-	}).Parse(fileTemplate)
+		"sections": d.renderSections,
+	}).Parse(form)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	var text bytes.Buffer
-	err = tmpl.Execute(&text, d)
-	return text.Bytes(), err
+	var text strings.Builder
+	err = tmpl.Execute(&text, data)
+	return text.String(), err
 }
 
 func (d *Deployment) relative(path string) string {
@@ -52,10 +72,18 @@ func (d *Deployment) relative(path string) string {
 	return path
 }
 
-// tables writes a list of tables, whose keys are the site's own and may need quoting.
-func tables(name string, list any) (string, error) {
-	text, err := toml.Marshal(map[string]any{name: list})
+// tables writes a list of tables, whose keys may need quoting.
+func tables(name string, rows any) (string, error) {
+	text, err := toml.Marshal(map[string]any{name: rows})
 	return strings.TrimSpace(string(text)), err
+}
+
+func list(values []string) string {
+	quoted := make([]string, len(values))
+	for i, value := range values {
+		quoted[i] = quote(value)
+	}
+	return "[" + strings.Join(quoted, ", ") + "]"
 }
 
 // compact writes 24h0m0s as 24h.

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/internal/core/app"
 )
 
 // Names end up in certificates, file names and argument lists.
@@ -30,13 +30,13 @@ const (
 
 // Validate reports every setting that is missing or unsafe, each by name.
 func (d *Deployment) Validate() error {
-	v := validator{owners: map[string]string{}}
+	v := validator{app: d.App, owners: map[string]string{}}
 	v.name("id", d.ID)
 	v.require(d.Ordering == OrderingLanes || d.Ordering == OrderingTotal,
 		"ordering: %q is neither %q nor %q", d.Ordering, OrderingLanes, OrderingTotal)
 	v.require(minKeepLogBytes <= d.KeepLogBytes && d.KeepLogBytes <= maxKeepLogBytes,
 		"keep_log_bytes: %d is not between %d and %d", d.KeepLogBytes, minKeepLogBytes, maxKeepLogBytes)
-	v.orders(d.Orders)
+	v.tasks(d.Tasks)
 	v.timing(d.Timing)
 	v.require(len(d.Cells) > 0, "cell: there must be at least one")
 	for _, cell := range d.Cells {
@@ -47,11 +47,9 @@ func (d *Deployment) Validate() error {
 	for _, node := range d.Nodes("") {
 		v.require(node.Host == "" || hostPattern.MatchString(node.Host), "%s %s: host: %q is not a machine's name", node.Role, node.Name, node.Host)
 	}
-	for _, site := range d.Sites {
-		v.site(site)
+	if sections := d.App.Config.Sections; sections != nil {
+		v.problems = append(v.problems, sections.Check(d.Sections))
 	}
-	_, err := intake.Compile(d.Vocabularies)
-	v.require(err == nil, "%v", err)
 	v.folders(d)
 	v.issuers(d.Issuers)
 	return errors.Join(v.problems...)
@@ -59,6 +57,7 @@ func (d *Deployment) Validate() error {
 
 // validator gathers problems, so that one run reports them all.
 type validator struct {
+	app      *app.Definition
 	problems []error
 	// owners maps each value that must be unique to the setting that has it.
 	owners map[string]string
@@ -100,19 +99,20 @@ func (v *validator) between(setting string, d Duration, least, most time.Duratio
 	v.require(least <= d.Duration && d.Duration <= most, "%s: %v is not between %v and %v", setting, d, least, most)
 }
 
-func (v *validator) orders(o Orders) {
-	v.between("orders.window", o.Window, time.Second, year)
-	v.between("orders.ahead", o.Ahead, 0, year)
-	v.between("orders.deadline", o.Deadline, 100*time.Millisecond, year)
-	v.between("orders.retention", o.Retention, time.Second, 100*year)
-	// A resend is let in for window + ahead after its order's admission, and an order that
-	// waits out its deadline counts doses that are window + deadline old.
+func (v *validator) tasks(o Tasks) {
+	at := v.app.Say("{task}s.")
+	v.between(at+"window", o.Window, time.Second, year)
+	v.between(at+"ahead", o.Ahead, 0, year)
+	v.between(at+"deadline", o.Deadline, 100*time.Millisecond, year)
+	v.between(at+"retention", o.Retention, time.Second, 100*year)
+	// A resend is let in for window + ahead after its task's admission, and a task that
+	// waits out its deadline counts entries of a history that are window + deadline old.
 	least := o.Window.Duration + o.Ahead.Duration + o.Deadline.Duration
 	v.require(o.Retention.Duration >= least,
-		"orders.retention: %v is below window + ahead + deadline = %v, so a dose could be forgotten while it still counts",
-		o.Retention, least)
+		"%sretention: %v is below window + ahead + deadline = %v, so %s could be forgotten while it still counts",
+		at, o.Retention, least, v.app.Say("a {task}"))
 	v.require(1 <= o.MaxInFlight && o.MaxInFlight <= maxInFlightLimit,
-		"orders.max_in_flight: %d is not between 1 and %d", o.MaxInFlight, maxInFlightLimit)
+		"%smax_in_flight: %d is not between 1 and %d", at, o.MaxInFlight, maxInFlightLimit)
 }
 
 func (v *validator) timing(t Timing) {
@@ -133,8 +133,10 @@ func (v *validator) cell(cell Cell) {
 		v.name("replica "+r.Name+": zone", r.Zone)
 		v.address("replica "+r.Name+": api", r.API)
 		v.address("replica "+r.Name+": peer", r.Peer)
-		if r.MLLP != "" {
-			v.address("replica "+r.Name+": mllp", r.MLLP)
+		for _, port := range v.app.Config.Ports {
+			if address := r.Ports[port.Key]; address != "" {
+				v.address("replica "+r.Name+": "+port.Key, address)
+			}
 		}
 		inZone[r.Zone]++
 		v.require(inZone[r.Zone] != majority,
@@ -144,7 +146,7 @@ func (v *validator) cell(cell Cell) {
 
 func (v *validator) systems(systems []System) {
 	for _, s := range systems {
-		v.require(slices.Contains(SystemNames(), s.Name), "system.name: %q is not one of %v", s.Name, SystemNames())
+		v.require(slices.Contains(v.app.Systems(), s.Name), "system.name: %q is not one of %v", s.Name, v.app.Systems())
 		v.address("system "+s.Name+": address", s.Address)
 		v.protocol(s)
 		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Name)
@@ -169,7 +171,9 @@ func (v *validator) standin(s *Standin) {
 	v.require(0 <= s.SlowShare && s.SlowShare <= 1, "%sslow_share: %v is not between 0 and 1", at, s.SlowShare)
 	v.require(0 <= s.LostReplyShare && s.LostReplyShare <= 1,
 		"%slost_reply_share: %v is not between 0 and 1", at, s.LostReplyShare)
-	v.require(s.Stock >= 0, "%sstock: %d is negative", at, s.Stock)
+	for _, setting := range v.app.Config.Standin {
+		v.require(s.Settings[setting.Key] >= 0, "%s%s: %d is negative", at, setting.Key, s.Settings[setting.Key])
+	}
 	v.require(s.Seed <= math.MaxInt64, "%sseed: %d is too large for TOML", at, s.Seed)
 }
 

@@ -1,8 +1,8 @@
 package layout
 
 import (
-	"cmp"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 
@@ -72,7 +72,7 @@ func SwitchAuthority(d *config.Deployment, authority *keys.Authority) error {
 
 func hosts(replica config.Replica) []string {
 	var hosts []string
-	for _, address := range []string{replica.API, replica.Peer, cmp.Or(replica.MLLP, replica.API)} {
+	for _, address := range append([]string{replica.API, replica.Peer}, slices.Sorted(maps.Values(replica.Ports))...) {
 		host, _, _ := net.SplitHostPort(address) // validated with the deployment
 		hosts = append(hosts, host)
 		if config.IsLoopback(host) {

@@ -24,7 +24,7 @@ type Growth struct {
 }
 
 // Grow adds a cell to the deployment and its file, and returns it. The cell owns no
-// hospital until one is moved to it. The file's comments are written afresh.
+// tenant until one is moved to it. The file's comments are written afresh.
 func Grow(d *config.Deployment, g Growth) (*config.Cell, error) {
 	cell, err := planGrowth(d, g)
 	if err != nil {
@@ -73,7 +73,7 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 	for slices.Contains(d.CellNames(), cellName(index)) {
 		index++
 	}
-	cell := planCell(d.Dir, cellName(index), cmp.Or(g.BasePort, port-apiOffset+PortsPerCell))
+	cell := planCell(d.App, d.Dir, cellName(index), cmp.Or(g.BasePort, port-apiOffset+PortsPerCell))
 	for i := range cell.Replicas {
 		replica := &cell.Replicas[i]
 		replica.Data = filepath.Join(filepath.Dir(last.Replicas[0].Data), replica.Name)

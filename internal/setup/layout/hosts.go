@@ -132,7 +132,10 @@ func (r roster) seatCell(cell *config.Cell, hosts []Host) error {
 		}
 		replica := &cell.Replicas[i]
 		replica.Host, replica.Zone, seated = host.Name, host.Zone, append(seated, host)
-		replica.API, replica.Peer, replica.MLLP = host.reach(replica.API), host.reach(replica.Peer), host.reach(replica.MLLP)
+		replica.API, replica.Peer = host.reach(replica.API), host.reach(replica.Peer)
+		for key, address := range replica.Ports {
+			replica.Ports[key] = host.reach(address)
+		}
 	}
 	return nil
 }
@@ -156,7 +159,7 @@ func (r roster) seatSystem(system *config.System, hosts []Host) error {
 		return fmt.Errorf("%s: no host runs stand-ins, and the system is not given as outside", system.Standin.Name)
 	}
 	system.Standin.Host, system.Address = host.Name, host.reach(system.Address)
-	// A stand-in releases no real dose, so it has TLS only if that was asked for.
+	// A stand-in does nothing real, so it has TLS only if that was asked for.
 	system.Insecure = system.TLS == nil && !system.OnLoopback()
 	return nil
 }

@@ -32,8 +32,13 @@ const (
 	apiOffset     = 1
 	peerOffset    = 11
 	standinOffset = 21
-	monitorOffset = 61 // for shims, and ten more for their standbys
-	mllpOffset    = 91
+	// The shims' monitors, and then their standbys', end just before monitorsEnd.
+	monitorsEnd = 81
+	// The application's first port of its own is at ownOffset, and each further one below it.
+	ownOffset = 91
+	// With more systems than maxMonitored, their stand-ins need the monitors' ports.
+	maxMonitored = (monitorsEnd - standinOffset) / 3
+	maxSystems   = monitorsEnd - standinOffset
 
 	// standinSockets is enough for the peak's 330 or so calls at each system.
 	standinSockets = 512
@@ -51,7 +56,7 @@ type Options struct {
 	Outside []Outside
 	// Standby gives every system a second shim.
 	Standby bool
-	// Weights has the share of the orders that each known hospital is expected to
+	// Weights has the share of the tasks that each known tenant is expected to
 	// send. They are spread evenly by it, and all others by a hash.
 	Weights map[string]float64
 	// Regions, if any, take the place of Cells, and put the nodes on their hosts.
@@ -121,17 +126,26 @@ func plan(a *app.Definition, dir string, o Options) (*config.Deployment, error) 
 		d.MarkerDir += "-" + strconv.Itoa(uid)
 	}
 	for i := range cells {
-		d.Cells = append(d.Cells, planCell(dir, cellName(o.firstCell+i), basePort+i*PortsPerCell))
+		d.Cells = append(d.Cells, planCell(a, dir, cellName(o.firstCell+i), basePort+i*PortsPerCell))
 	}
 	seed := uint64(mathrand.Uint32())
-	for i, name := range config.SystemNames() {
-		system := planSystem(dir, name, o.suffix, basePort+standinOffset+i, seed)
+	names := a.Systems()
+	if len(names) > maxSystems {
+		return nil, fmt.Errorf("a cell's ports have room for %d outside systems, and not for %d", maxSystems, len(names))
+	}
+	stride := max(len(names), 10)
+	for i, name := range names {
+		// A system's name may have an underscore, which a node's may not.
+		node := strings.ReplaceAll(name, "_", "-") + o.suffix
+		system := planSystem(a, dir, name, node, basePort+standinOffset+i, seed)
 		planProtocol(&system, dir, o)
 		if o.Standby {
-			system.Shims = append(system.Shims, planShim(dir, "shim-"+name+o.suffix+"-2"))
+			system.Shims = append(system.Shims, planShim(dir, "shim-"+node+"-2"))
 		}
 		for j := range system.Shims {
-			system.Shims[j].Monitor = loopback(basePort + monitorOffset + 10*j + i)
+			if len(names) <= maxMonitored {
+				system.Shims[j].Monitor = loopback(basePort + monitorsEnd - (2-j)*stride + i)
+			}
 		}
 		d.Systems = append(d.Systems, system)
 	}
@@ -150,32 +164,36 @@ func cellName(index int) string {
 	return cellName(index/26-1) + last
 }
 
-func planCell(dir, name string, firstPort int) config.Cell {
+func planCell(a *app.Definition, dir, name string, firstPort int) config.Cell {
 	cell := config.Cell{Name: name}
 	for i, zone := range zones {
 		replica := name + strconv.Itoa(i+1)
+		ports := map[string]string{}
+		for j, port := range a.Config.Ports {
+			ports[port.Key] = loopback(firstPort + ownOffset - j*config.CellSize + i)
+		}
 		cell.Replicas = append(cell.Replicas, config.Replica{
-			Name: replica,
-			Zone: zone,
-			API:  loopback(firstPort + apiOffset + i),
-			Peer: loopback(firstPort + peerOffset + i),
-			MLLP: loopback(firstPort + mllpOffset + i),
-			Data: dataFolder(dir, replica),
+			Name:  replica,
+			Zone:  zone,
+			API:   loopback(firstPort + apiOffset + i),
+			Peer:  loopback(firstPort + peerOffset + i),
+			Ports: ports,
+			Data:  dataFolder(dir, replica),
 		})
 	}
 	return cell
 }
 
-func planSystem(dir, name, suffix string, port int, seed uint64) config.System {
-	standin := config.DefaultStandin(seed)
-	standin.Name = "standin-" + name + suffix
+func planSystem(a *app.Definition, dir, name, node string, port int, seed uint64) config.System {
+	standin := config.DefaultStandin(a, seed)
+	standin.Name = "standin-" + node
 	standin.Data = dataFolder(dir, standin.Name)
 	return config.System{
 		Name:    name,
 		Address: loopback(port),
 		Ordered: true,
 		Settle:  true,
-		Shims:   []config.Shim{planShim(dir, "shim-"+name+suffix)},
+		Shims:   []config.Shim{planShim(dir, "shim-"+node)},
 		Standin: &standin,
 	}
 }

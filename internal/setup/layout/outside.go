@@ -56,7 +56,7 @@ func replaceStandins(d *config.Deployment, outsides []Outside) error {
 	for _, o := range outsides {
 		system, err := d.System(o.System)
 		if err != nil {
-			return fmt.Errorf("outside system %q is not one of %v", o.System, config.SystemNames())
+			return fmt.Errorf("outside system %q is not one of %v", o.System, d.App.Systems())
 		}
 		if system.Standin == nil {
 			return fmt.Errorf("outside system %q is given twice", o.System)

@@ -18,7 +18,7 @@ import (
 func PlacementFile(dir string) string { return filepath.Join(dir, "placement.json") }
 
 // signedPlacement is signed because two cells that began from different
-// placements could both admit one hospital's orders.
+// placements could both admit one tenant's tasks.
 type signedPlacement struct {
 	Placement *wire.Placement `json:"placement"`
 	Signature []byte          `json:"signature"`
@@ -48,8 +48,8 @@ func ReadPlacement(d *config.Deployment) (*wire.Placement, error) {
 	}
 	placement, err := verifyPlacement(d, text)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not as `unidose init` wrote it; put that copy back, and use `unidose move` to move a hospital: %w",
-			PlacementFile(d.Dir), err)
+		return nil, fmt.Errorf("%s %s: %w", PlacementFile(d.Dir),
+			d.App.Say("is not as `{name} init` wrote it; put that copy back, and use `{name} move` to move a {tenant}"), err)
 	}
 	return placement, nil
 }

@@ -1,4 +1,4 @@
-package config
+package settings
 
 import (
 	"slices"
@@ -53,10 +53,9 @@ var (
 	stoppedStatuses = []string{"A", "CA", "CM", "DC", "ER", "HD", "RP"}
 )
 
-func (v *validator) site(s Site) {
+func (s Site) check(v *problems) {
 	at := "hl7_site " + s.Facility + ": "
 	v.require(s.Facility != "", "hl7_site.facility: is missing; %q stands for any", AnyFacility)
-	v.unique("hl7_site.facility", "facility", s.Facility)
 	_, err := time.LoadLocation(s.TimeZone)
 	// Local could differ between replicas, and a resend would be another order.
 	v.require(err == nil && s.TimeZone != "Local", "%stime_zone: %q is not a zone such as Europe/London", at, s.TimeZone)

@@ -1,0 +1,157 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"reflect"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// decode reads the file over the defaults in d. Some keys depend on the application, so no
+// one struct has them all, and the text is read once into each struct that has some.
+func (d *Deployment) decode(text []byte) error {
+	tasks := reflect.New(reflect.StructOf([]reflect.StructField{
+		{Name: "Tasks", Type: reflect.TypeFor[*Tasks](), Tag: reflect.StructTag(d.App.Say(`toml:"{task}s"`))},
+	}))
+	tasks.Elem().Field(0).Set(reflect.ValueOf(&d.Tasks))
+	parts := []any{d, tasks.Interface()}
+	if d.Sections != nil {
+		parts = append(parts, d.Sections)
+	}
+	check := keyCheck{alsoKnown: d.innerKeys(), lines: map[string]int{}}
+	var types []reflect.Type
+	for _, part := range parts {
+		if err := check.decode(text, part); err != nil {
+			return explain(err, text)
+		}
+		types = append(types, reflect.TypeOf(part))
+	}
+	var written table
+	if err := toml.Unmarshal(text, &written); err != nil {
+		return err
+	}
+	if err := check.refuseUnknown("", written, types...); err != nil {
+		return err
+	}
+	return d.decodeInnerKeys(text)
+}
+
+// explain rewrites a decoding error so that it shows the line at fault.
+func explain(err error, text []byte) error {
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		row, _ := bad.Position()
+		if lines := bytes.Split(text, []byte("\n")); row >= 1 && row <= len(lines) {
+			return fmt.Errorf("line %d, `%s`: %w", row, bytes.TrimSpace(lines[row-1]), err)
+		}
+	}
+	return err
+}
+
+// innerKeys lists the keys that the application names inside the library's tables.
+func (d *Deployment) innerKeys() []string {
+	keys := []string{d.App.Say("issuer.{tenant}s"), d.App.Say("issuer.{tenant}s_claim")}
+	for _, port := range d.App.Config.Ports {
+		keys = append(keys, "cell.replica."+port.Key)
+	}
+	for _, setting := range d.App.Config.Standin {
+		keys = append(keys, "system.standin."+setting.Key)
+	}
+	return keys
+}
+
+// A table is a part of the file as it was written.
+type table = map[string]any
+
+func (d *Deployment) decodeInnerKeys(text []byte) error {
+	var file struct {
+		Issuer []table
+		Cell   []struct{ Replica []table }
+		System []struct{ Standin table }
+	}
+	if err := toml.Unmarshal(text, &file); err != nil {
+		return err
+	}
+	var errs []error
+	for i, written := range file.Issuer {
+		issuer := &d.Issuers[i]
+		errs = append(errs, take(written, d.App.Say("{tenant}s"), &issuer.Tenants), take(written, d.App.Say("{tenant}s_claim"), &issuer.TenantsClaim))
+	}
+	for i, cell := range file.Cell {
+		for j, written := range cell.Replica {
+			errs = append(errs, d.takePorts(written, &d.Cells[i].Replicas[j]))
+		}
+	}
+	for i, system := range file.System {
+		if standin := d.Systems[i].Standin; standin != nil {
+			errs = append(errs, d.completeStandin(system.Standin, standin))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (d *Deployment) takePorts(written table, replica *Replica) error {
+	replica.Ports = map[string]string{}
+	for _, port := range d.App.Config.Ports {
+		var address string
+		if err := take(written, port.Key, &address); err != nil {
+			return fmt.Errorf("replica %s: %w", replica.Name, err)
+		}
+		if address != "" {
+			replica.Ports[port.Key] = address
+		}
+	}
+	return nil
+}
+
+// completeStandin adds the application's settings, and the defaults of those that the
+// table omits. It goes by what was written, because zero is a meaningful latency and seed.
+func (d *Deployment) completeStandin(written table, s *Standin) error {
+	// The id is random, and unlike a fresh draw it is the same after a restart.
+	defaults := DefaultStandin(d.App, uint64(crc32.ChecksumIEEE([]byte(d.ID))))
+	fallBack(written, "seed", &s.Seed, defaults.Seed)
+	fallBack(written, "min_latency", &s.MinLatency, defaults.MinLatency)
+	fallBack(written, "max_latency", &s.MaxLatency, defaults.MaxLatency)
+	fallBack(written, "slow_latency", &s.SlowLatency, defaults.SlowLatency)
+	s.Settings = defaults.Settings
+	for key, value := range s.Settings {
+		if err := take(written, key, &value); err != nil {
+			return fmt.Errorf("standin %s: %w", s.Name, err)
+		}
+		s.Settings[key] = value
+	}
+	return nil
+}
+
+func lookUp(written table, key string) (value any, found bool) {
+	for k, value := range written {
+		if strings.EqualFold(k, key) { // as the decoder matches keys
+			return value, true
+		}
+	}
+	return nil, false
+}
+
+func fallBack[T any](written table, key string, setting *T, value T) {
+	if _, found := lookUp(written, key); !found {
+		*setting = value
+	}
+}
+
+// take sets the setting if the table has the key. It lets the decoder convert the value.
+func take[T any](written table, key string, setting *T) error {
+	value, found := lookUp(written, key)
+	if !found {
+		return nil
+	}
+	var typed struct{ Value T }
+	text, err := toml.Marshal(table{"Value": value})
+	if err != nil || toml.Unmarshal(text, &typed) != nil {
+		return fmt.Errorf("%s: %v is not of the type %T", key, value, typed.Value)
+	}
+	*setting = typed.Value
+	return nil
+}

@@ -1,0 +1,89 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// keyCheck finds the keys that none of several structs has. The decoder can't be asked
+// that: it knows one struct at a time, and misnames the keys of an inline table.
+type keyCheck struct {
+	// alsoKnown are dotted keys that are read without a struct.
+	alsoKnown []string
+	// lines has the line of each key that some struct lacked, as far as the decoder said.
+	lines map[string]int
+}
+
+// decode reads the keys that the struct has, and passes over the others.
+func (c keyCheck) decode(text []byte, into any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	unknown, ok := errors.AsType[*toml.StrictMissingError](err)
+	if !ok {
+		return err
+	}
+	for _, e := range unknown.Errors {
+		c.lines[strings.Join(e.Key(), ".")], _ = e.Position()
+	}
+	return nil
+}
+
+// refuseUnknown names each key in what was written that has no field in any of the types.
+// prefix is the dotted key of what was written, with its last dot.
+func (c keyCheck) refuseUnknown(prefix string, written any, types ...reflect.Type) error {
+	var errs []error
+	switch written := written.(type) {
+	case []any:
+		for _, row := range written {
+			errs = append(errs, c.refuseUnknown(prefix, row, types...))
+		}
+	case table:
+		for _, key := range slices.Sorted(maps.Keys(written)) {
+			path := prefix + key
+			if inner, found := typeOfKey(key, types); found {
+				errs = append(errs, c.refuseUnknown(path+".", written[key], inner))
+			} else if strings.Contains(key, ".") || !slices.Contains(c.alsoKnown, strings.ToLower(path)) {
+				errs = append(errs, c.unknown(path))
+			}
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (c keyCheck) unknown(path string) error {
+	if line, known := c.lines[path]; known {
+		return fmt.Errorf("line %d: unknown setting %s", line, path)
+	}
+	return fmt.Errorf("unknown setting %s", path)
+}
+
+// typeOfKey returns the type that a table's key is decoded into. Like the decoder, it
+// ignores case.
+func typeOfKey(key string, tables []reflect.Type) (reflect.Type, bool) {
+	for _, t := range tables {
+		for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice {
+			t = t.Elem()
+		}
+		switch t.Kind() {
+		case reflect.Interface:
+			return t, true
+		case reflect.Map:
+			return t.Elem(), true
+		case reflect.Struct:
+			for _, field := range reflect.VisibleFields(t) {
+				name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+				if field.IsExported() && name != "-" && strings.EqualFold(cmp.Or(name, field.Name), key) {
+					return field.Type, true
+				}
+			}
+		}
+	}
+	return nil, false
+}
