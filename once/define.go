@@ -30,7 +30,7 @@ func (a *App[R]) Definition() *app.Definition {
 	w := a.Words
 	return &app.Definition{
 		Name: a.Name, Rules: a.rules(), Parse: a.parse, Show: a.show, Standins: a.standins(),
-		Recovery: a.recovery(), Config: a.Config.definition(),
+		Recovery: a.recovery(), Config: a.Config.definition(), Done: cmp.Or(a.Done, "done"),
 		Words: app.Words{
 			Tenant: cmp.Or(w.Tenant, "tenant"), Task: cmp.Or(w.Task, "task"), Subject: cmp.Or(w.Subject, "subject"),
 			Submitter: cmp.Or(w.Submitter, "submitting"), Resolver: cmp.Or(w.Resolver, "resolving"),

@@ -26,7 +26,7 @@ var app = &once.App[order]{
 	Amend: chartExtraDose,
 
 	Recovery: recovery,
-	Config: settings.Config,
+	Config:   settings.Config,
 }
 
 // Definition plugs the pharmacy into the library, and Rules into its engine.

@@ -15,6 +15,8 @@ type Definition struct {
 	Name  string
 	Words Words
 	Rules engine.Rules
+	// Done is the state of a task that has succeeded.
+	Done string
 
 	Recovery Recovery
 

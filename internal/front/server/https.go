@@ -45,8 +45,8 @@ func routes(deployment *config.Deployment, cell *config.Cell, member config.Repl
 	jsonDoor := node.tracer.Continuing(api.New(cell.Name, member, node, keeper))
 	fhirDoor := node.tracer.Continuing(fhir.New(node, keeper))
 	watch := health.WatchReplica(node, cell, deployment.Systems)
-	monitor, monitored := metrics.ForReplica(cell.Name, member.Name, member.Zone, watch, node.answers, metrics.ForKeys(node.Identity()),
-		metrics.ForAuthentication(node.trail.FailedAuthentications)), metrics.Paths()
+	monitor, monitored := metrics.ForReplica(deployment.App, cell.Name, member.Name, member.Zone, watch, node.answers, metrics.ForKeys(deployment.App, node.Identity()),
+		metrics.ForAuthentication(deployment.App, node.trail.FailedAuthentications)), metrics.Paths()
 	page := console.New(service.Service{Replica: node}, watch, keeper)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {

@@ -49,7 +49,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	}
 	keeper.Follow(started)
 	go keeper.Watch(ctx)
-	node := observedNode{started, metrics.NewAnswers(), tracer, trail.NewRecorder(name, started)}
+	node := observedNode{started, metrics.NewAnswers(deployment.App), tracer, trail.NewRecorder(name, started)}
 	recording, stopRecording := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopRecording()
 	go node.trail.Run(recording)

@@ -58,7 +58,7 @@ func calmSetup(load *workload.Workload) setup {
 	defaults := config.Defaults(load.App)
 	tasks, timing, standin := defaults.Tasks, defaults.Timing, config.DefaultStandin(load.App, 0)
 	s := setup{
-		load: load, cells: 1, supply: standin.Settings["stock"], maxInFlight: tasks.MaxInFlight, keepLogBytes: 1 << 20,
+		load: load, cells: 1, supply: 100_000, maxInFlight: tasks.MaxInFlight, keepLogBytes: 1 << 20,
 		window: tasks.Window.Duration, ahead: tasks.Ahead.Duration,
 		deadline: tasks.Deadline.Duration, retention: tasks.Retention.Duration,
 		election: timing.Election.Duration, silence: timing.Silence.Duration, call: timing.Call.Duration,

@@ -6,12 +6,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// The outcomes of an attempt to place an order, beside the results of a record.
+// The outcomes of an attempt to submit a task, beside the results of a record.
 const (
 	unfinished  = "unfinished"
 	overloaded  = "overloaded"
@@ -19,8 +20,8 @@ const (
 	refused     = "refused"
 )
 
-// Answers counts what a replica answers to orders, at whichever front door. It is
-// the only metric that an order pays for, and it allocates nothing.
+// Answers counts what a replica answers to tasks, at whichever front door. It is
+// the only metric that a task pays for, and it allocates nothing.
 type Answers struct {
 	counts    *prometheus.CounterVec
 	byOutcome map[string]prometheus.Counter
@@ -28,18 +29,18 @@ type Answers struct {
 }
 
 // NewAnswers starts every count at zero, so that the first of a kind shows as a rise.
-func NewAnswers() *Answers {
+func NewAnswers(definition *app.Definition) *Answers {
 	a := &Answers{
 		counts: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "unidose_order_answers_total", Help: "This replica's answers to well-formed orders, resends included.",
+			Name: fullName(definition, "{task}_answers_total"), Help: definition.Say("This replica's answers to well-formed {task}s, resends included."),
 		}, []string{"outcome"}),
 		byOutcome: map[string]prometheus.Counter{},
 		waits: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "unidose_order_wait_seconds", Help: "How long this replica's clients waited for an order's record.",
+			Name: fullName(definition, "{task}_wait_seconds"), Help: definition.Say("How long this replica's clients waited for a {task}'s record."),
 			Buckets: []float64{.01, .05, .1, .2, .3, .4, .5, .6, .7, .85, 1, 1.5, 2.5, 5, 10, 30},
 		}),
 	}
-	for _, outcome := range []string{"dispensed", "rejected", engine.Failed, unfinished, overloaded, unavailable, refused} {
+	for _, outcome := range []string{definition.Done, engine.Rejected, engine.Failed, unfinished, overloaded, unavailable, refused} {
 		a.byOutcome[outcome] = a.counts.WithLabelValues(outcome)
 	}
 	return a
@@ -70,7 +71,7 @@ var (
 	resultField = taskFields.ByName("result").Number()
 )
 
-// result picks one field out of an encoded wire.Task, which spares each order a
+// result picks one field out of an encoded wire.Task, which spares each task a
 // second decoding. It returns nil unless the task has ended.
 func result(record []byte) (value []byte) {
 	ended := false

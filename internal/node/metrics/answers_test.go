@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func recorded(result string, endedMS int64) replica.Answer {
@@ -30,7 +31,7 @@ func TestEachAnswerIsCountedAsWhatItsClientWasTold(t *testing.T) {
 		"refused":     {Refusal: engine.Taken},
 		"unavailable": {Unavailable: true},
 	} {
-		answers := NewAnswers()
+		answers := NewAnswers(pharmacy.Definition)
 		answers.Count(answer, time.Second)
 		var counted dto.Metric
 		if err := answers.byOutcome[outcome].Write(&counted); err != nil || counted.Counter.GetValue() != 1 {
@@ -40,7 +41,7 @@ func TestEachAnswerIsCountedAsWhatItsClientWasTold(t *testing.T) {
 }
 
 func BenchmarkCount(b *testing.B) {
-	answers, answer := NewAnswers(), recorded("dispensed", 1e12)
+	answers, answer := NewAnswers(pharmacy.Definition), recorded("dispensed", 1e12)
 	b.ReportAllocs()
 	for b.Loop() {
 		answers.Count(answer, 300*time.Millisecond)

@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/health"
@@ -30,7 +32,15 @@ const (
 )
 
 // A scrape turns a reading into metrics as they are asked for.
-type scrape chan<- prometheus.Metric
+type scrape struct {
+	app *app.Definition
+	out chan<- prometheus.Metric
+}
+
+// fullName begins a metric's name with the application's, and puts its words in.
+func fullName(a *app.Definition, name string) string {
+	return strings.ReplaceAll(a.Say("{name}_"+name), "-", "_")
+}
 
 // gauge takes labels as pairs of name and value.
 func (s scrape) gauge(name, help string, value float64, labels ...string) {
@@ -54,11 +64,12 @@ func (s scrape) add(kind prometheus.ValueType, name, help string, value float64,
 	for i := 0; i < len(pairs); i += 2 {
 		labels[pairs[i]] = pairs[i+1]
 	}
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), kind, value)
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc(fullName(s.app, name), s.app.Say(help), nil, labels), kind, value)
 }
 
 // A monitor is the three routes over the readings of one core.
 type monitor[T any] struct {
+	app     *app.Definition
 	watch   *health.Watch[T]
 	collect func(scrape, *T)
 	// unready says why the node can't do its work, or returns "".
@@ -70,12 +81,12 @@ func (m monitor[T]) Describe(chan<- *prometheus.Desc) {}
 
 func (m monitor[T]) Collect(out chan<- prometheus.Metric) {
 	reading, err := m.watch.Read()
-	s := scrape(out)
-	s.flag("unidose_responsive", "Whether the node's core answered this scrape.", err == nil, "format", strconv.Itoa(wire.Version))
+	s := scrape{m.app, out}
+	s.flag("responsive", "Whether the node's core answered this scrape.", err == nil, "format", strconv.Itoa(wire.Version))
 	const evictionsHelp = "Connections that were closed because a port was full, by whether they had shown a token."
 	strangers, members := gate.Evictions()
-	s.counter("unidose_evicted_connections_total", evictionsHelp, strangers, "of", "stranger")
-	s.counter("unidose_evicted_connections_total", evictionsHelp, members, "of", "token")
+	s.counter("evicted_connections_total", evictionsHelp, strangers, "of", "stranger")
+	s.counter("evicted_connections_total", evictionsHelp, members, "of", "token")
 	if err == nil {
 		m.collect(s, reading)
 	}

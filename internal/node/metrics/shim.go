@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/node/health"
 )
@@ -22,8 +23,8 @@ type Shim struct {
 
 // ForShim returns the handler of a shim's Paths. It is ready while it could
 // forward every cell's calls, so a standby is ready too.
-func ForShim(system, name string, watch *health.Watch[Shim], more ...prometheus.Collector) http.Handler {
-	return monitor[Shim]{watch, collectShim, shimUnready}.handler(prometheus.Labels{"system": system, "node": name}, more...)
+func ForShim(a *app.Definition, system, name string, watch *health.Watch[Shim], more ...prometheus.Collector) http.Handler {
+	return monitor[Shim]{a, watch, collectShim, shimUnready}.handler(prometheus.Labels{"system": system, "node": name}, more...)
 }
 
 func shimUnready(reading *Shim) string {
@@ -39,15 +40,15 @@ func shimUnready(reading *Shim) string {
 }
 
 func collectShim(s scrape, reading *Shim) {
-	s.flag("unidose_shim_connected", "Whether the shim has a connection to its outside system.", reading.Connected)
-	s.gauge("unidose_shim_unanswered_calls", "Calls whose replies the shim would still take.", float64(reading.Unanswered))
-	s.counter("unidose_shim_forwarded_total", "Calls, and requests to settle, sent to the outside system.", reading.Forwarded)
-	s.counter("unidose_shim_bad_replies_total", "Replies that were too long or malformed, and errors in place of replies.", reading.BadReplies)
+	s.flag("shim_connected", "Whether the shim has a connection to its outside system.", reading.Connected)
+	s.gauge("shim_unanswered_calls", "Calls whose replies the shim would still take.", float64(reading.Unanswered))
+	s.counter("shim_forwarded_total", "Calls, and requests to settle, sent to the outside system.", reading.Forwarded)
+	s.counter("shim_bad_replies_total", "Replies that were too long or malformed, and errors in place of replies.", reading.BadReplies)
 	for _, cell := range reading.Cells {
-		s.flag("unidose_shim_hears_quorum", "Whether the shim hears three of the cell's replicas.", cell.HearsQuorum, "cell", cell.Name)
-		s.flag("unidose_shim_holds_epoch", "Whether the cell's open epoch is this shim's.", cell.Holds, "cell", cell.Name)
+		s.flag("shim_hears_quorum", "Whether the shim hears three of the cell's replicas.", cell.HearsQuorum, "cell", cell.Name)
+		s.flag("shim_holds_epoch", "Whether the cell's open epoch is this shim's.", cell.Holds, "cell", cell.Name)
 	}
 	for replica, dissents := range reading.Dissents {
-		s.counter("unidose_shim_dissents_total", "Epochs in which the replica voted for other bytes than a quorum did.", dissents, "replica", replica)
+		s.counter("shim_dissents_total", "Epochs in which the replica voted for other bytes than a quorum did.", dissents, "replica", replica)
 	}
 }

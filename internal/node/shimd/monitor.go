@@ -29,7 +29,7 @@ func (n *node) serveMonitor(member *config.Shim, identity *keys.Identity) {
 		return
 	}
 	server := &http.Server{
-		Handler:     gate.Meter(metrics.ForShim(n.system.Name, member.Name, health.NewWatch(n.read), metrics.ForKeys(identity))),
+		Handler:     gate.Meter(metrics.ForShim(n.deployment.App, n.system.Name, member.Name, health.NewWatch(n.read), metrics.ForKeys(n.deployment.App, identity))),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: 8 << 10, ConnContext: gate.WithConn,
 	}
