@@ -86,6 +86,26 @@ func TestTheAuditAndTheStandinsAreNotBuiltOnTheRules(t *testing.T) {
 	}
 }
 
+// The layers miss what passes through a package outside internal, and what stays in one layer.
+func TestNoNodeIsBuiltOnWhatLiesAboveIt(t *testing.T) {
+	for importers, forbidden := range map[string]string{
+		"internal/front/server":                      "internal/lab/ internal/ops/",
+		"internal/node/replicad internal/node/shimd": "internal/lab/ internal/ops/ internal/front/ pharmacy/hl7 pharmacy/fhir",
+		"internal/node/store internal/node/transport internal/node/connector": "internal/front/ pharmacy/hl7 pharmacy/fhir " +
+			"internal/node/replicad internal/node/shimd",
+	} {
+		for from := range strings.FieldsSeq(importers) {
+			packages.Visit([]*packages.Package{load(t, module+from)}, nil, func(p *packages.Package) {
+				for prefix := range strings.FieldsSeq(forbidden) {
+					if strings.HasPrefix(p.PkgPath, module+prefix) {
+						t.Errorf("%s is built on %s", from, p.PkgPath)
+					}
+				}
+			})
+		}
+	}
+}
+
 // layers are the folders of internal, lowest first.
 var layers = []string{"core", "sys", "setup", "node", "front", "ops", "lab"}
 
@@ -149,7 +169,11 @@ func TestEachKindOfImpurityIsCaught(t *testing.T) {
 
 func impurities(p *packages.Package, ours []string) (found []string) {
 	for path := range p.Imports {
-		if !slices.Contains(pureLibraries, path) && !slices.Contains(ours, filepath.Base(path)) {
+		name := path
+		if strings.HasPrefix(path, module) {
+			name = filepath.Base(path)
+		}
+		if !slices.Contains(pureLibraries, path) && !slices.Contains(ours, name) {
 			found = append(found, p.PkgPath+" imports "+path)
 		}
 	}
