@@ -148,6 +148,12 @@ func TestACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt(t *testing.T) {
 			if output, err := c.outputOf("acts"); err != nil {
 				t.Errorf("the acts of a fenced cell can't be listed: %s", output)
 			}
+			// Too many open incidents halt a cell too, and only this list says what there is to close.
+			for _, path := range []string{"/v1/incidents", "/v1/trail?hospital=h900&patient=ann"} {
+				if got := c.caller.send("a3", http.MethodGet, path, nil); got.status != http.StatusOK {
+					t.Errorf("%s got %v", path, got)
+				}
+			}
 			c.audit()
 
 			if output, err := c.outputOf("unfence", "a", "--why", "restored"); err != nil {

@@ -393,3 +393,9 @@ An independent test of keys, tokens and the ports found these. None released a w
 | A client sent 3,000 orders a second to one replica over HTTP/1.1. One election got 3,201 of 21,000 refused, and a shim's pause of 4 s cost 3,324 their connections. | Members ran out of room while the strangers' places stood empty. | Members may use those places. The same election then refused none, and the same pause cut no connection. | `MembersMayUseTheStrangersPlacesUntilStrangersCome` |
 | An operator issued a name that one cell had and another had missed. The command failed, but from then on the second cell answered 401 to the true token, and `token sync` reported nothing. | Each cell was told of a new token before all had been asked. | A new token waits for all. A name that has two secrets is reported, and stops a move. | `AnIssueThatOneCellRefusesLeavesNothingInAnother`, `ANameThatStandsForTwoSecretsIsDisputedUntilItIsRevoked` |
 | The runbook's way back from a lost admin token printed a token that got 401, with no word of why. | The cell had already had a token named `rescue`, and the replica's file did not. | The replica logs it, and the runbook makes a new name each time. | `AFiledTokenWhoseNameTheLogHasGivenAwayIsComplainedOf` |
+
+## A halted cell would not list its incidents
+
+At 2,048 open incidents a cell halts until one is closed. But `unidose incidents` answered 503 during any halt, so the operator could
+not learn which call to close. The trail was refused too. Both had been written to work during a halt, and lost that when reads came to be
+refused unless they say otherwise. Both now say so. `ACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt` reads them from a halted cell.

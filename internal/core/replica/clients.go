@@ -40,7 +40,8 @@ type Request struct {
 	By string
 	// OwnedOnly refuses the Read, as an Admit would be, unless the cell owns Tenant.
 	OwnedOnly bool
-	// EvenHalted lets the Read of a halted cell be answered. It must read no patient's data.
+	// EvenHalted lets the Read of a halted cell be answered. It must show no record and no
+	// stored value, which may be out of date.
 	EvenHalted bool
 	// AnswerTo is where the shell should deliver the answer. The core never looks at it.
 	AnswerTo any

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"strings"
 
@@ -105,7 +104,5 @@ func (s Service) inspectAtLength(ctx context.Context, grant access.Grant, scan f
 	if !grant.Operates() {
 		return ErrForbidden
 	}
-	var failed error
-	err := s.ask(ctx, grant, replica.Request{EvenHalted: true, Scan: func(view *engine.View) { failed = scan(view) }}, DefaultWait)
-	return cmp.Or(err, failed)
+	return s.scanEvenHalted(ctx, grant, nil, scan)
 }

@@ -21,7 +21,7 @@ func (s Service) Incidents(ctx context.Context, grant access.Grant, closedToo bo
 	var cell string
 	var all []*wire.Incident
 	// Only the loop can list them, but as a scan that takes its turn.
-	err := s.scan(ctx, grant, "", func(e *engine.Engine) { cell, all = e.Cell(), e.Incidents() }, func(*engine.View) error { return nil })
+	err := s.scanEvenHalted(ctx, grant, func(e *engine.Engine) { cell, all = e.Cell(), e.Incidents() }, func(*engine.View) error { return nil })
 	if err != nil {
 		return nil, err
 	}

@@ -22,8 +22,18 @@ func (s Service) read(ctx context.Context, grant access.Grant, hospital string, 
 // stored state of that same moment. Scans take turns, so the costly work, such as
 // decoding, belongs inside. After an error, nothing that they saw may be used.
 func (s Service) scan(ctx context.Context, grant access.Grant, hospital string, look func(*engine.Engine), scan func(*engine.View) error) error {
+	return s.scanAs(ctx, grant, replica.Request{Tenant: hospital}, look, scan)
+}
+
+// scanEvenHalted is a scan of the cell itself, for what people need in order to end a
+// halt or to look into it.
+func (s Service) scanEvenHalted(ctx context.Context, grant access.Grant, look func(*engine.Engine), scan func(*engine.View) error) error {
+	return s.scanAs(ctx, grant, replica.Request{EvenHalted: true}, look, scan)
+}
+
+func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica.Request, look func(*engine.Engine), scan func(*engine.View) error) error {
 	var failed error
-	request := replica.Request{Tenant: hospital, Scan: func(view *engine.View) { failed = scan(view) }}
+	request.Scan = func(view *engine.View) { failed = scan(view) }
 	if look != nil {
 		request.Read = func(e *engine.Engine, _ uint64) bool {
 			look(e)

@@ -81,7 +81,7 @@ func (s Service) Trail(ctx context.Context, grant access.Grant, q trail.Query) (
 	var running [][]byte
 	var page *trail.Page
 	look := func(e *engine.Engine) { cell, running = e.Cell(), e.RunningAbout(q.Hospital, q.Patient) }
-	err := s.scan(ctx, grant, "", look, func(view *engine.View) (err error) {
+	err := s.scanEvenHalted(ctx, grant, look, func(view *engine.View) (err error) {
 		page, err = trail.Search(cell, view, running, q)
 		return err
 	})
