@@ -23,12 +23,13 @@ const module = "larchfield.example/unidose/"
 var pure = map[string]string{
 	"internal/core/etcdraft":  "",
 	"internal/core/fair":      "",
+	"internal/core/invariant": "",
 	"internal/core/pace":      "",
 	"internal/core/placement": "wire",
 	"internal/core/prefetch":  "reflect unsafe",
-	"internal/core/engine":    "fair placement prefetch wire",
-	"internal/core/replica":   "engine etcdraft fair pace placement wire",
-	"internal/core/shim":      "pace wire",
+	"internal/core/engine":    "invariant fair placement prefetch wire",
+	"internal/core/replica":   "invariant engine etcdraft fair pace placement wire",
+	"internal/core/shim":      "invariant pace wire",
 	"once/strictjson":         "",
 	"pharmacy":                "engine once settings strictjson wire",
 }

@@ -7,6 +7,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | --- | --- |
 | [ordering](ordering.md) | Lanes against total ordering, round-robin and agree-then-execute |
 | [engine](engine.md) | Rules that read top to bottom and can still be saved |
+| [invariants](invariants.md) | What the cores assert, and what that costs |
 | [shim](shim.md) | Never twice, with no record of intent |
 | [probation](probation.md) | Finding that a system hangs, and how many doses leave meanwhile |
 | [bad replies](bad-replies.md) | Replies that are too long or malformed |

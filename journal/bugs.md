@@ -399,3 +399,17 @@ An independent test of keys, tokens and the ports found these. None released a w
 At 2,048 open incidents a cell halts until one is closed. But `unidose incidents` answered 503 during any halt, so the operator could
 not learn which call to close. The trail was refused too. Both had been written to work during a halt, and lost that when reads came to be
 refused unless they say otherwise. Both now say so. `ACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt` reads them from a halted cell.
+## Found while asserting the cores' invariants
+
+**A task failed, and its call went out all the same.** A tick runs a late task once more, to learn what it is waiting for, on the
+assumption that it can't go on. But a roll call that times out ends at the start of an entry. If that entry was a tick, a late task whose
+reply had come during the halt did go on: it bound its cabinet call, and was then failed for its deadline with the vote already cast.
+It needs a restart with a shim down, and an outage as long as the deadline. The simulator had not found it. We saw it on asking whether
+"a task fails only if it has changed nothing outside" could be asserted. A tick now leaves a woken task alone, and `resume` fails it.
+Test: `TestATaskThatGrewLateDuringARollCallMakesNoCallWhenItEnds`.
+
+**A shim that used a nonce twice could make replicas differ.** Calls of a draining epoch were counted as awaited again only by a replica
+that restarted. They are now matched to their epoch by its number. Test: `TestAnEpochThatReusesANonceLeavesTheTotalsTrue`.
+
+**A late reply was read as that of the wrong call**, because `readable` passed the system's index for the call's. Only an application with
+several calls to one system could meet it. It was found by reading, and has no test of its own.

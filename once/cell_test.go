@@ -62,6 +62,7 @@ func (c *cell[R]) apply(entry *wire.Entry, command *wire.Command) (receipt engin
 		receipt = c.engine.Apply(command)
 	}
 	c.engine.End()
+	c.engine.Verify()
 	var writes []engine.Write
 	c.saved, writes = c.engine.Save()
 	c.disk.Write(writes)

@@ -19,7 +19,7 @@ type call struct {
 	// boundAt is its place among the bound calls.
 	boundAt int
 	// counted is what count last added to the system's and the lane's totals.
-	counted struct{ needed, awaited, probing, inDoubt, unsure bool }
+	counted standing
 }
 
 type declaredCall struct {
@@ -108,6 +108,8 @@ func (c *call) inDoubt() bool { return c.Binding.GetInDoubt() }
 
 func (c *call) bind(request []byte) {
 	e := c.task.engine
+	e.assert(c.Stage == wire.Call_PLANNED || c.Stage == wire.Call_NEEDED, "a call is made only if no attempt is out or answered")
+	e.assert(!c.Stranded && c.task.Result == "", "a call is made only for a task that may go on")
 	c.change(func() {
 		c.Stage, c.Epoch = wire.Call_BOUND, c.system.Number
 		c.BoundAfterUs = e.stampUS - c.task.StampUs
@@ -125,6 +127,7 @@ func (c *call) bind(request []byte) {
 
 // vote asks the system's shim to make the call or, with no request, to settle it.
 func (e *Engine) vote(c *call, request []byte) {
+	e.assert(c.system.Open && e.Halt() == "", "a vote is cast only in an open epoch of a cell that is not halted")
 	vote := &wire.Vote{Call: c.attemptID(), Request: request}
 	c.system.Stream = append(c.system.Stream, vote)
 	e.table.digest.add(vote.Call, request)
@@ -154,6 +157,7 @@ func (c *call) answer(reply []byte) {
 // void takes back an attempt that is proven never to happen, which is the only
 // way that a call is ever made again. It keeps its place in its lane, if it has one.
 func (c *call) void() {
+	c.task.engine.assert(c.Stage == wire.Call_BOUND, "only an attempt that is out can be void")
 	if c.Stranded {
 		return
 	}
@@ -170,9 +174,13 @@ func (c *call) void() {
 }
 
 // drop gives up a call that is not needed, or a harmless one that is still out.
-func (c *call) drop() { c.finish(wire.Call_DROPPED) }
+func (c *call) drop() {
+	c.task.engine.assert(!c.changesOutside(), "a call that may have changed something outside is never dropped")
+	c.finish(wire.Call_DROPPED)
+}
 
 func (c *call) finish(stage wire.Call_Stage) {
+	c.task.engine.assert(c.unfinished(), "a call finishes once")
 	c.task.engine.table.digest.addNumber(c.task.Position<<8 | uint64(stage))
 	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane, c.Stranded = stage, nil, false, false, false })
 	c.task.engine.leave(&c.claim)
@@ -191,29 +199,46 @@ func (c *call) change(edit func()) {
 	}
 }
 
+// A standing says which totals a call is part of. It is awaited if it is out in the open
+// epoch and not in doubt. It is unsure if it is out in any other way, and holds a lane.
+type standing struct{ needed, awaited, probing, inDoubt, unsure bool }
+
+func (c *call) standing() (s standing) {
+	bound := c.Stage == wire.Call_BOUND
+	s.needed, s.inDoubt = c.Stage == wire.Call_NEEDED, c.inDoubt()
+	s.awaited = bound && !s.inDoubt && c.system.Open && c.Epoch == c.system.Number
+	s.probing = s.awaited && c.Binding.OnProbation
+	s.unsure = bound && !s.awaited && c.claim.lane != nil && !c.LeftLane
+	return s
+}
+
+// totals count a system's calls: those not yet bound, those out in the open epoch, those
+// of the latter that were made on probation, and those in doubt.
+type totals struct{ needed, awaited, probing, inDoubt int }
+
+func (t *totals) add(s standing, sign int) {
+	if s.needed {
+		t.needed += sign
+	}
+	if s.awaited {
+		t.awaited += sign
+	}
+	if s.probing {
+		t.probing += sign
+	}
+	if s.inDoubt {
+		t.inDoubt += sign
+	}
+}
+
 // count adds the call to the totals and the index of bound calls (+1), or takes
 // back what was last added (-1).
 func (c *call) count(sign int) {
 	e, bound := c.task.engine, c.Stage == wire.Call_BOUND
 	if sign > 0 {
-		c.counted.needed = c.Stage == wire.Call_NEEDED
-		c.counted.inDoubt = c.inDoubt()
-		c.counted.awaited = bound && !c.inDoubt() && c.system.Open && c.Binding.Nonce == c.system.Nonce
-		c.counted.probing = c.counted.awaited && c.Binding.OnProbation
-		c.counted.unsure = bound && !c.counted.awaited && c.claim.lane != nil && !c.LeftLane
+		c.counted = c.standing()
 	}
-	if c.counted.needed {
-		c.system.needed += sign
-	}
-	if c.counted.awaited {
-		c.system.awaited += sign
-	}
-	if c.counted.probing {
-		c.system.probing += sign
-	}
-	if c.counted.inDoubt {
-		c.system.inDoubt += sign
-	}
+	c.system.totals.add(c.counted, sign)
 	if c.counted.unsure {
 		c.claim.lane.unsure += sign
 	}

@@ -146,8 +146,8 @@ func (e *Engine) End() []Ended {
 	return ended
 }
 
-// Err returns the first failure to read the disk. After one, nothing that the
-// engine says may be used.
+// Err returns the first failure to read the disk, or broken invariant. After one,
+// nothing that the engine says may be used.
 func (e *Engine) Err() error { return e.table.err }
 
 func (e *Engine) wake(task *Task) {

@@ -16,10 +16,7 @@ type system struct {
 	// waiters are the tasks that wait for it to have room, and heldBack those that
 	// wait for its word before they pass their point of no return.
 	waiters, heldBack btree.Map[uint64, *Task]
-	// Calls not yet bound, out in the open epoch, and in doubt.
-	needed, awaited, inDoubt int
-	// probing counts the awaited calls that were made on probation.
-	probing int
+	totals
 }
 
 func (s *system) nextNumber() uint64 { return s.Forwarded + uint64(len(s.Stream)) + 1 }

@@ -24,6 +24,7 @@ func indexKey(tenant, id string) string { return "i" + tenant + "/" + id }
 
 // end turns a decided task into a record.
 func (e *Engine) end(task *Task) {
+	e.assert(task.Result != "" && !task.HoldsClaims, "a task ends only once it is decided and holds nothing")
 	task.EndedMs = e.state.NowMs
 	record := e.file(task.key, task.mark, &task.Task)
 	e.tasks.remove(task)

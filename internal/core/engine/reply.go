@@ -87,7 +87,7 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 // readable lets a malformed reply show that the attempt was performed, and nothing more.
 func (e *Engine) readable(a attempt, body []byte) []byte {
 	// The task's own program may keep what it reads.
-	if fresh, err := e.rules.Start(a.task.Request); len(body) > 0 && (err != nil || !fresh.Understands(a.spec.system.index, body)) {
+	if fresh, err := e.rules.Start(a.task.Request); len(body) > 0 && (err != nil || !fresh.Understands(a.spec.index, body)) {
 		return []byte(unreadable)
 	}
 	return body

@@ -103,4 +103,7 @@ func (e *Engine) Save() (saved []byte, writes []Write) {
 }
 
 // Saved says that the oldest outstanding Save is now on the disk.
-func (e *Engine) Saved() { e.table.layers = slices.Delete(e.table.layers, 0, 1) }
+func (e *Engine) Saved() {
+	e.assert(len(e.table.layers) > 1, "only a Save that was made can reach the disk")
+	e.table.layers = slices.Delete(e.table.layers, 0, 1)
+}

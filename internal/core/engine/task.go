@@ -183,6 +183,8 @@ func (t *Task) hasActed() bool {
 // decide fixes the task's outcome and lets go of all that it holds.
 func (t *Task) decide(outcome Outcome) {
 	e := t.engine
+	e.assert(t.Result == "", "a task is decided once")
+	e.assert(outcome.Result != Failed || t.canFail(), "a task fails only if it has changed nothing outside")
 	t.Result, t.Reason, t.Reads = outcome.Result, outcome.Reason, t.Reads[:0]
 	t.leaveClaims()
 	for i := range t.calls {

@@ -88,11 +88,15 @@ func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
 			return call.system.unavailable()
 		}
 	}
-	if !late {
+	// A task is still woken if a halt ended in this very entry. It could then go on and
+	// make a call, so it must not be run here. resume will fail it.
+	if !late || task.woken {
 		return pending
 	}
 	task.run() // It can't go on: this only brings up to date what it waits for.
 	switch {
+	case task.Result != "" || !task.canFail():
+		return pending // Rules that are not deterministic went on after all.
 	case task.waitsForSystem != nil:
 		return task.waitsForSystem.unavailable()
 	case task.blocked():

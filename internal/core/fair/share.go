@@ -1,6 +1,8 @@
 // Package fair shares a bounded resource among tenants that don't know each other.
 package fair
 
+import "maps"
+
 // Share counts what each tenant holds. The zero value is ready to use.
 type Share struct {
 	total int
@@ -38,3 +40,8 @@ func (s *Share) Total() int { return s.total }
 
 // Held returns what the tenant holds.
 func (s *Share) Held(tenant string) int { return s.held[tenant] }
+
+// Equal reports whether every tenant holds the same in both.
+func (s *Share) Equal(other *Share) bool {
+	return s.total == other.total && maps.Equal(s.held, other.held)
+}

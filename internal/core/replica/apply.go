@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -65,6 +66,8 @@ func (r *Replica) apply() {
 }
 
 func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
+	invariant.Assert(committed.GetIndex() == r.applier.index+1 && committed.GetIndex() <= r.status.GetCommit(),
+		"entries are applied in order, and only once committed")
 	entry, err := r.applier.decoder.Decode(committed.Data)
 	if err != nil {
 		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrUndecodable, committed.GetIndex(), err)

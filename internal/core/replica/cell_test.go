@@ -63,7 +63,9 @@ func (c *cell) step(id uint64) []replica.Answer {
 	r := c.replicas[id]
 	r.Advance(c.now, time.Unix(1_800_000_000, 0).Add(c.now))
 	effects := r.Flush()
-	c.stopped[id] = effects.Stop
+	if c.stopped[id] = effects.Stop; effects.Stop == nil {
+		r.Verify()
+	}
 	for _, out := range effects.Peers {
 		message := &wire.PeerMessage{}
 		if err := message.UnmarshalVT(wire.Marshal(out.Message)); err != nil {

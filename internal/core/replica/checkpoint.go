@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -73,6 +74,7 @@ func chain(previous uint64, saved []byte) uint64 {
 // CheckpointWritten says that the oldest outstanding CheckpointWrite is synced.
 func (r *Replica) CheckpointWritten() {
 	a := &r.applier
+	invariant.Assert(len(a.unwritten) > 0 && a.unwritten[0].index >= r.log.saved.index, "checkpoints reach the disk in order")
 	r.log.saved, a.unwritten = a.unwritten[0], a.unwritten[1:]
 	r.engine.Saved()
 

@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/fair"
+	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -132,6 +133,7 @@ func (r *Replica) Hurry(request *Request) {
 
 func (r *Replica) answer(answer Answer) {
 	request := answer.Request
+	invariant.Assert(!request.answered, "a request is answered once")
 	if request.watching {
 		r.clients.waiting.Release(request.Tenant)
 	}

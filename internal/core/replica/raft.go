@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"larchfield.example/unidose/internal/core/etcdraft"
+	"larchfield.example/unidose/internal/core/invariant"
 )
 
 // stepPeer gives Raft a peer's message, unless this replica must not heed it.
@@ -95,12 +97,14 @@ func (r *Replica) route(m *raftpb.Message) {
 func (r *Replica) store(m *raftpb.Message) {
 	l := r.log
 	if m.Term != nil && (m.GetTerm() != l.term || m.GetVote() != l.vote) {
+		invariant.Assert(m.GetTerm() > l.term || m.GetTerm() == l.term && l.vote == raft.None, "a term only rises, and has one vote")
 		l.term, l.vote, l.dirty = m.GetTerm(), m.GetVote(), true
 	}
 	if metadata := m.GetSnapshot().GetMetadata(); metadata != nil {
 		l.saved = entryID{metadata.GetTerm(), metadata.GetIndex()}
 		l.restart(l.saved)
 	}
+	invariant.Assert(len(m.Entries) == 0 || m.Entries[0].GetIndex() > r.applier.index, "an entry that is applied is never replaced")
 	l.append(m.Entries)
 	for _, response := range m.Responses {
 		if r.trust.limitAck(response, r.status) {

@@ -96,7 +96,7 @@ func (c *cell) tendEpoch() {
 	}
 	c.opened, c.announce = latest.number+1, true
 	secret := s.random.Uint64()
-	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, next: 1}
+	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, connection: s.outside.current, next: 1}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: s.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: secret, Shim: s.Name,
 		Ordered: s.Ordered, Settle: s.Settle,

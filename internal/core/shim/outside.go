@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -101,9 +102,11 @@ func (s *Shim) hangUp(conn *connection) {
 	s.outside.connections = slices.DeleteFunc(s.outside.connections, func(other *connection) bool { return other == conn })
 }
 
-func (s *Shim) send(c *cell, vote *wire.Vote) {
-	settling := len(vote.Request) == 0
-	conn := s.outside.current
+func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
+	conn, settling := s.outside.current, len(vote.Request) == 0
+	c.epoch.sent++
+	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")
+	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
 	if settling && conn.unanswered[vote.Call].cell != nil {
 		conn.askedTwice++
 	}

@@ -54,6 +54,7 @@ func startIncarnation(t *testing.T, incarnation uint64, epoch *wire.OpenEpoch, j
 
 func (r *rig) flush() {
 	effects := r.Flush()
+	r.Verify()
 	r.connection = max(r.connection, effects.Dial)
 	r.forwarded = append(r.forwarded, effects.Forward...)
 	r.dissent = append(r.dissent, effects.Dissent...)

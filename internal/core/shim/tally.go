@@ -25,6 +25,9 @@ type epoch struct {
 	number, nonce uint64
 	// secret is what nonce is made from. Only the replicas are shown it.
 	secret uint64
+	// connection is the only one on which its calls may go, and sent counts them.
+	connection *connection
+	sent       uint64
 	// next is the lowest number not yet forwarded, and ballots[0] its ballot.
 	next    uint64
 	ballots []ballot
@@ -113,8 +116,8 @@ func (c *cell) forward() {
 			}
 		}
 		e.forwarded[e.next%remembered] = fingerprint(winner)
+		c.shim.send(c, e.next, winner)
 		e.next, e.ballots = e.next+1, e.ballots[1:]
-		c.shim.send(c, winner)
 	}
 }
 

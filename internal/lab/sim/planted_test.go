@@ -164,6 +164,12 @@ var plantedBugs = []plantedBug{
 		"s.relay(message.Relays)", ""},
 	{"only the latest shim that was asked to settle is believed", "internal/core/engine/doubt.go",
 		"binding.Settlers = append(binding.Settlers, system.Shim)", "binding.Settlers = []string{system.Shim}"},
+	{"a lane's length is never counted down", "internal/core/engine/lane.go",
+		"l.claims--", ""},
+	{"a report's room is never given back", "internal/core/replica/propose.go",
+		"r.proposer.reported -= len(item.report.Commands)", ""},
+	{"an epoch outlives its connection", "internal/core/shim/outside.go",
+		"c.closeEpoch(false)", "_ = c"},
 	{"a doses read does not wait", "internal/core/engine/reading.go",
 		"set != nil && set.lanes[0].first.task.Position <= position {", "set != nil && false {"},
 }

@@ -32,6 +32,7 @@ type process struct {
 	inbox     []func()
 	flushDue  bool
 	flushedAt time.Duration
+	flushes   int
 }
 
 func (w *world) newProcess(name string, program program) *process {
@@ -140,4 +141,13 @@ func (p *process) whileAlive(delay time.Duration, happen func()) {
 // after plans an input for this incarnation of the process.
 func (p *process) after(delay time.Duration, input func()) {
 	p.whileAlive(delay, func() { p.do(input) })
+}
+
+// sometimes runs a thorough check after one flush in verifyGap. A count that has gone
+// wrong stays wrong, so to check after every one would only cost seeds.
+func (p *process) sometimes(verify func()) {
+	const verifyGap = 16
+	if p.flushes++; p.flushes%verifyGap == 0 {
+		verify()
+	}
 }

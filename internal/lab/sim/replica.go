@@ -92,6 +92,7 @@ func (r *replicaNode) flush() {
 		r.stop(effects.Stop)
 		return
 	}
+	r.sometimes(r.core.Verify)
 	r.observe(r.core.Status())
 	for _, out := range effects.Peers {
 		peer := r.cell.replicas[out.To-1]

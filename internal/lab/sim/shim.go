@@ -66,6 +66,7 @@ func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
 
 func (s *shimNode) flush() {
 	w, effects := s.w, s.core.Flush()
+	s.sometimes(s.core.Verify)
 	if effects.Dial != 0 {
 		s.dial(effects.Dial)
 	}

@@ -172,6 +172,7 @@ func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Rec
 		}
 	}
 	e.End()
+	e.Verify()
 	if err := e.Err(); err != nil {
 		c.t.Fatal(err)
 	}
@@ -185,3 +186,9 @@ func (c *Cell) Page(tenant string, after uint64) *wire.Page {
 
 // Export returns the records after that slot, as of now.
 func (c *Cell) Export(after uint64) engine.Export { return c.View(c.Disk).Export(after) }
+
+// CallRoll applies the first entry of a leader that waits for those witnesses.
+func (c *Cell) CallRoll(witnesses ...string) {
+	c.t.Helper()
+	c.commit(&wire.Entry{Stretch: c.Lineage().Stretch + 1, RollCall: witnesses})
+}

@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"larchfield.example/unidose/internal/core/fair"
+	"larchfield.example/unidose/internal/core/invariant"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// assert is invariant.Assert, and also sets Err. The engine's steps are called from the
+// rules, which might recover from the panic. The replica then still stops, with no effect.
+func (e *Engine) assert(holds bool, claim string) {
+	if !holds {
+		e.violate(invariant.Violation(claim))
+	}
+}
+
+func (e *Engine) violate(violation invariant.Violation) {
+	e.table.fail(violation)
+	panic(violation)
+}
+
+// Verify panics unless all that the engine derives from its tasks equals a recount. It
+// may be called between two entries, and takes time for every task in flight.
+//
+// Restore makes just such a recount. So where this fails, a replica that has restarted
+// would have gone another way than its peers.
+func (e *Engine) Verify() {
+	e.assert(e.woken.Len() == 0 || e.Halt() != "", "every task has gone as far as it can")
+	e.assert(e.state.ExpiredSlot <= e.state.LastSlot, "only a record that exists can expire")
+	e.verifyTasks()
+	e.verifyCalls()
+	e.verifyLanes()
+}
+
+func (e *Engine) verifyTasks() {
+	var share fair.Share
+	var last uint64
+	for task := range e.tasks.all() {
+		e.assert(last < task.Position && task.Position <= e.state.LastPosition, "tasks are in position order")
+		e.assert(e.byName[task.key] == task, "a task is found by its name")
+		e.assert(task.Result == "" || e.state.Settings.GetTotal(), "a decided task ends at once, except in total ordering")
+		last = task.Position
+		share.Take(task.Tenant)
+	}
+	e.assert(share.Total() == e.tasks.count && share.Total() == len(e.byName), "the count of tasks equals a recount")
+	e.assert(share.Equal(&e.share), "each tenant's share equals a recount")
+}
+
+func (e *Engine) verifyCalls() {
+	bound := 0
+	for _, system := range e.systems {
+		var recount totals
+		for call := range e.callsTo(system) {
+			isBound := call.Stage == wire.Call_BOUND
+			e.assert(isBound == (call.Binding != nil), "a call has a binding just while it is out")
+			e.assert(call.counted == call.standing(), "a call is counted as what it is")
+			recount.add(call.counted, +1)
+			if isBound {
+				bound++
+				e.assert(call.boundAt < len(e.bound) && e.bound[call.boundAt] == boundCall{call, call.Binding.Tick, call.inDoubt()},
+					"a call that is out is among the bound calls")
+			}
+		}
+		e.assert(recount == system.totals, "a system's totals equal a recount")
+		e.assert(system.Open || len(system.Stream) == 0, "a closed epoch has no votes")
+	}
+	e.assert(bound == len(e.bound), "every bound call is out")
+}
+
+func (e *Engine) verifyLanes() {
+	joined, listed, sets := 0, 0, map[*laneSet]bool{}
+	visit := func(c *claim, belongs bool) {
+		e.assert(belongs == (c.lane != nil), "a task is in just the lanes that it still needs")
+		if belongs {
+			joined++
+			sets[c.lane.set] = true
+		}
+		if belongs && c.ahead == nil {
+			listed += e.verifyLane(c)
+		}
+	}
+	for task := range e.tasks.all() {
+		for i := range task.claims {
+			visit(&task.claims[i], task.HoldsClaims)
+		}
+		for i := range task.calls {
+			call := &task.calls[i]
+			_, inLane := e.laneOf(task.plan, i)
+			visit(&call.claim, inLane && call.unfinished() && !call.LeftLane)
+		}
+	}
+	e.assert(joined == listed && len(sets) == len(e.lanes), "lanes hold only the claims of tasks in flight")
+}
+
+// verifyLane returns the length of the lane that begins with that claim.
+func (e *Engine) verifyLane(first *claim) (length int) {
+	l, unsure, inSet := first.lane, 0, 0
+	var ahead *claim
+	for c := range l.all() {
+		e.assert(c.lane == l && c.ahead == ahead, "a lane's links agree")
+		e.assert(ahead == nil || ahead.task.Position <= c.task.Position, "a lane is in position order")
+		if c.call != nil && c.call.counted.unsure {
+			unsure++
+		}
+		ahead, length = c, length+1
+	}
+	for i := range l.set.lanes {
+		inSet += l.set.lanes[i].claims
+	}
+	e.assert(l.first == first && l.last == ahead && e.lanes[l.set.key] == l.set, "a lane is found by its name, and knows its ends")
+	e.assert(l.claims == length && l.unsure == unsure && l.set.claims == inSet, "a lane's counts equal a recount")
+	return length
+}

@@ -1,0 +1,53 @@
+package engine_test
+
+import (
+	"errors"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/invariant"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// sendsTwice breaks an invariant as a bug in package once would, and hides the panic as
+// careless rules might.
+type sendsTwice struct{ engine.Program }
+
+func (sendsTwice) Calls() []engine.CallSpec             { return []engine.CallSpec{{Name: "ledger"}} }
+func (sendsTwice) CheckReply(int, []byte) error         { return nil }
+func (sendsTwice) Start([]byte) (engine.Program, error) { return sendsTwice{}, nil }
+func (sendsTwice) Date(int64) []byte                    { return nil }
+func (sendsTwice) Plan() *engine.Plan                   { return &engine.Plan{Undated: true, Lanes: []string{""}} }
+
+func (sendsTwice) Run(task *engine.Task) engine.Outcome {
+	defer func() { _ = recover() }()
+	if task.Make(0) {
+		task.Send(0, []byte("{}"))
+		task.Send(0, []byte("{}"))
+	}
+	return engine.Outcome{Result: "done"}
+}
+
+func TestRulesCannotHideABrokenInvariant(t *testing.T) {
+	e, _ := engine.Restore("a", sendsTwice{}, et.Disk{}, nil)
+	e.Begin(&wire.Entry{Settings: &wire.Settings{MaxInFlight: 100, DeadlineMs: 1000}})
+	e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "ledger", Number: 1, Nonce: 1}}})
+	e.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Tenant: "t", Id: "1"}}})
+	e.End()
+	if _, broken := errors.AsType[invariant.Violation](e.Err()); !broken || len(e.Epoch("ledger").Stream) != 1 {
+		t.Fatalf("the error is %v, and the votes are %v", e.Err(), e.Epoch("ledger").Stream)
+	}
+}
+
+// An honest shim never uses a nonce twice. One that does must not make a restarted
+// replica count its calls differently from the others.
+func TestAnEpochThatReusesANonceLeavesTheTotalsTrue(t *testing.T) {
+	c := twoOut(t, et.Ordered|et.Settle)
+	epoch := c.Epoch("cabinet")
+	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "cabinet", Number: epoch.Number, Nonce: epoch.Nonce, Draining: true}}})
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "cabinet", Number: epoch.Number + 1, Nonce: epoch.Nonce}}})
+	if counts := c.CallCounts("cabinet"); counts.Awaited != 0 {
+		t.Fatalf("the new epoch awaits the old one's calls: %+v", counts)
+	}
+}
