@@ -20,7 +20,11 @@ const unreadable = `"unreadable"`
 func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 	switch call := e.boundCall(bad.Call); {
 	case call == nil && bad.Performed:
-		return e.lateReply(&wire.Reply{Call: bad.Call, Body: []byte(unreadable), Shim: bad.Shim})
+		late := &wire.Reply{Call: bad.Call, Body: bad.Abridged, Shim: bad.Shim}
+		if len(late.Body) == 0 {
+			late.Body = []byte(unreadable)
+		}
+		return e.lateReply(late)
 	case call == nil:
 	case !entitled(bad.Shim, false, call.Binding):
 		return Unentitled
@@ -34,7 +38,7 @@ func (c *call) takeBadReply(bad *wire.BadReply) {
 	e, b := c.task.engine, c.Binding
 	if h := c.system.Health; b.BadReplies == 0 && h.BadInARow < maxBadInARow {
 		h.BadInARow++
-		e.hear(c)
+		e.hearBadly(c)
 	}
 	c.change(func() {
 		if !b.InDoubt {

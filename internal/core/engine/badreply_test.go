@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -126,4 +127,11 @@ func TestAnErrorFromTheRegisterIsNoEntry(t *testing.T) {
 	c.Reply("billing", "first", et.Done)
 	c.Reply("register", "first", `{"error":"busy"}`)
 	c.Want("first", "in_doubt")
+}
+
+func TestALateReplyThatIsTooLongStillContradictsAResolution(t *testing.T) {
+	c := et.New(t)
+	resolveAs(t, c, doubtFour(c), et.Empty)
+	badReply(c, "cabinet", "o1", &wire.BadReply{Performed: true, Abridged: []byte(et.Released)})
+	wantIncidents(t, c, 4, engine.DifferentReply)
 }

@@ -19,6 +19,9 @@ func (e *Engine) trySettle(call *call) {
 	if binding.BadReplies > 0 && !call.mayAskAgain() {
 		return
 	}
+	if e.state.Ticks < binding.Tick+call.graceTicks() {
+		return
+	}
 	if !call.Overtaken && call.canBeOvertaken() {
 		return
 	}
@@ -27,6 +30,18 @@ func (e *Engine) trySettle(call *call) {
 		binding.Settlers = append(binding.Settlers, system.Shim)
 	}
 	e.vote(call, nil)
+}
+
+// graceTicks is how long an attempt is left alone before it is settled.
+//
+// A system may void a call that is merely waiting in its queue. If it is slow, every
+// attempt would then be voided just before its turn. So once that may have happened
+// twice, each attempt gets twice as long as the last.
+func (c *call) graceTicks() uint64 {
+	if c.SettledVoids < 2 {
+		return 0
+	}
+	return uint64(c.task.engine.state.Settings.CallTicks) << (c.SettledVoids - 2)
 }
 
 // canBeOvertaken reports whether a later call of the lane may still arrive.

@@ -22,7 +22,7 @@ const (
 	PerformedButVoid = "performed_but_void"
 	// DifferentReply: the attempt was performed, but not with the reply that was believed.
 	DifferentReply = "different_reply"
-	// PerformedTwice: the action log has the attempt more than once.
+	// PerformedTwice: the action log has the attempt more than once, or it got two replies.
 	PerformedTwice = "performed_twice"
 	// RepeatedVoids: shims have called too many attempts at one call void.
 	RepeatedVoids = "repeated_voids"

@@ -70,6 +70,16 @@ func (e *Engine) hear(call *call) {
 	}
 }
 
+// hearBadly takes a bad reply as a weaker sign, which ends no probation: a gateway may
+// send one for a system that is hung. It only lets the next task probe.
+func (e *Engine) hearBadly(call *call) {
+	if h := call.system.Health; !h.Probation {
+		e.hear(call)
+	} else if h.Probe == call.task.Position {
+		h.Probe = 0
+	}
+}
+
 func (s *system) takesCalls() bool { return s.Open && !(s.Health.Probation && s.probing > 0) }
 
 // probeIsOut reports whether a task has passed its point of no return on probation,
@@ -84,6 +94,26 @@ func (e *Engine) probeIsOut(s *system) bool {
 	}
 	for i := range probe.calls {
 		if call := &probe.calls[i]; call.system == s && call.unfinished() {
+			return call.Stage == wire.Call_BOUND || !probe.stuckOnItsWayTo(s)
+		}
+	}
+	return false
+}
+
+// stuckOnItsWayTo reports whether the task waits for a person to resolve its call to
+// another system. It then can't probe this one, which may long be back, and one bad or
+// lost reply would stop every task that needs it.
+//
+// The other system must be at work. If it is hung, it may yet perform every call that
+// it was sent, and each would be a probe.
+func (t *Task) stuckOnItsWayTo(s *system) bool {
+	for i := range t.calls {
+		call := &t.calls[i]
+		if call.system == s || !call.inDoubt() {
+			continue
+		}
+		lost := call.Binding.Stopped || !call.system.Settle && t.engine.timeIsUp(call.Binding.DoubtTick)
+		if h := call.system.Health; lost && !h.Probation || call.beyondHope() && h.BadInARow < maxBadInARow {
 			return true
 		}
 	}

@@ -133,3 +133,46 @@ func TestABacklogGoesOutOnlyAsFastAsItsSystemsAnswer(t *testing.T) {
 	apply(512, reply("cabinet", et.Released))
 	apply(600, reply("billing", et.Done))
 }
+
+func TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut(t *testing.T) {
+	c := registerHung(t, et.Ordered)
+	c.Reply("register", "probe", `{"error":"upstream timed out"}`)
+	c.WantSent("cabinet", "second")
+	c.Reply("cabinet", "second", et.Released)
+	c.Reply("register", "second", et.Done)
+	c.WantSent("cabinet", "third")
+}
+
+// billingIsBack returns a cell whose billing has restarted, and is on probation. The
+// call of "probe" is out at the cabinet, and two more orders wait.
+func billingIsBack(t *testing.T) *et.Cell {
+	c := et.New(t)
+	c.Open("cabinet", et.Neither)
+	c.Close("billing")
+	c.Open("billing", et.Ordered)
+	controlled(c, "probe", "second", "third")
+	c.WantSent("cabinet", "probe")
+	return c
+}
+
+func TestAProbeWithABadReplyFromAnotherSystemHoldsUpNobodyElse(t *testing.T) {
+	c := billingIsBack(t)
+	badReply(c, "cabinet", "probe", &wire.BadReply{Performed: true})
+	c.WantSent("cabinet", "second")
+}
+
+func TestAProbeThatAnotherSystemLostMakesWayOnlyIfThatSystemIsAtWork(t *testing.T) {
+	c := billingIsBack(t)
+	for range 3 {
+		c.TimeOut()
+		c.WantSent("cabinet") // It may be hung, and release all of its calls when it wakes.
+	}
+	c.Place(c.Order("free", "ann", "saline"), et.Free)
+	c.WantSent("cabinet", "free")
+	c.Reply("cabinet", "free", et.Released)
+	c.WantSent("cabinet", "second")
+	c.Reply("cabinet", "second", et.Released)
+	c.Reply("billing", "second", et.Done)
+	c.Reply("register", "second", et.Done)
+	c.Want("second", "dispensed")
+}

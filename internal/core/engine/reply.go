@@ -21,6 +21,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	switch void := len(reply.Body) == 0; {
 	case !entitled(reply.Shim, void, call.Binding):
 		return Unentitled
+	case reply.Unasked:
 	case void && call.Stranded:
 		// That is true of this attempt, but a lost history may have made the next.
 	case void && call.Binding.Performed:
@@ -78,6 +79,9 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 			return Unentitled
 		}
 	} else if !e.secondReply(attempt, reply) {
+		return Accepted
+	} else if reply.Unasked {
+		e.weighRepeat(attempt, e.readable(attempt, reply.Body), informant{shim: reply.Shim})
 		return Accepted
 	}
 	e.weigh(attempt, e.readable(attempt, reply.Body), informant{shim: reply.Shim})

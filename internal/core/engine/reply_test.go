@@ -60,7 +60,7 @@ func TestRepeatedVoidsStopACallUntilAPersonResolvesIt(t *testing.T) {
 	for c.OpenIncidents() == 0 && attempts < 10 {
 		attempts++
 		c.WantSent("cabinet", "o1")
-		c.Open("cabinet", et.Settle)
+		awaitSettle(c)
 		c.WantSent("cabinet", "settle o1")
 		c.ReplyTo(c.Call("cabinet", "o1", attempts), et.Void)
 	}
@@ -84,4 +84,44 @@ func TestCallsThatTheirOwnShimNeverForwardedAreNotRepeatedVoids(t *testing.T) {
 	}
 	c.ReplyTo(c.Call("cabinet", "o1", 21), et.Released)
 	wantIncidents(t, c, 1)
+}
+
+// awaitSettle opens a new epoch, and counts the ticks until the cabinet is asked to settle.
+func awaitSettle(c *et.Cell) (ticks int) {
+	for c.Open("cabinet", et.Settle); len(c.Epoch("cabinet").Stream) == 0 && ticks < 100; ticks++ {
+		c.Tick(0)
+	}
+	return ticks
+}
+
+func TestACallThatSettleKeepsVoidingIsGivenEverLonger(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	for i, callTimes := range []int{0, 0, 1, 2, 4} {
+		if ticks := awaitSettle(c); ticks != callTimes*int(c.Settings().CallTicks) {
+			t.Fatalf("attempt %d was given %d ticks, want %d times a call's", i+1, ticks, callTimes)
+		}
+		c.ReplyTo(c.Call("cabinet", "o1", i+1), et.Void)
+	}
+}
+
+func replyUnasked(c *et.Cell, call, body string) {
+	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body), Unasked: true}}})
+}
+
+func TestAnUnaskedReplyAnswersNothingButCanProveASecondDose(t *testing.T) {
+	const again = `{"released":true,"remaining":95}`
+	c := et.New(t)
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	call := c.Call("cabinet", "o1", 1)
+	replyUnasked(c, call, et.Released)
+	c.Want("o1", "pending")
+
+	c.ReplyTo(call, et.Released)
+	replyUnasked(c, call, `{"remaining": 96, "released": true}`)
+	wantIncidents(t, c, 1)
+	replyUnasked(c, call, again)
+	wantIncidents(t, c, 2, engine.PerformedTwice)
+	showLog(c, call, false, et.Released, again)
+	wantIncidents(t, c, 2, engine.PerformedTwice)
 }

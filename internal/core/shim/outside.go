@@ -3,6 +3,7 @@ package shim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/invariant"
@@ -16,7 +17,10 @@ const (
 	// thing that can clear a doubt without anyone's help. A system that hangs costs
 	// one each time that a call's time is up, so these last it three minutes.
 	maxConnections = 64
-	// lateReplyTime is how long a reply is waited for.
+	// maxUnasked bounds a burst of replies that nobody asked for.
+	maxUnasked = 1024
+	// lateReplyTime is how long a reply is waited for, while its system is at work. One
+	// that is hung is waited for without end, since it answers when it wakes.
 	lateReplyTime = 10 * time.Minute
 )
 
@@ -29,6 +33,9 @@ type outside struct {
 	dialing     bool
 	dialAt      time.Duration
 	sweepAt     time.Duration
+	// hung says that the system has gone silent, and wokeAt is when that last ended.
+	hung   bool
+	wokeAt time.Duration
 }
 
 type connection struct {
@@ -40,6 +47,12 @@ type connection struct {
 	// askedTwice counts the calls that may rightly get a second answer, because they
 	// were settled here while still unanswered.
 	askedTwice int
+	// unaskedRoom is how many more unasked replies are reported. Each call makes room
+	// for one, so that a system that repeats itself can't flood the cell's log.
+	unaskedRoom int
+	// garbledAt is when garbage that names no call last came. It is zero once no call
+	// can be blamed for that any more.
+	garbledAt time.Duration
 }
 
 type sentCall struct {
@@ -111,6 +124,7 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 		conn.askedTwice++
 	}
 	conn.unanswered[vote.Call] = sentCall{cell: c, sentAt: s.now, settling: settling}
+	conn.unaskedRoom = min(conn.unaskedRoom+1, maxUnasked)
 	if conn.unheard++; conn.unheard == 1 {
 		conn.unheardSince = s.now
 	}
@@ -121,12 +135,8 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 // whether that was to be expected. Of two answers to one question, the first stands.
 func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	conn, call, asked := s.outside.find(number, reply.Call)
-	if !asked && conn != nil && conn.askedTwice > 0 {
-		conn.askedTwice--
-		return true
-	}
 	if !asked {
-		return conn == nil
+		return conn == nil || s.takeUnasked(conn, reply)
 	}
 	if len(reply.Body) == 0 && !call.settling {
 		s.BadReply(number, &wire.BadReply{Call: reply.Call}) // Only settle can void a call.
@@ -134,8 +144,26 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	}
 	delete(conn.unanswered, reply.Call)
 	conn.unheard = 0
+	if o := &s.outside; o.hung {
+		o.hung, o.wokeAt = false, s.now
+	}
 	call.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
 	return true
+}
+
+// takeUnasked reports a reply that its connection did not owe. It may prove that a call
+// was performed twice, or after it was called void, and only the cell can tell.
+func (s *Shim) takeUnasked(conn *connection, reply *wire.Reply) (expected bool) {
+	origin, _, _ := strings.Cut(reply.Call, ":")
+	if i := slices.Index(s.Cells, origin); i >= 0 && len(reply.Body) > 0 && conn.unaskedRoom > 0 {
+		conn.unaskedRoom--
+		reply.Unasked = true
+		s.cells[i].outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
+	}
+	if expected = conn.askedTwice > 0; expected {
+		conn.askedTwice--
+	}
+	return expected
 }
 
 // BadReply takes the news of a reply that was too long or malformed, and that may name
@@ -145,11 +173,39 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 	if conn != nil {
 		conn.unheard = 0
 	}
+	if conn != nil && bad.Call == "" {
+		conn.garbledAt = s.now
+	}
 	if asked && !call.repliedBadly {
 		call.repliedBadly = true
 		conn.unanswered[bad.Call] = call
 		call.cell.outbox.add(&wire.Command{Kind: &wire.Command_BadReply{BadReply: bad}})
 	}
+}
+
+// blameGarbage takes garbage that named no call for the reply of each call that was out
+// when it came, and that nothing else has answered in time. Otherwise the cell would
+// take such a call for a sign that its system is away.
+func (s *Shim) blameGarbage(conn *connection) {
+	var overdue []string
+	suspects := false
+	for id, call := range conn.unanswered {
+		switch waited := s.now - call.sentAt; {
+		case call.repliedBadly || call.sentAt > conn.garbledAt:
+		case waited >= s.Call || call.settling && waited >= s.Silence:
+			overdue = append(overdue, id)
+		default:
+			suspects = true
+		}
+	}
+	if !suspects {
+		conn.garbledAt = 0
+	}
+	slices.Sort(overdue)
+	for _, id := range overdue {
+		s.BadReply(conn.number, &wire.BadReply{Call: id})
+	}
+	s.effects.Blamed = append(s.effects.Blamed, overdue...)
 }
 
 // find returns a connection, unless it has ended, and the call if it is unanswered there.
@@ -169,14 +225,18 @@ func (s *Shim) watchOutside() {
 	o := &s.outside
 	if conn := o.current; conn != nil && conn.unheard > 0 {
 		if quiet := s.now - conn.unheardSince; quiet > s.Call || quiet > s.Silence && conn.unheard >= busyCalls {
+			o.hung = true
 			s.abandonCurrent()
 		}
 	}
-	sweep := s.now >= o.sweepAt
+	sweep := s.now >= o.sweepAt && !o.hung && s.now >= o.wokeAt+lateReplyTime
 	if sweep {
 		o.sweepAt = s.now + lateReplyTime/10
 	}
 	for _, conn := range slices.Clone(o.connections) {
+		if conn.garbledAt > 0 {
+			s.blameGarbage(conn)
+		}
 		if sweep {
 			maps.DeleteFunc(conn.unanswered, func(_ string, call sentCall) bool { return s.now-call.sentAt > lateReplyTime })
 		}

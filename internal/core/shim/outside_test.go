@@ -48,13 +48,66 @@ func TestABadReplyIsReportedOnceAndIsNotSilence(t *testing.T) {
 	}
 }
 
-func TestOfTwoRepliesToOneCallTheFirstStands(t *testing.T) {
+func TestOfTwoRepliesToOneCallTheFirstStandsAndTheSecondIsOnlyEvidence(t *testing.T) {
+	const call = "a:1:h1:o1:cabinet:1"
 	r := newRig(t)
-	r.vote(1, "dose", 1, 2, 3)
-	r.reply("dose", "first")
-	expected := r.FromOutside(r.connection, &wire.Reply{Call: "dose", Body: []byte("second")})
+	r.vote(1, call, 1, 2, 3)
+	for i, body := range []string{"first", "second", "one too many"} {
+		if expected := r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte(body)}); expected != (i == 0) {
+			t.Errorf("it took the reply %q for expected: %v", body, expected)
+		}
+	}
 	r.flush()
-	if replies := reported(r, (*wire.Command).GetReply); expected || len(replies) != 1 || string(replies[0].Body) != "first" {
-		t.Errorf("it reported %v, and took the second for expected: %v", replies, expected)
+	replies := reported(r, (*wire.Command).GetReply)
+	if len(replies) != 2 || string(replies[0].Body) != "first" || replies[0].Unasked || !replies[1].Unasked {
+		t.Errorf("it reported %v", replies)
+	}
+}
+
+func TestAReplyThatFollowsItsOwnVoidIsReported(t *testing.T) {
+	const call = "a:1:h1:o1:cabinet:1"
+	r := newRig(t)
+	r.vote(1, call, 1, 2, 3)
+	for id := uint64(1); id <= 3; id++ {
+		settle := r.news(id)
+		settle.First, settle.Votes = 2, []*wire.Vote{{Call: call}}
+		r.FromReplica(0, id, settle)
+	}
+	r.flush()
+	r.FromOutside(r.connection, &wire.Reply{Call: call})
+	r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte("{}")})
+	r.flush()
+	if replies := reported(r, (*wire.Command).GetReply); len(replies) != 2 {
+		t.Errorf("it reported %v", replies)
+	}
+}
+
+func TestAReplyIsHeardAfterASystemHasHungForAnHour(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "probe", 1, 2, 3)
+	sentOn := r.connection
+	r.wait(time.Hour)
+	r.commit()
+	r.FromOutside(sentOn, &wire.Reply{Call: "probe", Body: []byte("{}")})
+	if r.flush(); r.replies() != 1 {
+		t.Error("the reply was dropped")
+	}
+}
+
+func TestGarbageThatNamesNoCallIsBlamedOnTheCallThatStaysUnanswered(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "garbled", 1, 2, 3)
+	r.vote(2, "slow", 1, 2, 3)
+	r.BadReply(r.connection, &wire.BadReply{})
+	r.wait(2 * time.Second)
+	r.vote(3, "sent later", 1, 2, 3)
+	r.reply("slow", "{}")
+	r.wait(2 * r.Call)
+	blamed := map[string]bool{}
+	for _, bad := range reported(r, (*wire.Command).GetBadReply) {
+		blamed[bad.Call] = true
+	}
+	if len(blamed) != 1 || !blamed["garbled"] {
+		t.Errorf("it blamed %v", blamed)
 	}
 }

@@ -55,6 +55,8 @@ type Effects struct {
 	Journal []*wire.Journal_Cell
 	// Memory, unless nil, is to replace the one on the disk, for Remember. Nothing waits for it.
 	Memory []*wire.Testimony
+	// Blamed has the calls that garbage with no name was taken to answer, for the log.
+	Blamed []string
 	// Dissent is for a person to look into.
 	Dissent []Dissent
 	// More asks for another Flush as soon as there is nothing new to tell.

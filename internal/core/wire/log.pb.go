@@ -883,6 +883,9 @@ type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Call  string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
 	Body  []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	// The connection that it came on owed no answer to this call. So it answers nothing,
+	// and is only held against the answer that the call has had.
+	Unasked bool `protobuf:"varint,3,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	// The name in the certificate of the shim that reported it. A replica fills it in.
 	Shim          string `protobuf:"bytes,8,opt,name=shim,proto3" json:"shim,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -933,6 +936,13 @@ func (x *Reply) GetBody() []byte {
 	return nil
 }
 
+func (x *Reply) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
+	}
+	return false
+}
+
 func (x *Reply) GetShim() string {
 	if x != nil {
 		return x.Shim
@@ -948,6 +958,9 @@ type BadReply struct {
 	Performed bool `protobuf:"varint,2,opt,name=performed,proto3" json:"performed,omitempty"`
 	// The shim gave up waiting for its end.
 	Endless bool `protobuf:"varint,3,opt,name=endless,proto3" json:"endless,omitempty"`
+	// The short members of a reply whose only fault is its length. They answer no call,
+	// and are only held against what a person has said of it.
+	Abridged []byte `protobuf:"bytes,4,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// As in a Reply.
 	Shim          string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1003,6 +1016,13 @@ func (x *BadReply) GetEndless() bool {
 		return x.Endless
 	}
 	return false
+}
+
+func (x *BadReply) GetAbridged() []byte {
+	if x != nil {
+		return x.Abridged
+	}
+	return nil
 }
 
 func (x *BadReply) GetShim() string {
@@ -1403,15 +1423,17 @@ const file_log_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
-	"\x02by\x18\t \x01(\tR\x02by\"C\n" +
+	"\x02by\x18\t \x01(\tR\x02by\"]\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\x12\x12\n" +
-	"\x04shim\x18\b \x01(\tR\x04shim\"j\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
+	"\aunasked\x18\x03 \x01(\bR\aunasked\x12\x12\n" +
+	"\x04shim\x18\b \x01(\tR\x04shim\"\x86\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
-	"\aendless\x18\x03 \x01(\bR\aendless\x12\x12\n" +
+	"\aendless\x18\x03 \x01(\bR\aendless\x12\x1a\n" +
+	"\babridged\x18\x04 \x01(\fR\babridged\x12\x12\n" +
 	"\x04shim\x18< \x01(\tR\x04shim\"\xaf\x01\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +

@@ -1,8 +1,10 @@
 package connector
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -18,8 +20,9 @@ var (
 type BadReply struct {
 	// Calls has those that it is about, as far as that can be told.
 	Calls []string
-	// Performed and Endless are as in wire.BadReply.
+	// These are as in wire.BadReply.
 	Performed, Endless bool
+	Abridged           []byte
 	// NoAnswer marks an error or a mere receipt, such as HTTP's 503 or HL7's AE. A
 	// proxy gives those for a system that is away, so they are no sign of life.
 	NoAnswer bool
@@ -38,7 +41,7 @@ func (b *BadReply) Reports() (reports []*wire.BadReply) {
 		return []*wire.BadReply{{Endless: b.Endless}}
 	}
 	for _, call := range b.Calls {
-		reports = append(reports, &wire.BadReply{Call: call, Performed: b.Performed, Endless: b.Endless})
+		reports = append(reports, &wire.BadReply{Call: call, Performed: b.Performed, Endless: b.Endless, Abridged: b.Abridged})
 	}
 	return reports
 }
@@ -46,7 +49,21 @@ func (b *BadReply) Reports() (reports []*wire.BadReply) {
 // newReply returns a *BadReply if the body is too long.
 func newReply(call string, body []byte) (*wire.Reply, error) {
 	if len(body) > wire.MaxReplyBytes {
-		return nil, &BadReply{Calls: []string{call}, Performed: true, Why: errTooLong}
+		return nil, &BadReply{Calls: []string{call}, Performed: true, Abridged: abridge(body), Why: errTooLong}
 	}
 	return &wire.Reply{Call: call, Body: body}, nil
+}
+
+// abridge returns a sound reply without its long members, or nil if much is still left.
+func abridge(body []byte) []byte {
+	const maxMemberBytes, maxAbridgedBytes = 256, 3 << 10
+	var members map[string]json.RawMessage
+	if json.Unmarshal(body, &members) != nil {
+		return nil
+	}
+	maps.DeleteFunc(members, func(name string, value json.RawMessage) bool { return len(name)+len(value) > maxMemberBytes })
+	if short, err := json.Marshal(members); err == nil && len(short) <= maxAbridgedBytes {
+		return short
+	}
+	return nil
 }

@@ -49,6 +49,9 @@ func (l *lines) Receive() (*wire.Reply, error) {
 		return nil, l.skip()
 	}
 	line, err := l.reader.ReadSlice('\n')
+	for err == nil && len(bytes.TrimSpace(line)) == 0 { // Some systems send blank lines to keep a connection alive.
+		line, err = l.reader.ReadSlice('\n')
+	}
 	if errors.Is(err, bufio.ErrBufferFull) {
 		line = bytes.Clone(line)
 		for errors.Is(err, bufio.ErrBufferFull) && len(line) < maxMessageBytes {

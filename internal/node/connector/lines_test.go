@@ -130,3 +130,17 @@ func FuzzDecodeLine(f *testing.F) {
 		}
 	})
 }
+
+func TestAReplyThatIsTooLongIsReportedWithItsShortMembers(t *testing.T) {
+	_, err := DecodeLine([]byte(`{"call":"c","reply":{"note":"` + tooLong + `","released":true,"remaining":96}}`))
+	bad, _ := errors.AsType[*BadReply](err)
+	if got := string(bad.Reports()[0].Abridged); got != `{"released":true,"remaining":96}` {
+		t.Errorf("it kept %.100q", got)
+	}
+}
+
+func TestABlankLineIsNoReply(t *testing.T) {
+	connection, system := bothEnds(t)
+	go io.WriteString(system, "\r\n"+`{"call":"c","reply":{}}`+"\r\n")
+	wantReceived(t, connection, "c {}")
+}

@@ -14,7 +14,10 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-var errUnasked = errors.New("it answers nothing that was asked, or was asked and answered already")
+var (
+	errUnasked     = errors.New("it answers nothing that was asked, or was asked and answered already")
+	errOnlyGarbage = errors.New("it named no call, and nothing else has answered this one")
+)
 
 // receive gives the core all that comes on a connection, and returns what ended it.
 func (n *node) receive(number uint64, connection connector.Connection) error {
@@ -70,6 +73,10 @@ func newComplaints() *complaints {
 
 func (c *complaints) add(why error, calls ...string) {
 	c.count.Add(1)
+	c.log(why, calls...)
+}
+
+func (c *complaints) log(why error, calls ...string) {
 	var names []string
 	for _, call := range calls {
 		if parts := callID.FindStringSubmatch(call); parts != nil {

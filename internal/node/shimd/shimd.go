@@ -138,6 +138,9 @@ func (n *node) flush() (more bool, err error) {
 	if effects.Memory != nil {
 		n.memory.replace(effects.Memory)
 	}
+	for _, call := range effects.Blamed {
+		n.complaints.log(errOnlyGarbage, call)
+	}
 	for _, dissent := range effects.Dissent {
 		n.dissents[n.replicaName(dissent.Cell, dissent.Replica)]++
 		slog.Error("a replica voted for different bytes, and was outvoted",
