@@ -119,4 +119,6 @@ func TestAReplyThatLacksAFieldIsNotActedOn(t *testing.T) {
 			t.Fatalf("%s was agreed", reply)
 		}
 	}
+	c.Reply("cabinet", "o1", et.Released)
+	c.Want("o1", "dispensed")
 }

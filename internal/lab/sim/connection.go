@@ -70,7 +70,8 @@ func (c *connection) reply(call string, body []byte) {
 		case badLine != nil:
 			c.takeLine(badLine)
 		default:
-			if c.shim.core.FromOutside(c.number, &wire.Reply{Call: call, Body: body}) && s.w.setup.guessing {
+			c.shim.core.FromOutside(c.number, &wire.Reply{Call: call, Body: body})
+			if s.w.setup.guessing {
 				s.w.hearings[call] = append(s.w.hearings[call], hearing{c.shim, c.shim.incarnation})
 			}
 		}

@@ -28,8 +28,9 @@ type guess struct {
 	wrong bool
 }
 
-// checkIncidents reports whether any guess took effect. The audit can't judge such a run.
-func (w *world) checkIncidents() (guessed bool) {
+// checkIncidents reports whether a wrong guess or a made-up reply took effect. The audit
+// can't judge such a run.
+func (w *world) checkIncidents() (misled bool) {
 	if w.setup.guessing {
 		for _, send := range w.withheld {
 			send()
@@ -54,7 +55,7 @@ func (w *world) checkIncidents() (guessed bool) {
 	w.demandIncidents(guesses, func(string) bool { return true })
 	w.demandMoves()
 	w.demandIncidents(guesses, func(string) bool { return true })
-	return true
+	return slices.ContainsFunc(slices.Collect(maps.Values(guesses)), func(g guess) bool { return g.wrong || len(g.said) > 0 })
 }
 
 func (w *world) guesses() map[string]guess {

@@ -51,7 +51,7 @@ func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
 		must(t, err)
 	}
 	for _, want := range []string{`slow{"ref":"late"}`, `next{"ref":"own"}`, `settled`} {
-		if reply := nextReply(t, connection); reply.Call+string(reply.Body) != want {
+		if reply := nextGoodReply(t, connection); reply.Call+string(reply.Body) != want {
 			t.Fatalf("got %v, want %s", reply, want)
 		}
 	}

@@ -104,7 +104,7 @@ func TestOnlyASuccessThatNamesTheCallIsAReply(t *testing.T) {
 		})
 		connection := system.connect(t, 1, time.Minute)
 		connection.Send([]*wire.Vote{callVote("c"), callVote("good")})
-		if got := nextReply(t, connection); got.Call != "good" || system.others.Load() != 1 {
+		if got := nextGoodReply(t, connection); got.Call != "good" || system.others.Load() != 1 {
 			t.Errorf("%v gave %v after %d requests", c, got, system.others.Load())
 		}
 	}

@@ -50,8 +50,16 @@ func callVote(id string) *wire.Vote {
 	return &wire.Vote{Call: id, Request: fmt.Appendf(nil, `{"hospital":"h1","order_id":%q,"drug":"d0010"}`, id)}
 }
 
-// nextReply passes over bad replies.
+// nextReply fails at a bad reply.
 func nextReply(t *testing.T, connection Connection) *wire.Reply {
+	t.Helper()
+	reply, err := connection.Receive()
+	must(t, err)
+	return reply
+}
+
+// nextGoodReply passes over bad replies.
+func nextGoodReply(t *testing.T, connection Connection) *wire.Reply {
 	t.Helper()
 	for {
 		if reply, err := connection.Receive(); !isBad(err) {
