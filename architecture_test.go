@@ -31,7 +31,8 @@ var pure = map[string]string{
 	"internal/core/replica":   "invariant engine etcdraft fair pace placement wire",
 	"internal/core/shim":      "invariant pace wire",
 	"once/strictjson":         "",
-	"pharmacy":                "engine once settings strictjson wire",
+	"pharmacy":                "drugcode engine once settings strictjson wire",
+	"pharmacy/drugcode":       "",
 }
 
 // pureLibraries are what any of them may import.

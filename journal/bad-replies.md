@@ -11,7 +11,7 @@ less harm, but it was dropped as if it had never come: its order held its bin fo
 | One call's id and one `reply` object, which is too long or can't be read | The system has done with the call | The call is in doubt, and leaves its lane if it can |
 | Something that names a call, but is not plainly a reply or a void | The system is alive | The call is in doubt, and holds its lane |
 | HTTP's 503, HL7's AE and the like | Nothing: a proxy says that for a dead system | It waits, as for a lost reply |
-| Something that names no call | The connection works | It waits, as for a lost reply |
+| Something that names no call | The connection works | It is blamed on the calls that were out, once they are overdue |
 
 **Options for a reply that is too long.**
 
@@ -53,5 +53,4 @@ the library. We still accept `"interacts": null`, because that is how a Go progr
 cabinet's order fails and is not sent again.
 
 **What remains.** A line that never ends and names no call in its first 4 MiB can't be blamed on anything. It silences its
-connection, and does so again each time that `settle` fetches it, until a person resolves the calls in doubt. And if a probe's
-reply is garbage that names no call, the probation goes on until a person resolves that call.
+connection, and does so again each time that `settle` fetches it, until a person resolves the calls in doubt.

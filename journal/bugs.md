@@ -413,3 +413,31 @@ that restarted. They are now matched to their epoch by its number. Test: `TestAn
 
 **A late reply was read as that of the wrong call**, because `readable` passed the system's index for the call's. Only an application with
 several calls to one system could meet it. It was found by reading, and has no test of its own.
+## One odd reply could stop a cell, and some proof was still thrown away
+
+Somebody who wrote none of the fixes above attacked 0521736 with stand-ins of their own, written from the contract. Each row was
+reproduced with real processes, except those marked *, which were found by reading and reproduced in their tests.
+
+| What happened | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A cabinet that took 1.5 s a call, and could void a call that was still in its queue, dispensed 8 orders of 600. The rest stayed in doubt, most as `repeated_voids`. | Every attempt was settled after 1 s of silence, just before its turn. | From the third attempt on, each is left alone for twice as long as the last, starting at `timing.call`. All 600 are dispensed. | `TestACallThatSettleKeepsVoidingIsGivenEverLonger` |
+| After billing restarted, one long or lost reply from the *cabinet* held up every priced order in the cell. | That order was billing's probe, and could never ask billing. | A probe that waits for a person at another system makes way, unless that system may be hung. | `TestAProbeWithABadReplyFromAnotherSystemHoldsUpNobodyElse`, `TestAProbeThatAnotherSystemLostMakesWayOnlyIfThatSystemIsAtWork` |
+| In a quiet cell, two replies of `Internal error` in a row held up every order. | They named no call, so the first looked like silence and the second like a lost probe. | Such a line is blamed on the calls that were out when it came and that stay unanswered. The log names them. Blank lines are skipped. | `TestGarbageThatNamesNoCallIsBlamedOnTheCallThatStaysUnanswered`, `TestABlankLineIsNoReply` |
+| A gateway answered with an error for a hung register, and all 200 waiting controlled doses left with no entry. | A bad reply ended the probation. | It lets only the next dose probe, 16 times at most. | `TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut` |
+| A cabinet called a slow call void and then performed it, or a proxy sent a call twice. Two doses left, one was charted, and there was no incident. | The shim dropped any reply that its connection no longer owed. | It is reported as evidence, which can answer no call. | `TestAReplyThatFollowsItsOwnVoidIsReported`, `TestAnUnaskedReplyAnswersNothingButCanProveASecondDose` |
+| A pharmacist said "out of stock", and the true reply came with 66,000 bytes. There was no incident, and the patient passed the limit. | A long reply showed only that the call was performed. | Its short members are held against the resolution. | `TestALateReplyThatIsTooLongStillContradictsAResolution` |
+| * A system without `settle` that woke after ten minutes was not used again until a person came. | The shim had stopped waiting for its probe. | The ten minutes run only while the system is at work. | `TestAReplyIsHeardAfterASystemHasHungForAnHour` |
+| With a list of doubts that had only `call`, `hospital` and `order_id`, `--void-absent` took a cut log, and 18 doses left twice. | Nothing said when the list was taken. | With such a list, the log must have every call that was answered on a connection that has ended. | `TestABareListMakesNoCutLogLookWhole` |
+| One line with `"reply": "oops"` made `reconcile` refuse the whole log. | Only an object counted as a reply. | That call stays in doubt, and the others are settled. | `TestALoggedReplyThatIsNoObjectHoldsUpOnlyItsOwnCall` |
+| * A second spelling of an NDC, sent as JSON, had a daily limit of its own. | Only HL7 and FHIR respelled it. | The chart has one spelling, whatever the door. | `TestEverySpellingOfAnNDCHasOneChart` |
+| * Fourteen tablets with no start, and an end a week away, were released at once. | A period was measured only from its start. | With several items and no start, an end over two days after the order's date is refused. | `TestSeveralItemsWithOnlyADistantEndAreACourse` |
+
+These gaps were looked at and left:
+
+| Gap | Why it stays |
+| --- | --- |
+| A cabinet without `settle` is probed again once its last probe is in doubt. | Each such dose was ordered, is within its limit and is listed as a doubt. Otherwise one lost call would stop every hospital. |
+| A bad cabinet reply for a controlled drug holds its bin. | The register's log must be in position order, and this entry needs `remaining`. `reconcile` frees the bin if the reply was only too long. |
+| A log that is cut cleanly after the last answered call looks whole. | It is, byte for byte, the honest log of a system that hung at that moment. |
+| A line that never ends and names no call silences its connection at each `settle`. | It can't be told from the calls that wait behind it. All of them are now asked for ever more rarely. |
+| An order that was first sent with no namespace takes `7^EPIC` and `7^ORSYS` alike for resends. | Each must repeat the patient, cabinet, drug and quantity. To remember the first namespace would change a final record. |

@@ -6,6 +6,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/drugcode"
 )
 
 // chart has each patient's recent doses, tagged with their drugs.
@@ -16,6 +17,9 @@ type dose struct {
 	quantity  int64
 	orderedAt string
 }
+
+// chartedDrug is the tag of the order's dose. A drug has one, however it was spelled.
+func (o order) chartedDrug() string { return drugcode.Canonical(o.drug) }
 
 func (o order) dose() dose { return dose{o.quantity, o.orderedAt} }
 

@@ -13,7 +13,7 @@ import (
 // chartExtraDose counts a dose that left the cabinet, and that no record shows.
 func chartExtraDose(incident *once.Incident, o order) {
 	if incident.Call == cabinet && saysReleased(incident.Truth) && !saysReleased(incident.Believed) {
-		chart.Amend(incident, o.patient, o.drug, o.dose())
+		chart.Amend(incident, o.patient, o.chartedDrug(), o.dose())
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/once/strictjson"
+	"larchfield.example/unidose/pharmacy/drugcode"
 )
 
 // The replies decode themselves, because which fields are needed depends on the others.
@@ -129,5 +130,8 @@ func drugList(field []byte) ([]string, bool) {
 	}
 	var drugs []string
 	err := json.Unmarshal(field, &drugs)
+	for i, drug := range drugs {
+		drugs[i] = drugcode.Canonical(drug)
+	}
 	return drugs, err == nil && !slices.Contains(drugs, "")
 }

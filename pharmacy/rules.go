@@ -40,7 +40,7 @@ var (
 func plan(p *once.Plan, o order) {
 	p.About(o.patient)
 	o.planDates(p)
-	chart.Claim(p, o.patient, o.drug)
+	chart.Claim(p, o.patient, o.chartedDrug())
 	bin := binLane(o.cabinet, o.drug)
 	cabinet.InOrder(p, bin)
 	register.InOrder(p, bin)
@@ -73,7 +73,7 @@ func dispense(t *once.Task, o order) error {
 	}
 
 	// 3. Is it within the daily limit?
-	recent, err := chart.RecentWith(t, o.patient, o.drug)
+	recent, err := chart.RecentWith(t, o.patient, o.chartedDrug())
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func dispense(t *once.Task, o order) error {
 	if !bin.Released {
 		return once.Reject("out_of_stock")
 	}
-	chart.Add(t, o.patient, o.drug, o.dose())
+	chart.Add(t, o.patient, o.chartedDrug(), o.dose())
 	t.Commit()
 
 	// 5. Bill it and register it, side by side.

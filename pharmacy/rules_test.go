@@ -1,6 +1,7 @@
 package pharmacy_test
 
 import (
+	"strings"
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -121,4 +122,17 @@ func TestAReplyThatLacksAFieldIsNotActedOn(t *testing.T) {
 	}
 	c.Reply("cabinet", "o1", et.Released)
 	c.Want("o1", "dispensed")
+}
+
+func TestEverySpellingOfAnNDCHasOneChart(t *testing.T) {
+	c := et.New(t)
+	first := c.Order("o1", "ann", "0002-1433-80")
+	first.Quantity = 4
+	c.Dispense(first)
+	for _, spelling := range []string{"00002143380", "00002-1433-80"} {
+		c.Place(c.Order(spelling, "ann", spelling), et.Free)
+		c.Want(spelling, "rejected dose_limit")
+	}
+	c.Place(c.Order("clash", "ann", "warfarin"), strings.Replace(et.Free, `[]`, `["00002-1433-80"]`, 1))
+	c.Want("clash", "rejected interaction")
 }

@@ -35,6 +35,8 @@ type CallAttempts struct {
 	// These are slots, as in an Export.
 	Through uint64 `json:"through"`
 	Last    uint64 `json:"last"`
+	// EndedEpoch is the latest of the system's epochs that is over.
+	EndedEpoch uint64 `json:"ended_epoch"`
 	// NowUS is the leader's clock.
 	NowUS int64 `json:"now_us"`
 }

@@ -61,7 +61,7 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	}
 	order.OrderID, order.Origin = t.identity()
 	t.checkElements()
-	period := t.Period()
+	period := t.Period(order.Quantity, order.OrderedAt)
 	order.Validity = engine.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
 
 	refusal := &outcome{status: http.StatusUnprocessableEntity}

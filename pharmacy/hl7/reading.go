@@ -72,7 +72,7 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 	r.readDate()
 	r.checkSegments()
 	r.readOrigin()
-	o.period = r.Period()
+	o.period = r.Period(o.Quantity, o.OrderedAt)
 	o.Validity = engine.Validity{NotBeforeNS: o.period.NotBeforeNS, NotAfterNS: o.period.NotAfterNS}
 	if len(r.Problems) > 0 {
 		return explainProblem(r.Problems[0])

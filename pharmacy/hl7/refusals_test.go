@@ -173,3 +173,13 @@ func TestMSA3IsLeftEmptyOnceItIsWithdrawn(t *testing.T) {
 		}
 	}
 }
+
+func TestSeveralItemsWithOnlyADistantEndAreACourse(t *testing.T) {
+	const nextWeek = "202701110830"
+	refuseEach(t, [][]string{{"TQ1-8", nextWeek, "RXE-10", "14"}})
+	for _, text := range []string{with("TQ1-8", nextWeek, "RXE-10", "1"), with("TQ1-8", nextWeek, "TQ1-3", "ONCE"), with("TQ1-8", "202701041230")} {
+		if got := newFixture(t).exchange(t, text); got != "AA" {
+			t.Errorf("got %s for\n%s", got, edit(text, "\r", "\n"))
+		}
+	}
+}

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
-	"strings"
+
+	"larchfield.example/unidose/pharmacy/drugcode"
 )
 
 // A Code names a drug in a code system. The formulary's own codes have no System.
@@ -19,20 +20,14 @@ var systems = map[string]string{
 }
 
 var (
-	hyphenatedNDC = regexp.MustCompile(`^(\d{4,5})-(\d{3,4})-(\d{1,2})$`)
-	numeric       = regexp.MustCompile(`^[\d-]+$`)
-	elevenDigits  = regexp.MustCompile(`^\d{11}$`)
+	numeric      = regexp.MustCompile(`^[\d-]+$`)
+	elevenDigits = regexp.MustCompile(`^\d{11}$`)
 )
 
-// canonical gives a code its one spelling, since a daily limit is kept by code. A US
-// National Drug Code is printed as 4-4-2, 5-3-2 or 5-4-1 digits, and is the same code
-// when a leading zero pads it to 5-4-2, with or without the hyphens.
+// canonical gives a code its one spelling, since a daily limit is kept by code.
 func (c Code) canonical() Code {
 	c.System = cmp.Or(systems[fold(c.System)], c.System)
-	if parts := hyphenatedNDC.FindStringSubmatch(c.Value); parts != nil && len(c.Value) >= len("4444-4444-22") {
-		pad := func(digits string, width int) string { return strings.Repeat("0", width-len(digits)) + digits }
-		c.Value = pad(parts[1], 5) + pad(parts[2], 4) + pad(parts[3], 2)
-	}
+	c.Value = drugcode.Canonical(c.Value)
 	return c
 }
 

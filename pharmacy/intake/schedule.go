@@ -106,9 +106,16 @@ type Period struct {
 	NotBeforeWhere, NotAfterWhere string
 }
 
-// Period returns what the times that were noted come to. Call it last.
-func (d *Draft) Period() Period {
+// Period returns what the times that were noted come to, for an order of that many items.
+// OrderedAt is in RFC 3339, or empty. Call it last.
+func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	s := d.schedule
+	if s.end.given() && !s.start.given() && !s.once && quantity > 1 {
+		// With no start the order's date stands in, which may be the day before the dose is due.
+		if written, err := time.Parse(time.RFC3339, orderedAt); err == nil && s.end.at.Sub(written) > 2*maxSinglePeriod {
+			d.Refuse(s.end.where, "is over two days after the order's date, and nothing says that there is only one dose")
+		}
+	}
 	if s.start.given() && s.end.given() {
 		switch length := s.end.at.Sub(s.start.at); {
 		case length > maxSinglePeriod && !s.once:

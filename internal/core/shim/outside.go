@@ -187,13 +187,14 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 // when it came, and that nothing else has answered in time. Otherwise the cell would
 // take such a call for a sign that its system is away.
 func (s *Shim) blameGarbage(conn *connection) {
-	var overdue []string
 	suspects := false
-	for id, call := range conn.unanswered {
+	for _, id := range slices.Sorted(maps.Keys(conn.unanswered)) {
+		call := conn.unanswered[id]
 		switch waited := s.now - call.sentAt; {
 		case call.repliedBadly || call.sentAt > conn.garbledAt:
 		case waited >= s.Call || call.settling && waited >= s.Silence:
-			overdue = append(overdue, id)
+			s.BadReply(conn.number, &wire.BadReply{Call: id})
+			s.effects.Blamed = append(s.effects.Blamed, id)
 		default:
 			suspects = true
 		}
@@ -201,11 +202,6 @@ func (s *Shim) blameGarbage(conn *connection) {
 	if !suspects {
 		conn.garbledAt = 0
 	}
-	slices.Sort(overdue)
-	for _, id := range overdue {
-		s.BadReply(conn.number, &wire.BadReply{Call: id})
-	}
-	s.effects.Blamed = append(s.effects.Blamed, overdue...)
 }
 
 // find returns a connection, unless it has ended, and the call if it is unanswered there.

@@ -663,6 +663,7 @@ components:
               answered_us: {type: integer}
         through: {type: integer}
         last: {type: integer}
+        ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
         now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Export:
       type: object

@@ -16,6 +16,8 @@ type Attempts struct {
 	// These are slots, as in an Export.
 	Through uint64 `json:"through"`
 	Last    uint64 `json:"last"`
+	// EndedEpoch is the latest of the system's epochs that is over.
+	EndedEpoch uint64 `json:"ended_epoch"`
 	// NowUS is the leader's clock.
 	NowUS int64 `json:"now_us"`
 }
@@ -30,6 +32,10 @@ func (s Service) Attempts(ctx context.Context, grant access.Grant, system string
 	var inFlight [][]byte
 	var running int // Those of the orders in flight come first.
 	look := func(e *engine.Engine) {
+		epoch := e.Epoch(system)
+		if page.EndedEpoch = epoch.GetNumber(); epoch.GetOpen() {
+			page.EndedEpoch--
+		}
 		if page.Cell, page.NowUS = e.Cell(), e.StampUS(); after == 0 {
 			inFlight = e.Tasks()
 		}

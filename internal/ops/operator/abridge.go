@@ -43,7 +43,7 @@ func checkReply(a *app.Definition, call string, reply []byte) error {
 // The reply's ref, which is the system's own name for what it did, becomes logged_ref,
 // and a ref in its place shows that no system gave this reply.
 func fit(a *app.Definition, call string, logged []byte, maxBytes int) (reply []byte, plain bool) {
-	if strictjson.Check(logged) == nil {
+	if isObject(logged) && strictjson.Check(logged) == nil {
 		// Its length on the way is what counts, and some characters are escaped there.
 		if sent, err := json.Marshal(json.RawMessage(logged)); err == nil && len(sent) <= maxBytes {
 			return logged, true

@@ -73,7 +73,12 @@ func takeLine(line []byte, otherSystems []string, visit func(*outside.Action) er
 	return visit(&action)
 }
 
-func performed(action *outside.Action) bool { return bytes.HasPrefix(action.Reply, []byte("{")) }
+// performed is true however bad the reply is, unless the line says that the call was not.
+func performed(action *outside.Action) bool {
+	return isObject(action.Reply) || action.Reply != nil && !action.Void && !action.Ignored
+}
+
+func isObject(value []byte) bool { return bytes.HasPrefix(value, []byte("{")) }
 
 // findings holds all that a log says of a few calls.
 type findings map[string]*onceclient.Evidence

@@ -31,6 +31,8 @@ type survey struct {
 type cellSurvey struct {
 	// nowUS is the latest time that the cell has told.
 	nowUS int64
+	// endedEpoch is the latest that was over when the survey began.
+	endedEpoch uint64
 	// lastSentUS is when the newest call that the log has was sent.
 	lastSentUS int64
 	// attestedEpoch and attestedSentUS are the latest among the attested calls.
@@ -81,7 +83,7 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	defer s.mutex.Unlock()
 	cell := s.cells[page.Cell]
 	if cell == nil {
-		cell = &cellSurvey{}
+		cell = &cellSurvey{endedEpoch: page.EndedEpoch}
 		s.cells[page.Cell] = cell
 	}
 	cell.nowUS = max(cell.nowUS, page.NowUS)

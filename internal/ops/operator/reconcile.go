@@ -72,7 +72,10 @@ func NewReconciliation(deployment *config.Deployment, system *config.System, log
 		r.Cells = append(r.Cells, cell.Replicas[0].URL())
 	}
 	// Another region's calls are absent from this log, and may well have happened.
-	r.VoidAbsent = slices.DeleteFunc(slices.Clone(voidAbsent), func(doubt onceclient.Doubt) bool { return !system.Serves(doubt.Cell) })
+	r.VoidAbsent = slices.DeleteFunc(slices.Clone(voidAbsent), func(doubt onceclient.Doubt) bool {
+		cell, _ := engine.ParseOrigin(doubt.Call) // A list that was made by hand may have nothing but calls.
+		return !system.Serves(cell)
+	})
 	return r
 }
 

@@ -25,8 +25,9 @@ type fakeService struct {
 	doubts  []onceclient.Doubt
 	settled []string
 	// calls has the ids of those that were settled.
-	calls  []string
-	record onceclient.Record
+	calls      []string
+	record     onceclient.Record
+	endedEpoch uint64
 	// attempts are those of the orders that have ended, one to a slot.
 	attempts  []onceclient.CallAttempt
 	submitted []string
@@ -68,7 +69,7 @@ func (s *fakeService) Resolve(_ context.Context, _, _ string, r onceclient.Resol
 func (s *fakeService) CallAttempts(_ context.Context, _, _ string, after uint64) (onceclient.CallAttempts, error) {
 	last := uint64(len(s.attempts))
 	through := min(after+256, last)
-	return onceclient.CallAttempts{Cell: "a", Attempts: s.attempts[after:through], Through: through, Last: last, NowUS: 1e9}, nil
+	return onceclient.CallAttempts{Cell: "a", Attempts: s.attempts[after:through], Through: through, Last: last, NowUS: 1e9, EndedEpoch: s.endedEpoch}, nil
 }
 
 func (s *fakeService) SubmitEvidence(_ context.Context, _, orderID string, e onceclient.Evidence) error {

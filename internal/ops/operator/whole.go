@@ -48,6 +48,11 @@ func (r Reconciliation) checkAnswered(s *survey) error {
 		if call := cell.oldestLacking; call != nil && r.OneConnection && call.Epoch <= cell.attestedEpoch {
 			return fmt.Errorf("it lacks %s, which was answered on a connection from before the restart", call.Call)
 		}
+		// With no time on the list, the restart may have been what ended the latest epoch.
+		// If it was something else, a log that is fetched again will have the call.
+		if call := cell.oldestLacking; call != nil && r.OneConnection && !r.listIsDated() && call.Epoch <= cell.endedEpoch {
+			return fmt.Errorf("it lacks %s, which was answered on a connection that has since ended", call.Call)
+		}
 	}
 	return nil
 }
@@ -63,6 +68,10 @@ func (r Reconciliation) readAfterUS(s *survey, name string) (us int64) {
 		us = max(us, latest)
 	}
 	return us
+}
+
+func (r Reconciliation) listIsDated() bool {
+	return slices.ContainsFunc(r.VoidAbsent, func(doubt onceclient.Doubt) bool { return doubt.ListedUS > 0 })
 }
 
 // listedUS falls back on when the listed calls were sent, for a list that was made by hand.

@@ -179,3 +179,34 @@ func BenchmarkReconcilingAMillionLines(b *testing.B) {
 		}
 	}
 }
+
+// The shim died with calls 4 and 5 out, so call 6 was answered on a second connection,
+// which the restart then ended. Nothing in the list says when it was taken.
+func TestABareListMakesNoCutLogLookWhole(t *testing.T) {
+	for name, c := range map[string]struct {
+		lines []int
+		want  error
+	}{"cut": {[]int{1, 2, 3}, ErrNotWhole}, "whole": {[]int{1, 2, 3, 4, 5, 6, 8}, nil}} {
+		d := newDay()
+		for i := 5; i < len(d.attempts); i++ {
+			d.attempts[i].Epoch++
+		}
+		d.endedEpoch = 2
+		r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(d.log(c.lines...)), Cells: []string{"a"}, OneConnection: true}
+		r.VoidAbsent = []onceclient.Doubt{{Call: callAt(4)}, {Call: callAt(5)}}
+		if _, err := r.Run(t.Context(), d); !errors.Is(err, c.want) {
+			t.Errorf("%s: settled %v, with error %v", name, d.settled, err)
+		}
+	}
+}
+
+func TestALoggedReplyThatIsNoObjectHoldsUpOnlyItsOwnCall(t *testing.T) {
+	for _, bad := range []string{`"oops"`, `null`, `[]`} {
+		service := inDoubt(2)
+		log := fmt.Sprintf(`{"call":%q,"reply":%s}`+"\n"+`{"call":%q,"reply":{"released":false}}`, callAt(1), bad, callAt(2))
+		r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(log), VoidAbsent: inDoubt(2).doubts}
+		if tally, err := r.Run(t.Context(), service); err != nil || tally != (Tally{Performed: 1, Left: 1}) {
+			t.Errorf("%s: %v, with error %v", bad, tally, err)
+		}
+	}
+}
