@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"sync"
 
 	"larchfield.example/unidose/internal/core/engine"
 )
@@ -23,6 +24,8 @@ import (
 type Call[Q, A any] struct {
 	callSpec engine.CallSpec
 	reply    replyShape
+	// requests has memory in which to encode one, which would otherwise be allocated for each.
+	requests sync.Pool
 }
 
 // AnyCall is a [Call] of any types.
@@ -30,7 +33,7 @@ type AnyCall interface {
 	Name() string
 	spec() engine.CallSpec
 	replyFields() []string
-	decode(reply []byte) (any, error)
+	decode(reply []byte, into *any) error
 	agree(believed, truth []byte) bool
 }
 
@@ -48,7 +51,7 @@ func NewCall[Q, A any](name string, options ...CallOption) *Call[Q, A] {
 	if mustBeName(system); hasPurpose {
 		mustBeName(purpose)
 	}
-	return &Call[Q, A]{engine.CallSpec{Name: name, Harmless: slices.Contains(options, ReadOnly)}, shapeOf[A]()}
+	return &Call[Q, A]{callSpec: engine.CallSpec{Name: name, Harmless: slices.Contains(options, ReadOnly)}, reply: shapeOf[A]()}
 }
 
 // Name returns the name that the call was declared with.
@@ -88,11 +91,10 @@ func (c *Call[Q, A]) Wait(t *Task) (reply A, err error) {
 	if !answered {
 		return reply, ErrNotYet
 	}
-	if t.replies[index] == nil { // The task has been restored from a disk.
-		if t.replies[index], err = c.decode(encoded); err != nil {
-			t.task.Misused("the rules can no longer read the reply to " + c.Name())
-			return reply, ErrNotYet
-		}
+	// A task that was restored from a disk has yet to decode its replies.
+	if t.decoded&(1<<index) == 0 && t.decodeReply(index, encoded) != nil {
+		t.task.Misused("the rules can no longer read the reply to " + c.Name())
+		return reply, ErrNotYet
 	}
 	return *t.replies[index].(*A), nil
 }
@@ -112,14 +114,19 @@ func (c *Call[Q, A]) make(t *Task, request Q) {
 	}
 }
 
-// send is apart from make so that only a request that goes out is copied to the heap.
-func (c *Call[Q, A]) send(t *Task, index int, request Q) {
+func (c *Call[Q, A]) send(t *Task, index int, given Q) {
 	const usualBytes = 160
+	request, _ := c.requests.Get().(*Q)
+	if request == nil {
+		request = new(Q)
+	}
+	*request = given
+	defer c.requests.Put(request)
 	var encoded []byte
-	if appender, ok := any(&request).(interface{ AppendJSON([]byte) []byte }); ok {
+	if appender, ok := any(request).(interface{ AppendJSON([]byte) []byte }); ok {
 		encoded = appender.AppendJSON(make([]byte, 0, usualBytes))
 	} else {
-		encoded, _ = json.Marshal(&request) // An error leaves it empty.
+		encoded, _ = json.Marshal(request) // An error leaves it empty.
 	}
 	if len(encoded) == 0 || encoded[0] != '{' || len(encoded) > maxValueBytes {
 		t.task.Misused("the request of " + c.Name() + " is not a JSON object of at most 32 KiB")
@@ -141,12 +148,14 @@ func (c *Call[Q, A]) spec() engine.CallSpec { return c.callSpec }
 
 func (c *Call[Q, A]) replyFields() []string { return c.reply.names }
 
-func (c *Call[Q, A]) decode(encoded []byte) (any, error) {
-	reply := new(A)
-	if err := c.reply.decode(encoded, reply); err != nil {
-		return nil, err
+// decode leaves an *A in into, and uses the one that is there if there is one.
+func (c *Call[Q, A]) decode(encoded []byte, into *any) error {
+	if reply, used := (*into).(*A); used {
+		*reply = *new(A)
+	} else {
+		*into = new(A)
 	}
-	return reply, nil
+	return c.reply.decode(encoded, *into)
 }
 
 func (c *Call[Q, A]) agree(believed, truth []byte) bool { return c.reply.agree(believed, truth) }

@@ -27,24 +27,14 @@ func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }
 
 func (r *rules[R]) CheckReply(call int, reply []byte) (err error) {
 	defer contain("decoding a reply", &err)
-	_, err = r.App.Calls[call].decode(reply)
-	return err
+	return r.App.Calls[call].decode(reply, new(any))
 }
 
-func (r *rules[R]) Start(request []byte) (_ engine.Program, err error) {
-	defer contain("Check or Plan", &err)
-	p := &program[R]{rules: r, encoded: request}
-	if err := decode(request, &p.request); err != nil {
-		return nil, err
-	}
-	if r.Check != nil {
-		if err := r.Check(p.request); err != nil {
-			return nil, err
-		}
-	}
+func (r *rules[R]) Start(request []byte) (engine.Program, error) {
+	p := &program[R]{rules: r}
 	p.task.replies = append(p.task.replySpace[:0], make([]any, len(r.specs))...)
-	if p.task.plan.reset(r.App.Calls); r.App.Plan != nil {
-		r.App.Plan(&p.task.plan, p.request)
+	if err := p.Restart(request); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
@@ -54,6 +44,24 @@ type program[R any] struct {
 	encoded []byte
 	request R
 	task    Task
+}
+
+func (p *program[R]) Restart(request []byte) (err error) {
+	defer contain("Check or Plan", &err)
+	r := p.rules
+	p.encoded, p.request, p.task.decoded = request, *new(R), 0
+	if err := decode(request, &p.request); err != nil {
+		return err
+	}
+	if r.Check != nil {
+		if err := r.Check(p.request); err != nil {
+			return err
+		}
+	}
+	if p.task.plan.reset(r.App.Calls); r.App.Plan != nil {
+		r.App.Plan(&p.task.plan, p.request)
+	}
+	return nil
 }
 
 func (p *program[R]) Plan() *engine.Plan { return &p.task.plan.plan }
@@ -89,11 +97,7 @@ func (p *program[R]) Same(other engine.Program) bool {
 
 func (p *program[R]) Understands(call int, reply []byte) bool {
 	defer contain("decoding a reply", nil)
-	decoded, err := p.rules.App.Calls[call].decode(reply)
-	if err == nil {
-		p.task.replies[call] = decoded
-	}
-	return err == nil
+	return p.task.decodeReply(call, reply) == nil
 }
 
 func (p *program[R]) Agree(call int, believed, truth []byte) bool {

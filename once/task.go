@@ -27,8 +27,9 @@ func Reject(reason string) error { return rejection{reason} }
 type Task struct {
 	task *engine.Task
 	plan Plan
-	// replies has each call's decoded reply, once there is one.
+	// replies has the memory for each call's reply, and decoded a bit for each that holds one.
 	replies    []any
+	decoded    uint64
 	replySpace [4]any
 }
 
@@ -68,6 +69,15 @@ func (t *Task) Note(name string, value any) {
 		t.task.Misused("the note " + name + " can't be written as JSON")
 	}
 	t.task.Note(member)
+}
+
+func (t *Task) decodeReply(call int, reply []byte) error {
+	t.decoded &^= 1 << call
+	err := t.plan.calls[call].decode(reply, &t.replies[call])
+	if err == nil {
+		t.decoded |= 1 << call
+	}
+	return err
 }
 
 // claimed returns the index of a claim in the plan. To use any other state is a fault.

@@ -24,8 +24,8 @@ var errNoObject = errors.New("it is not one JSON object")
 // Check returns an error unless the text is one valid JSON value, in UTF-8.
 func Check(text []byte) error {
 	// Depth goes first, because the parser that validates is recursive.
-	switch _, depth := scanValue(text); {
-	case depth > maxDepth:
+	switch {
+	case tooDeep(text):
 		return fmt.Errorf("it is nested more than %d deep", maxDepth)
 	case !utf8.Valid(text):
 		return errors.New("it is not UTF-8")
@@ -33,6 +33,15 @@ func Check(text []byte) error {
 		return errors.New("it is not JSON")
 	}
 	return nil
+}
+
+func tooDeep(text []byte) bool {
+	// Counting brackets is much quicker than matching them, and nearly always enough.
+	if bytes.Count(text, []byte("{"))+bytes.Count(text, []byte("[")) <= maxDepth {
+		return false
+	}
+	_, depth := scanValue(text)
+	return depth > maxDepth
 }
 
 // Members sets values[i] to the text of the object's member names[i], if it has one.
@@ -57,7 +66,7 @@ func Members(object []byte, names []string, values [][]byte) error {
 			return errNoObject
 		}
 		for i, wanted := range names {
-			if !bytes.EqualFold(name, []byte(wanted)) {
+			if !equalFold(name, wanted) {
 				continue
 			}
 			if values[i] != nil || string(name) != wanted {
@@ -73,6 +82,14 @@ func Members(object []byte, names []string, values [][]byte) error {
 		}
 		rest = after[1:]
 	}
+}
+
+// equalFold first tries the opening letters, by which most names differ.
+func equalFold(name []byte, wanted string) bool {
+	if len(name) > 0 && len(wanted) > 0 && name[0]|wanted[0] < utf8.RuneSelf && name[0]|0x20 != wanted[0]|0x20 {
+		return false
+	}
+	return bytes.EqualFold(name, []byte(wanted))
 }
 
 // Text returns the contents of a JSON string, which may point into the value.

@@ -80,7 +80,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 		return Receipt{Refusal: refusal, Owner: e.Owner(admit.Tenant)}
 	}
 	request := slices.Clone(admit.Request)
-	program, err := e.rules.Start(request)
+	program, err := e.startProgram(request)
 	if err != nil {
 		return Receipt{Refusal: Malformed}
 	}
@@ -93,7 +93,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	if dated := program.Date(e.state.NowMs); dated != nil {
 		request = dated
-		if program, err = e.rules.Start(request); err != nil {
+		if program.Restart(request) != nil {
 			return Receipt{Refusal: Malformed}
 		}
 	}
@@ -120,6 +120,14 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	e.enter(task, program)
 	return Receipt{Position: task.Position, Created: true}
+}
+
+// startProgram uses the program of the spare task that blankTask will return next.
+func (e *Engine) startProgram(request []byte) (Program, error) {
+	if spare := e.spareTasks.peek(); spare != nil {
+		return spare.program, spare.program.Restart(request)
+	}
+	return e.rules.Start(request)
 }
 
 // resend answers a request whose id is already in use.
@@ -190,10 +198,8 @@ func (e *Engine) blankTask() *Task {
 	if cap(task.replies) != usualReplyBytes {
 		task.replies = make([]byte, 0, usualReplyBytes)
 	}
-	*task = Task{
-		Task:   wire.Task{Calls: task.Calls, Reads: task.Reads[:0], Notes: task.Notes[:0]},
-		engine: e, claims: task.claims[:0], calls: task.calls, replies: task.replies[:0],
-	}
+	*task = Task{Task: wire.Task{Calls: task.Calls}, engine: e, calls: task.calls, replies: task.replies[:0]}
+	task.claims, task.Reads, task.Notes = task.claimSpace[:0], task.readSpace[:0], task.noteSpace[:0]
 	for i := range e.calls {
 		task.calls[i] = call{task: task, spec: &e.calls[i], system: e.calls[i].system}
 		task.Calls[i] = &task.calls[i].Call

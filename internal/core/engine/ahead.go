@@ -37,7 +37,6 @@ func fetchSaved(tasks []*Task) {
 		prefetch.Pointee(task)
 	}
 	for _, task := range tasks {
-		prefetch.Slice(task.claims)
 		prefetch.Slice(task.calls)
 		prefetch.Slice(task.Calls)
 		prefetch.Slice(task.Request)

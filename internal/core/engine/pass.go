@@ -98,6 +98,8 @@ func (t *Task) run() {
 	case t.Stranded && t.canFail():
 		t.decide(strandedFailure)
 		return
+	case t.ending != pending && t.endWithoutPass():
+		return
 	case t.StaleReads && t.canFail():
 		t.Reads, t.StaleReads = t.Reads[:0], false
 	}
@@ -105,7 +107,11 @@ func (t *Task) run() {
 	p := &e.pass
 	*p = pass{changes: p.changes[:0], notes: p.notes[:0], noteLengths: p.noteLengths[:0]}
 	outcome := t.program.Run(t)
+	finished := !t.Stopped()
 	t.awaitCalls()
+	if finished && p.fault == "" && !t.HoldsClaims {
+		t.ending, t.endingCalls = outcome, p.made
+	}
 	if notes := bytes.TrimSuffix(p.notes, []byte(",")); !bytes.Equal(t.Notes, notes) {
 		t.Notes = append(t.Notes[:0], notes...)
 		e.table.digest.add("", t.Notes) // A client can see them before the task ends.
@@ -123,6 +129,23 @@ func (t *Task) run() {
 	case t.hopeless != nil && t.canFail():
 		t.decide(t.hopeless.unavailable())
 	}
+}
+
+// endWithoutPass spares rules that have run to their end another pass, which would come
+// out the same. It reports false if one is needed after all, to send a call.
+func (t *Task) endWithoutPass() bool {
+	answered := true
+	for i := range t.calls {
+		if stage := t.calls[i].Stage; t.endingCalls&(1<<i) != 0 && stage != wire.Call_ANSWERED {
+			if answered = false; stage != wire.Call_BOUND {
+				return false
+			}
+		}
+	}
+	if answered {
+		t.decide(t.ending)
+	}
+	return true
 }
 
 // awaitCalls keeps the task from ending before every call that it has made is answered.

@@ -54,6 +54,8 @@ func Systems(rules Rules) (names []string) {
 
 // Program is the rules at work on one request.
 type Program interface {
+	// Restart is Rules.Start in the memory of a program whose task has ended.
+	Restart(request []byte) error
 	// Date returns the request with the cell's time as its date, or nil if it needs
 	// none. The dated request is the one that is admitted.
 	Date(nowMS int64) (request []byte)

@@ -17,6 +17,15 @@ type Task struct {
 	// replies is the memory for its calls' replies.
 	replies []byte
 	woken   bool
+	// These hold the claims, reads and notes of most tasks, and save a cache miss each.
+	claimSpace [1]claim
+	readSpace  [2][]byte
+	noteSpace  [32]byte
+
+	// ending is the outcome of rules that have committed and run to their end, and
+	// endingCalls has a bit for each call that they made.
+	ending      Outcome
+	endingCalls uint64
 
 	// What the latest pass waited for, and whether it found the task hopeless.
 	waitsForSystem *system
