@@ -441,3 +441,9 @@ These gaps were looked at and left:
 | A log that is cut cleanly after the last answered call looks whole. | It is, byte for byte, the honest log of a system that hung at that moment. |
 | A line that never ends and names no call silences its connection at each `settle`. | It can't be told from the calls that wait behind it. All of them are now asked for ever more rarely. |
 | An order that was first sent with no namespace takes `7^EPIC` and `7^ORSYS` alike for resends. | Each must repeat the patient, cabinet, drug and quantity. To remember the first namespace would change a final record. |
+
+## A replica that outlived a restore took itself to have diverged
+
+Found by the simulator, at seed 2016 of fb6a301. The replica's last checkpoint had the same index as one in the restored cell's new log. Three
+peers' heartbeats reached it before they had seen that it was on another history, so it stopped as diverged, and never testified. Digests are
+now compared only within one stretch. Test: `TestOnlyADigestFromTheSameStretchShowsDivergence`.

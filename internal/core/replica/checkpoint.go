@@ -31,7 +31,7 @@ func (r *Replica) checkpoint(id entryID) {
 	r.writeCheckpoint() // A span may close before the last one has had its turn.
 	saved, writes := r.engine.Save()
 	digest := chain(a.digests[len(a.digests)-1].Value, saved)
-	a.digests = append(a.digests, &wire.Digest{Index: id.index, Value: digest})
+	a.digests = append(a.digests, &wire.Digest{Index: id.index, Value: digest, Stretch: r.engine.Lineage().Stretch})
 	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
 	a.unwritten = append(a.unwritten, id)
 	a.taken = &CheckpointWrite{
@@ -96,18 +96,19 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	a := &r.applier
 	a.index, a.taken, a.unwritten = checkpoint.GetIndex(), nil, nil
 	a.span = span{checkpoint.GetBuild(), !checkpoint.GetSpanOpen(), a.index}
-	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest()}}
+	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest(), Stretch: restored.Lineage().Stretch}}
 	copy(a.seqs[:], checkpoint.GetSeqs())
 	return nil
 }
 
-// compareDigests stops this replica if three peers agree against it.
+// compareDigests stops this replica if three peers agree against it. A peer in another
+// stretch at the same index has a different log, which is for watchForks to deal with.
 func (r *Replica) compareDigests() {
 	for _, own := range r.applier.digests {
 		var dissent []uint64
 		for _, peer := range r.heard() {
 			for _, theirs := range peer.heartbeat.Digests {
-				if theirs.Index == own.Index && theirs.Value != own.Value {
+				if theirs.Index == own.Index && theirs.Stretch == own.Stretch && theirs.Value != own.Value {
 					dissent = append(dissent, theirs.Value)
 					break
 				}

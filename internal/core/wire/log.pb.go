@@ -170,9 +170,12 @@ func (x *Entry) GetDecided() *Digest {
 
 // Digest is a hash of a replica's state after the entry with that index.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Value         uint64                 `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Value uint64                 `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	// For a checkpoint, the nonce of the stretch that the entry is in. A restored cell uses
+	// the same indexes again, and its digests there differ through nobody's fault.
+	Stretch       uint64 `protobuf:"fixed64,3,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +220,13 @@ func (x *Digest) GetIndex() uint64 {
 func (x *Digest) GetValue() uint64 {
 	if x != nil {
 		return x.Value
+	}
+	return 0
+}
+
+func (x *Digest) GetStretch() uint64 {
+	if x != nil {
+		return x.Stretch
 	}
 	return 0
 }
@@ -1371,10 +1381,11 @@ const file_log_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1f\n" +
 	"\vcloses_span\x18\x0e \x01(\bR\n" +
 	"closesSpan\x12)\n" +
-	"\adecided\x18\x0f \x01(\v2\x0f.unidose.DigestR\adecided\"4\n" +
+	"\adecided\x18\x0f \x01(\v2\x0f.unidose.DigestR\adecided\"N\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value\x12\x18\n" +
+	"\astretch\x18\x03 \x01(\x06R\astretch\"\xdf\x01\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\bR\x05total\x12\x1b\n" +
 	"\twindow_ms\x18\x02 \x01(\x03R\bwindowMs\x12\x19\n" +

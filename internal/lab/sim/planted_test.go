@@ -168,8 +168,8 @@ var plantedBugs = []plantedBug{
 		"l.claims--", ""},
 	{"a report's room is never given back", "internal/core/replica/propose.go",
 		"r.proposer.reported -= len(item.report.Commands)", ""},
-	{"an epoch outlives its connection", "internal/core/shim/outside.go",
-		"c.closeEpoch(false)", "_ = c"},
+	{"a shim skips the votes to settle", "internal/core/shim/tally.go",
+		"c.shim.send(c, e.next, winner)", "if len(winner.Request) > 0 { c.shim.send(c, e.next, winner) }"},
 	{"a doses read does not wait", "internal/core/engine/reading.go",
 		"set != nil && set.lanes[0].first.task.Position <= position {", "set != nil && false {"},
 }

@@ -1,0 +1,29 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A replica that outlives a restore of its cell may have a checkpoint at the same index
+// as one of the new log's. It must stay up to testify, and not take itself to be broken.
+func TestOnlyADigestFromTheSameStretchShowsDivergence(t *testing.T) {
+	for _, otherStretch := range []bool{false, true} {
+		c := newCell(t)
+		c.garble = func(_ uint64, message *wire.PeerMessage) {
+			for _, digest := range message.Heartbeat.GetDigests() {
+				if digest.Value++; otherStretch {
+					digest.Stretch++
+				}
+			}
+		}
+		c.run(200 * time.Millisecond)
+		if diverged := errors.Is(errors.Join(c.stopped[:]...), replica.ErrDiverged); diverged == otherStretch {
+			t.Errorf("with another stretch: %v, diverged: %v", otherStretch, diverged)
+		}
+	}
+}
