@@ -1,0 +1,123 @@
+package serial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A lone machine runs one task at a time. Each task gets a new engine, whose clock stands
+// at the task's admission, so nothing passes from one to the next but the stored state.
+// No lane, wait, checkpoint or move comes into play.
+type lone struct {
+	app    *app.Definition
+	window time.Duration
+	disk   disk
+}
+
+type disk map[string][]byte
+
+// Get implements engine.Disk.
+func (d disk) Get(key string) ([]byte, error) { return d[key], nil }
+
+// Next implements engine.Disk.
+func (disk) Next(string) (string, error) { return "", errors.New("a lone machine moves no tenant") }
+
+func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) {
+	const centuryMS = 100 * 365 * 24 * 3_600_000
+	e, err := engine.Restore("lone", rules, l.disk, nil)
+	if err != nil {
+		return nil, err
+	}
+	e.Begin(&wire.Entry{
+		Settings: &wire.Settings{WindowMs: l.window.Milliseconds(), DeadlineMs: centuryMS, RetentionMs: 2 * centuryMS, MaxInFlight: 1024, CallTicks: 1},
+		Timebase: 1, TickMs: 1, ClocksMs: slices.Repeat([]int64{now.UnixMilli()}, 5),
+	})
+	for _, system := range l.app.Systems() {
+		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})
+	}
+	return e, nil
+}
+
+// run takes a task to its end. perform is given each call, and returns its reply.
+func (l *lone) run(t *task, perform func(call string, request []byte) ([]byte, error)) (*Record, error) {
+	request, stamped := t.request()
+	e, err := l.start(admitted{l.app.Rules, stamped}, t.final.AdmittedAt)
+	if err != nil {
+		return nil, err
+	}
+	admit := &wire.Admit{Tenant: t.name.tenant, Id: t.name.id, Request: request}
+	if refusal := e.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}}).Refusal; refusal != engine.Accepted {
+		return nil, fmt.Errorf("is not admitted in the serial run (refusal %d)", refusal)
+	}
+	for answered := map[string]bool{}; ; {
+		e.Run()
+		vote := l.nextCall(e, answered)
+		if vote == nil {
+			break
+		}
+		reply, err := perform(engine.CallName(vote.Call), vote.Request)
+		if err != nil {
+			return nil, err
+		}
+		answered[vote.Call] = true
+		e.Apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: reply}}})
+	}
+	e.End()
+	_, writes := e.Save()
+	for _, write := range writes {
+		l.disk[write.Key] = write.Value
+	}
+	return DecodeRecord(l.app, e.Record(t.name.tenant, t.name.id))
+}
+
+func (l *lone) nextCall(e *engine.Engine, answered map[string]bool) *wire.Vote {
+	for system := range e.Systems() {
+		for _, vote := range e.Epoch(system).Stream {
+			if !answered[vote.Call] {
+				return vote
+			}
+		}
+	}
+	return nil
+}
+
+// stored returns a value as a reader at that time would see it.
+func (l *lone) stored(tenant string, claim engine.Claim, now time.Time) ([]byte, error) {
+	e, err := l.start(l.app.Rules, now)
+	if err != nil {
+		return nil, err
+	}
+	reading, _ := e.Read(tenant, claim, 1) // Every task has had position 1.
+	return reading.Value()
+}
+
+// admitted are the rules for a request that a cell has already let in. Its dates are not
+// checked again, because the cell may rightly have gone by its replicas' clocks as well.
+type admitted struct {
+	engine.Rules
+	stamped bool
+}
+
+// Start implements engine.Rules.
+func (a admitted) Start(request []byte) (engine.Program, error) {
+	program, err := a.Rules.Start(request)
+	if err != nil {
+		return nil, err
+	}
+	program.Plan().Undated, program.Plan().Validity = true, engine.Validity{}
+	if a.stamped {
+		return stamped{program}, nil
+	}
+	return program, nil
+}
+
+type stamped struct{ engine.Program }
+
+// Date implements engine.Program.
+func (stamped) Date(int64) []byte { return nil }
