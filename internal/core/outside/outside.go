@@ -3,7 +3,10 @@
 // is built on it shares no code with the rules that it checks.
 package outside
 
-import "encoding/json"
+import (
+	"bytes"
+	"encoding/json"
+)
 
 // Model is what an outside system does with a request. It holds the system's state, and
 // is deterministic, so that a stand-in can rebuild that state from its action log.
@@ -36,4 +39,18 @@ type Action struct {
 	LatencyMS float64         `json:"latency_ms,omitempty"`
 	Void      bool            `json:"void,omitempty"`
 	Ignored   bool            `json:"ignored,omitempty"`
+}
+
+// WithRef begins a reply with a reference of its own, as a real system's receipt has. It
+// tells two performances of one call apart.
+func WithRef(reply []byte, ref string) []byte {
+	if bytes.Contains(reply, []byte(`"ref":`)) {
+		return reply
+	}
+	members := reply[len("{"):]
+	out := append(append(append(make([]byte, 0, len(reply)+len(ref)+9), `{"ref":"`...), ref...), '"')
+	if string(members) != "}" {
+		out = append(out, ',')
+	}
+	return append(out, members...)
 }

@@ -76,7 +76,7 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 	if !s.Settled && t.final.Position > knownThrough[t.final.Cell] {
 		return false
 	}
-	request, _ := t.request()
+	request, stamped := t.request()
 	program, err := s.App.Rules.Start(request)
 	if err != nil {
 		s.violated(t, "was admitted, though the rules refuse its request: %v", err)
@@ -85,7 +85,8 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 	if !s.claim(program.Plan(), t.final.AdmittedAt) {
 		return false
 	}
-	serial, err := s.machine.run(t, func(call string, request []byte) ([]byte, error) { return s.perform(t, call, request) })
+	submission := Submission{t.name.tenant, t.name.id, request, t.final.AdmittedAt, stamped}
+	serial, err := s.machine.run(submission, func(call string, request []byte) ([]byte, error) { return s.perform(t, call, request) })
 	if err == nil {
 		err = s.compare(t, serial, request)
 	}

@@ -20,6 +20,14 @@ type lone struct {
 	disk   disk
 }
 
+// Submission is a request, and the time of its admission.
+type Submission struct {
+	Tenant, ID string
+	Request    []byte
+	At         time.Time
+	stamped    bool
+}
+
 type disk map[string][]byte
 
 // Get implements engine.Disk.
@@ -45,13 +53,12 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 }
 
 // run takes a task to its end. perform is given each call, and returns its reply.
-func (l *lone) run(t *task, perform func(call string, request []byte) ([]byte, error)) (*Record, error) {
-	request, stamped := t.request()
-	e, err := l.start(admitted{l.app.Rules, stamped}, t.final.AdmittedAt)
+func (l *lone) run(s Submission, perform func(call string, request []byte) ([]byte, error)) (*Record, error) {
+	e, err := l.start(admitted{l.app.Rules, s.stamped}, s.At)
 	if err != nil {
 		return nil, err
 	}
-	admit := &wire.Admit{Tenant: t.name.tenant, Id: t.name.id, Request: request}
+	admit := &wire.Admit{Tenant: s.Tenant, Id: s.ID, Request: s.Request}
 	if refusal := e.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}}).Refusal; refusal != engine.Accepted {
 		return nil, fmt.Errorf("is not admitted in the serial run (refusal %d)", refusal)
 	}
@@ -73,7 +80,7 @@ func (l *lone) run(t *task, perform func(call string, request []byte) ([]byte, e
 	for _, write := range writes {
 		l.disk[write.Key] = write.Value
 	}
-	return DecodeRecord(l.app, e.Record(t.name.tenant, t.name.id))
+	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
 }
 
 func (l *lone) nextCall(e *engine.Engine, answered map[string]bool) *wire.Vote {

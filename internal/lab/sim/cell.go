@@ -24,6 +24,8 @@ type cell struct {
 	// records has those of the tasks that have ended here, from the slots up to exported.
 	records  [][]byte
 	exported uint64
+	// missedRecords says that one ended and expired within a single flush, as when days pass at once.
+	missedRecords bool
 	// restored says that it has been given old or blank disks, more than it can survive.
 	restored bool
 	// forgetful says that it ever was, so that its positions no longer count its tasks.

@@ -166,7 +166,9 @@ func (w *world) audit(stored func(string, engine.Claim) ([]byte, error)) {
 		evidence.Actions[s.name] = s.log
 	}
 	for _, c := range w.cells {
-		evidence.Records = append(evidence.Records, c.records...)
+		if evidence.Records = append(evidence.Records, c.records...); c.missedRecords {
+			evidence.Stored = nil
+		}
 	}
 	counts, err := w.load.Audit(evidence)
 	if w.reached.Add(counts); err != nil {

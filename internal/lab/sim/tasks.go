@@ -49,6 +49,7 @@ func (c *cell) collectRecords(r *replicaNode) {
 	e := r.core.Engine()
 	for !c.forgetful && !r.tampered && uint64(len(c.records)+e.InFlight()) < e.LastPosition() {
 		export := e.View(r.disk).Export(c.exported)
+		c.missedRecords = c.missedRecords || export.Expired > c.exported
 		if export.Through == c.exported {
 			return
 		}

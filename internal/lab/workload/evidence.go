@@ -34,9 +34,9 @@ type Evidence struct {
 	Attempts []Attempt
 	// Actions has each system's log.
 	Actions map[string][]outside.Action
-	// Records has the encoded wire.Task of every task that ended, even if no client saw it.
+	// Records has the encoded wire.Task of the tasks that ended, even if no client saw it.
 	Records [][]byte
-	// Stored reads the final state. It is nil if the run was cut short, with tasks in flight.
+	// Stored reads the final state. It is nil unless Records has every task that was admitted.
 	Stored func(tenant string, claim engine.Claim) ([]byte, error)
 	// End is the true time at which the run ended.
 	End time.Time

@@ -83,7 +83,7 @@ func (m *Model) Perform(call Call, plan Plan, atUS int64) outside.Action {
 	action := outside.Action{
 		Call:      call.ID,
 		Request:   call.text,
-		Reply:     withRef(call.request.Perform(), m.newRef()),
+		Reply:     outside.WithRef(call.request.Perform(), m.newRef()),
 		AtUS:      atUS,
 		LatencyMS: float64(plan.Latency) / float64(time.Millisecond),
 	}

@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -53,20 +52,6 @@ func (m *Model) ParseCall(id string, text []byte) (Call, error) {
 		return Call{}, fmt.Errorf("request of call %q: %w", id, err)
 	}
 	return Call{ID: id, request: request, text: text}, nil
-}
-
-// withRef begins a reply with a reference of its own, as a real system's receipt has. It
-// tells two performances of one call apart.
-func withRef(reply []byte, ref string) []byte {
-	if bytes.Contains(reply, []byte(`"ref":`)) {
-		return reply
-	}
-	members := reply[len("{"):]
-	out := append(append(append(make([]byte, 0, len(reply)+len(ref)+9), `{"ref":"`...), ref...), '"')
-	if string(members) != "}" {
-		out = append(out, ',')
-	}
-	return append(out, members...)
 }
 
 // encode marshals one of this package's own values. Their raw parts were all

@@ -1,0 +1,184 @@
+package oncetest
+
+import (
+	"fmt"
+	"go/ast"
+	"go/token"
+	"go/types"
+	"path"
+	"slices"
+	"strings"
+)
+
+// A review goes through some functions, and all that they refer to.
+type review struct {
+	*source
+	visited  map[line]bool
+	findings []string
+}
+
+func (r *review) visit(c code) {
+	ast.PreorderStack(c.node, nil, func(node ast.Node, stack []ast.Node) bool {
+		if problem := r.problem(c, node, stack); problem != "" && !r.allowed[r.lineOf(node.Pos())] {
+			if finding := r.at(node.Pos()) + " " + problem; !slices.Contains(r.findings, finding) {
+				r.findings = append(r.findings, finding)
+			}
+		}
+		if name, isName := node.(*ast.Ident); isName && !r.allowed[r.lineOf(name.Pos())] {
+			r.follow(c.info.Uses[name])
+		}
+		return true
+	})
+}
+
+func (r *review) follow(object types.Object) {
+	if _, isFunction := object.(*types.Func); !isFunction && !isGlobal(object) {
+		return
+	}
+	declaration := r.declarationOf(object)
+	if c, known := r.declared[declaration]; known && !r.visited[declaration.line] {
+		r.visited[declaration.line] = true
+		r.visit(c)
+	}
+}
+
+func (r *review) at(pos token.Pos) string {
+	line := r.lineOf(pos)
+	return fmt.Sprintf("%s:%d", line.file, line.number)
+}
+
+const (
+	mapOrder = "ranges over a map, whose order is random. Use slices.Sorted(maps.Keys(m))."
+	useState = " Each replica has its own, and loses it when it restarts. Use a once.State."
+)
+
+// problem returns a sentence about the node, which is part of c, or "".
+func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
+	for _, variable := range changes(c.info, node) {
+		if isGlobal(variable) {
+			return "changes the global variable " + variable.Name() + "." + useState
+		} else if variable.Pos() < c.node.Pos() || variable.Pos() >= c.node.End() {
+			return "changes the variable " + variable.Name() + ", which outlives the task." + useState
+		}
+	}
+	switch node := node.(type) {
+	case *ast.GoStmt, *ast.SelectStmt, *ast.SendStmt:
+		return "uses a goroutine or a channel. To make calls side by side, use Call.Start."
+	case *ast.RangeStmt:
+		if _, isMap := c.info.TypeOf(node.X).Underlying().(*types.Map); isMap {
+			return mapOrder
+		}
+	case *ast.Ident:
+		switch object := c.info.Uses[node].(type) {
+		case *types.Func:
+			return problemOfCalling(object, stack)
+		case *types.Var:
+			if isGlobal(object) && object.Pkg().Path() == "time" && object.Name() == "Local" {
+				return localZone
+			}
+			if pos, changed := r.changedAt[r.declarationOf(object)]; changed && r.lineOf(pos) != r.lineOf(node.Pos()) && !r.allowed[r.lineOf(pos)] {
+				return "reads the global variable " + object.Name() + ", which " + r.at(pos) + " changes." + useState
+			}
+		}
+	}
+	return ""
+}
+
+const localZone = "uses the machine's time zone. Use UTC or a time.FixedZone."
+
+func problemOfCalling(function *types.Func, stack []ast.Node) string {
+	if function.Pkg() == nil {
+		return ""
+	}
+	from, name, isMethod := function.Pkg().Path(), function.Name(), function.Signature().Recv() != nil
+	is := func(packages, prefixes string) bool {
+		return slices.Contains(strings.Fields(packages), from) && (prefixes == "" ||
+			slices.ContainsFunc(strings.Fields(prefixes), func(prefix string) bool { return strings.HasPrefix(name, prefix) }))
+	}
+	with := " with " + function.Pkg().Name() + "." + name + ". "
+	switch {
+	case is("time", "Now Since Until Sleep After Tick NewTimer NewTicker") && !isMethod:
+		return "reads the clock" + with + "Use Task.AdmittedAt."
+	case is("time", "Local"):
+		return localZone
+	case is("math/rand math/rand/v2", "") && !isMethod && !strings.HasPrefix(name, "New"),
+		is("crypto/rand", ""), is("hash/maphash", "MakeSeed"), path.Base(from) == "uuid" && slices.Contains([]string{"New", "NewString", "NewRandom", "NewV4", "NewV7"}, name):
+		return "draws random numbers" + with + "Derive what you need from Task.ID, or have the client send it."
+	case is("maps", "Keys Values All") && !isSorted(stack), is("reflect", "MapKeys MapRange"):
+		return mapOrder
+	case is("os os/exec syscall database/sql flag runtime", ""), is("net", "Dial Listen Lookup"), is("net/http", "Do Get Head Post"):
+		return "does I/O, or asks about its machine," + with + "Make it a once.Call, or put the answer in the request."
+	}
+	return ""
+}
+
+// isSorted reports whether the stack ends within the argument of slices.Sorted or its kin.
+func isSorted(stack []ast.Node) bool {
+	const depth = 3 // The selector, its call, and the call around that.
+	outer, isCall := stack[max(0, len(stack)-depth)].(*ast.CallExpr)
+	return isCall && strings.HasPrefix(types.ExprString(outer.Fun), "slices.Sorted")
+}
+
+// changes returns the variables that the node changes, in whole or in part.
+func changes(info *types.Info, node ast.Node) (variables []*types.Var) {
+	var targets []ast.Expr
+	switch node := node.(type) {
+	case *ast.AssignStmt:
+		targets = node.Lhs
+	case *ast.IncDecStmt:
+		targets = []ast.Expr{node.X}
+	case *ast.CallExpr:
+		if name, isName := node.Fun.(*ast.Ident); isName && slices.Contains([]string{"delete", "clear", "copy"}, name.Name) && info.Uses[name] == types.Universe.Lookup(name.Name) {
+			targets = node.Args[:1]
+		} else if method, isMethod := node.Fun.(*ast.SelectorExpr); isMethod && changesItsReceiver(info.Uses[method.Sel]) {
+			targets = []ast.Expr{method.X}
+		}
+	}
+	for _, target := range targets {
+		if variable := rootOf(info, target); variable != nil {
+			variables = append(variables, variable)
+		}
+	}
+	return variables
+}
+
+// changesItsReceiver knows the standard library's counters, shared maps and generators.
+func changesItsReceiver(object types.Object) bool {
+	method, isFunction := object.(*types.Func)
+	if !isFunction || method.Pkg() == nil || method.Signature().Recv() == nil {
+		return false
+	}
+	switch method.Pkg().Path() {
+	case "sync/atomic":
+		return method.Name() != "Load"
+	case "sync":
+		return strings.Contains(method.Name(), "Store") || strings.Contains(method.Name(), "Swap") || strings.Contains(method.Name(), "Delete")
+	case "math/rand", "math/rand/v2":
+		return true
+	}
+	return false
+}
+
+// rootOf returns the variable v of an expression such as v.field[i], or nil.
+func rootOf(info *types.Info, expression ast.Expr) *types.Var {
+	switch e := ast.Unparen(expression).(type) {
+	case *ast.Ident:
+		variable, _ := info.Uses[e].(*types.Var)
+		return variable
+	case *ast.SelectorExpr:
+		if isGlobal(info.Uses[e.Sel]) {
+			return rootOf(info, e.Sel)
+		}
+		return rootOf(info, e.X)
+	case *ast.IndexExpr:
+		return rootOf(info, e.X)
+	case *ast.StarExpr:
+		return rootOf(info, e.X)
+	}
+	return nil
+}
+
+func isGlobal(object types.Object) bool {
+	variable, isVariable := object.(*types.Var)
+	return isVariable && variable.Pkg() != nil && variable.Parent() == variable.Pkg().Scope()
+}
