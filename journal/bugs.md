@@ -447,3 +447,39 @@ These gaps were looked at and left:
 Found by the simulator, at seed 2016 of fb6a301. The replica's last checkpoint had the same index as one in the restored cell's new log. Three
 peers' heartbeats reached it before they had seen that it was on another history, so it stopped as diverged, and never testified. Digests are
 now compared only within one stretch. Test: `TestOnlyADigestFromTheSameStretchShowsDivergence`.
+## A cell that had lost only its last entry was not fenced
+
+A restored cell's new leader begins with Raft's empty entry, and the engine counted that as part of the old leader's stretch of the
+log. So it passed for the lost entry at the same index. A witness that had seen only that much proved nothing, and a replica that
+returned with that entry in its checkpoint neither followed nor stopped. The simulator always lost five entries or more, and found
+only the second effect. The engine no longer sees empty entries (`ACellThatHasForgottenASingleEntryIsFenced`).
+
+## A move could take a proven dose off the chart
+
+An incident adds its dose to the chart in the cell that raises it. If the hospital had just left that cell and came back before the
+proof was relayed, the returning chart replaced the amended one. And a chart was copied again only with a new record, so a cell that
+already knew the incident kept its old chart. Either way the dose stopped counting. A cell now amends the charts for all of a hospital's
+incidents when the hospital arrives (`ADoseCountsThoughItsHospitalMovesBackBeforeItsProofIsRelayed`). About one seed in 12,000 showed it.
+
+## A clean stop was not enough for a change of rules
+
+The runbook's way to new rules is SIGTERM and then the new build. With real processes, the first two replicas to stop then refused to
+start, because their last checkpoint had an order in flight that had since ended. Under load all five refused, because the cell stopped
+with orders in flight. No answer was wrong. A replica that stops now waits for the next checkpoint, which takes up to a second, and a cell
+that stops gives its orders two seconds to end (`AReplicaThatIsStoppedCleanlyLeavesNoFinishedOrderForNewRulesToJudge`,
+`ACellThatIsStoppedCleanlyFirstFinishesTheOrdersInFlight`).
+
+## A digest from a lost history stopped a replica
+
+After a restore, a returning replica of another build checked the new history against the digest that a fellow survivor had reached
+in the old one, and stopped as if its rules differed. A peer's digest now counts only if it is from the same stretch of the log.
+One seed in 37,000 showed it.
+
+## The simulator made four wrong demands
+
+| It failed a run in which | That was right, because | It now demands |
+| --- | --- | --- |
+| A restored replica stopped as outlived. | Its backup had applied entries that three vouched backups lacked. | That only such a replica stops. |
+| A restored cell was never fenced. | One backup still said that its disk had been blank, so `vouch` was refused and the cell never started. | The fence, from backups taken once every disk has synced as trusted. |
+| Three doses seemed to leave while the register was away. | The check compared the lost history with the restored one. | The same, within each history. |
+| A move was undone in a world at rest. | A late reply raised an incident during it. | That the next attempt succeeds, unless there is yet another incident. |

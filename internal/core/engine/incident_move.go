@@ -29,6 +29,17 @@ func (e *Engine) adoptIncidents(incidents []*wire.Incident) {
 	}
 }
 
+// amendArrived follows a tenant's arrival. Its histories may lack what an incident
+// proves: the source may never have had this cell's strays, and a history comes again
+// only with a new record, which an incident is not.
+func (e *Engine) amendArrived(tenant string) {
+	for _, incident := range e.state.Incidents {
+		if tenantOf(incident) == tenant {
+			e.amend(incident)
+		}
+	}
+}
+
 // handOverIncidents notes that the destination has them all, strays too.
 func (e *Engine) handOverIncidents(tenant string) {
 	for _, incident := range e.state.Incidents {

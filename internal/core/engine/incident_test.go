@@ -267,6 +267,16 @@ func TestProofThatComesAfterAMoveIsRelayedToTheNewCell(t *testing.T) {
 	wantIncidents(t, a, 4, engine.DifferentReply)
 }
 
+func TestADoseCountsThoughItsHospitalMovesBackBeforeItsProofIsRelayed(t *testing.T) {
+	a, b := twoCells(t)
+	call := doubtFour(a)
+	resolveAs(t, a, call, et.Empty)
+	move(t, a, b)
+	a.ReplyTo(call, et.Released)
+	move(t, b, a) // The chart that comes back lacks the dose.
+	wantIncidents(t, a, 4, engine.DifferentReply)
+}
+
 func TestTooManyOpenIncidentsHaltTheCellUntilSomeAreClosed(t *testing.T) {
 	a, b := twoCells(t)
 	a.Dispense(a.Order("o1", "ann", "aspirin"))

@@ -140,6 +140,7 @@ func (e *Engine) learn(home *wire.Home) Refusal {
 			return OutOfStep
 		}
 		tenant.SincePosition = e.state.LastPosition
+		e.amendArrived(home.Tenant)
 	}
 	if tenant.Home = home; tenant.Move.GetVersion() <= home.Version {
 		tenant.Move = nil

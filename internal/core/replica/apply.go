@@ -68,6 +68,13 @@ func (r *Replica) apply() {
 func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 	invariant.Assert(committed.GetIndex() == r.applier.index+1 && committed.GetIndex() <= r.status.GetCommit(),
 		"entries are applied in order, and only once committed")
+	id := entryID{committed.GetTerm(), committed.GetIndex()}
+	if len(committed.Data) == 0 {
+		// Raft begins each term with an empty entry. The engine must not count it, or in
+		// a restored cell it would pass for the lost entry whose place it has taken.
+		r.applier.index = id.index
+		return entryOverheadBytes
+	}
 	entry, err := r.applier.decoder.Decode(committed.Data)
 	if err != nil {
 		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrUndecodable, committed.GetIndex(), err)
@@ -81,11 +88,7 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 		r.answerWatchers(ended)
 	}
 
-	id := entryID{committed.GetTerm(), committed.GetIndex()}
-	r.applier.index = id.index
-	if len(committed.Data) > 0 {
-		r.applier.span = span{entry.Build, entry.ClosesSpan, id.index}
-	}
+	r.applier.index, r.applier.span = id.index, span{entry.Build, entry.ClosesSpan, id.index}
 	switch {
 	case entry.ClosesSpan:
 		r.checkpoint(id)

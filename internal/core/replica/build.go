@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -55,12 +56,17 @@ func (r *Replica) nearestDigest() (nearest *wire.Digest) {
 			nearest = d
 		}
 	}
-	for _, peer := range r.others() {
-		consider(peer.decided)
-	}
-	// The digest in a tick is always that of an earlier entry.
-	for index, last := r.applier.index+2, r.log.last().index; index <= last && (nearest == nil || index <= nearest.Index); index++ {
-		consider(wire.HeaderOf(r.log.entry(index).Data).Decided)
+	stretch := r.engine.Lineage().Stretch
+	for index, last := r.applier.index+1, r.log.last().index; index <= last && (nearest == nil || index <= nearest.Index); index++ {
+		header := wire.HeaderOf(r.log.entry(index).Data)
+		stretch = cmp.Or(header.Stretch, stretch)
+		consider(header.Decided) // It is always that of an earlier entry.
+		for _, peer := range r.others() {
+			// After a restore, a peer may have had another entry at this index.
+			if peer.decided.GetIndex() == index && peer.decidedIn == stretch {
+				consider(peer.decided)
+			}
+		}
 	}
 	return nearest
 }

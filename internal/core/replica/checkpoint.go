@@ -51,7 +51,7 @@ func (r *Replica) checkpointIfDue(id entryID) {
 		r.checkpoint(id)
 	}
 	ourTurn := phase == (r.ID-1)*checkpointTicks/Size
-	if a.taken != nil && (ourTurn || len(a.taken.Writes) < fewWrites) {
+	if a.taken != nil && (ourTurn || r.stopping() || len(a.taken.Writes) < fewWrites) {
 		r.writeCheckpoint()
 	}
 }

@@ -17,6 +17,8 @@ type election struct {
 	leaving    bool
 	// stopAt is the soonest that a stopping replica may end, and zero in any other.
 	stopAt time.Duration
+	// stopIndex is how far it had applied when it was told to stop.
+	stopIndex uint64
 }
 
 func (r *Replica) leading() bool { return r.status.RaftState == raft.StateLeader }

@@ -38,6 +38,8 @@ type leader struct {
 	outreached int
 	// span is the one at the end of the log, or nil until it is looked up.
 	span *span
+	// drainUntil is zero unless the cell is stopping.
+	drainUntil time.Duration
 }
 
 func (r *Replica) enqueue(proposal *wire.Proposal) {

@@ -28,6 +28,8 @@ type peer struct {
 	fork *fork
 	// decided is how far it has applied, and its engine's digest there.
 	decided *wire.Digest
+	// decidedIn is the stretch of the log that it was then in.
+	decidedIn uint64
 
 	// acked is the term and index of the last acknowledgment that it was sent.
 	acked   entryID
@@ -75,7 +77,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 		return
 	}
 	if message.Decided != nil {
-		peer.decided = message.Decided
+		peer.decided, peer.decidedIn = message.Decided, message.Stretch
 	}
 	forThisIncarnation := message.ForIncarnation == r.Incarnation
 	for _, encoded := range message.Raft {

@@ -46,6 +46,9 @@ func (r *Replica) nextEntry() *wire.Entry {
 			return &wire.Entry{StampUs: r.clockUS, Build: next, Decided: reached}
 		}
 	case next == current.build && (staying >= quorum || stopping == 0):
+		r.leader.drainUntil = 0
+		return &wire.Entry{StampUs: r.clockUS, Build: next}
+	case next == current.build && r.draining():
 		return &wire.Entry{StampUs: r.clockUS, Build: next}
 	default:
 		r.append(&wire.Entry{StampUs: r.clockUS, Build: current.build, ClosesSpan: true})

@@ -36,6 +36,9 @@ var (
 type HaltedError struct{ Why string }
 
 func (e *HaltedError) Error() string {
+	if e.Why == engine.CallingRoll {
+		return "the cell has just started, and is halted (" + e.Why + ") for a few seconds at most; send it again"
+	}
 	return "the cell is halted (" + e.Why + ") and needs its operator; send it again later"
 }
 

@@ -139,3 +139,39 @@ func TestACellIsKilledOntoANewBuildOneReplicaAtATimeAndFailsNoOrder(t *testing.T
 		}
 	})
 }
+
+func TestAReplicaThatIsStoppedCleanlyLeavesNoFinishedOrderForNewRulesToJudge(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		// The order is in flight at a checkpoint, and ends before the next.
+		s.system("billing").pause()
+		o := s.placed(plainDrug)
+		s.wait(2 * time.Second)
+		s.system("billing").resume()
+		s.awaitDispensed(o)
+		upgraded := s.cell.leaderFirst()[1]
+		upgraded.stopCleanly(upgraded.crash)
+		s.await("it has stopped", func() bool { return !upgraded.up })
+
+		upgraded.build = s.newBuild(true)
+		upgraded.start()
+		s.wait(time.Second)
+		s.expect(upgraded.status().Serving, "it does not serve: %v", upgraded.stopped)
+	})
+}
+
+func TestACellThatIsStoppedCleanlyFirstFinishesTheOrdersInFlight(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.system("billing").pause()
+		o := s.placed(plainDrug)
+		s.await("its dose is released", func() bool { return s.performed("cabinet", o) == 1 })
+		position := s.cell.leader().core.Engine().LastPosition()
+		s.after(500*ms, s.system("billing").resume)
+		s.stopAll()
+
+		stricter := s.newBuild(false)
+		stricter.rejects[o.ID] = position
+		s.startAllOn(stricter)
+		s.expect(s.cell.count(func(r *replicaNode) bool { return r.refusedBuild }) == 0, "the new rules did not start")
+		s.awaitDispensed(o)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
 )
@@ -103,14 +104,32 @@ func (w *world) demandMoves() {
 	for i := 0; i < w.setup.traffic.tenants && w.setup.moving.moves > 0 && w.err == nil; i++ {
 		tenant := w.tenant(i)
 		to := w.cells[(w.soleOwner(tenant).index+1)%len(w.cells)].name
-		w.runMover(&moverRun{}, tenant, func(m mover.Mover) error { return m.Move(context.Background(), to) }, func(err error) {
-			// A tenant rightly stays, for a day, in a cell whose time was corrected.
-			if err != nil && !(errors.Is(err, mover.ErrTimesDiffer) && w.timeWasCorrected()) {
-				w.fail("no progress: moving %s to cell %s: %v", tenant, to, err)
-			}
-		})
+		w.demandMove(tenant, to)
 		w.demandRest()
 	}
+}
+
+func (w *world) demandMove(tenant, to string) {
+	source := w.soleOwner(tenant)
+	incidents := func() int {
+		return len(slices.DeleteFunc(source.furthest().Incidents(), func(incident *wire.Incident) bool {
+			of, _, _ := engine.ParseCall(incident.Call)
+			return of != tenant
+		}))
+	}
+	before := incidents()
+	w.runMover(&moverRun{}, tenant, func(m mover.Mover) error { return m.Move(context.Background(), to) }, func(err error) {
+		switch {
+		case err == nil:
+		case errors.Is(err, mover.ErrTimesDiffer) && w.timeWasCorrected():
+			// A tenant rightly stays, for a day, in a cell whose time was corrected.
+		case errors.Is(err, mover.ErrOutOfStep) && incidents() > before:
+			// An incident undoes a move whose last page may lack it. The next must succeed.
+			w.demandMove(tenant, to)
+		default:
+			w.fail("no progress: moving %s to cell %s: %v", tenant, to, err)
+		}
+	})
 }
 
 // soleOwner goes by each cell's most advanced replica.

@@ -53,6 +53,9 @@ type replicaNode struct {
 	tampered bool
 	// outlived says that its cell was restored without it, so it should stop when it returns.
 	outlived bool
+	// restoredAhead says that its old disk has applied entries which three vouched ones
+	// lack. If those three elect one of themselves, it is outlived too.
+	restoredAhead bool
 }
 
 func (r *replicaNode) boot() {
@@ -130,7 +133,8 @@ func (r *replicaNode) stop(why error) {
 	r.stopped = why
 	if r.refusedBuild = errors.Is(why, engine.ErrDecidedDifferently) && len(r.build.rejects) > 0; r.refusedBuild {
 		r.w.reached["replica stopped because its rules differ"]++
-	} else if r.outlived && errors.Is(why, replica.ErrOutlived) {
+	} else if (r.outlived || r.restoredAhead) && errors.Is(why, replica.ErrOutlived) {
+		r.outlived = true
 		r.w.reached["replica stopped because its cell has forgotten"]++
 	} else if !r.tampered {
 		r.w.fail("%s stopped: %v", r, why)

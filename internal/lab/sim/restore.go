@@ -66,7 +66,10 @@ func (w *world) restoreWhole() {
 func (w *world) planRestoration() *restoration {
 	c := w.cells[0]
 	w.demandNo(func() string {
-		if c.count(func(r *replicaNode) bool { return r.status().Serving && !r.diskLost }) < replica.Size {
+		// A new replica's disk says that it was blank until its first sync as a trusted one,
+		// and nobody could vouch for a copy of that.
+		whole := func(r *replicaNode) bool { return r.status().Serving && !r.diskLost && r.disk.head.GetLoss() == "" }
+		if c.count(whole) < replica.Size {
 			return "the cell is not whole"
 		}
 		if c.time.lead.Abs() > clocksAgree {
@@ -110,12 +113,10 @@ func (r *restoration) makeHistoryToLose() {
 			kept = max(kept, old.newest())
 		}
 	}
-	// The margin is for the few entries that hold nothing, such as a new leader's first.
-	const margin = 5
 	w.placeSome()
 	w.demandNo(func() string {
 		for _, s := range w.shims() {
-			if len(s.memory) == 0 || s.memory[0].Point.Index <= kept+margin {
+			if len(s.memory) == 0 || s.memory[0].Point.Index <= kept {
 				return s.name + " has seen nothing new"
 			}
 		}
@@ -132,12 +133,15 @@ func (r *restoration) strike() (seen uint64) {
 		node.losePower()
 		if old := r.disks[node]; old != nil {
 			node.disk, node.diskLost, node.passedAsCurrent = old, true, false
+			lacking := func(other *replicaNode) bool {
+				return r.disks[other] != nil && r.disks[other].newest() < old.checkpoint.GetIndex()
+			}
+			node.restoredAhead = r.vouched && c.count(lacking) > replica.Size/2
 		} else {
 			node.outlived = r.vouched
 		}
 	}
-	c.forgetful = true
-	c.restored, c.digests, c.applied, c.time.applied = true, map[uint64]uint64{}, 0, 0
+	c.forget()
 	for _, b := range w.builds {
 		clear(b.rejects) // They are only for the past, and a forgotten task may get its old position again.
 	}
@@ -166,6 +170,14 @@ func (r *restoration) strike() (seen uint64) {
 		}
 	}
 	return seen
+}
+
+// forget has the checks start afresh, since the cell's new history will use the same
+// numbers for other entries and ticks.
+func (c *cell) forget() {
+	c.restored, c.forgetful = true, true
+	c.digests, c.applied, c.time.applied = map[uint64]uint64{}, 0, 0
+	c.silences, c.checkedTick = map[*system]*silence{}, 0
 }
 
 // demandFence has every client send its task again, and read it, until the cell is fenced.
@@ -216,10 +228,10 @@ func (r *restoration) liftFence() {
 	for _, j := range w.jobs {
 		j.final, j.dropped = true, true
 	}
-	for _, survivor := range r.survivors {
-		if survivor.outlived = false; !survivor.up {
-			survivor.disk, survivor.diskLost = blankDisk(), true
-			survivor.start()
+	for _, node := range c.replicas {
+		if node.outlived, node.restoredAhead = false, false; !node.up {
+			node.disk, node.diskLost = blankDisk(), true
+			node.start()
 		}
 	}
 	// By then every request is over, and every late shim has been heard.

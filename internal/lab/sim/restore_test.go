@@ -47,8 +47,8 @@ func TestAReplicaThatReturnsToARestoredCellIsAWitnessAndThenStops(t *testing.T) 
 	w.demandRest()
 	restored, survivor := s.cell.replicas[:3], s.cell.replicas[3]
 	o := s.restoreAfterAnOrder(restored)
-	s.cell.forgetful = true
-	s.cell.restored, s.cell.digests, s.cell.applied, survivor.outlived = true, map[uint64]uint64{}, 0, true
+	s.cell.forget()
+	survivor.outlived = true
 
 	// With every shim's disk lost too, the cell can't tell.
 	for _, shim := range s.shims() {
@@ -103,4 +103,36 @@ func TestAChangeOfLeaderWaitsForNoShim(t *testing.T) {
 		}
 		s.expect(s.reached["roll called"] == calls, "a new leader called the roll")
 	})
+}
+
+func TestACellThatHasForgottenASingleEntryIsFenced(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, defaultSetup(), nil)
+	s := scene{w, t, w.cells[0]}
+	w.start()
+	w.demandRest()
+	s.wait(time.Second)
+
+	// An idle cell has one entry for each tick.
+	leader := s.cell.leader()
+	awaitTick := func() {
+		applied := leader.status().Applied
+		s.await("the next tick", func() bool { return leader.status().Applied > applied })
+		s.wait(70 * ms) // Every disk and shim hears of it.
+		s.expect(leader.status().Applied == applied+1, "more than one entry was applied")
+	}
+	awaitTick()
+	var backups []*disk
+	for _, r := range s.cell.replicas {
+		backups = append(backups, r.disk.clone())
+	}
+	awaitTick()
+
+	for i, r := range s.cell.replicas {
+		r.losePower()
+		r.disk, r.diskLost, r.passedAsCurrent = backups[i], true, false
+	}
+	s.cell.forget()
+	s.start()
+	s.await("the cell is fenced", func() bool { return leader.status().Halt == engine.Fenced })
 }

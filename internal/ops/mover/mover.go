@@ -18,7 +18,7 @@ import (
 )
 
 // ErrOutOfStep is a cell's word that the move is not at the stage for a step.
-var ErrOutOfStep = errors.New("the move was undone, by another command or because it held up new requests too long")
+var ErrOutOfStep = errors.New("the move was undone, by another command, by a new incident or because it held up new requests too long")
 
 // ErrHandedOver is why a move can no longer be undone.
 var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
