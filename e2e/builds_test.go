@@ -33,7 +33,7 @@ var buildStricter = sync.OnceValues(func() (string, error) {
 func (c *cell) install(binary string) {
 	for _, node := range c.Nodes() {
 		if node.Cell != "" {
-			node.Command[0] = binary // The cluster shares this slice.
+			must(c.t, c.Install(node.Name, binary))
 		}
 	}
 }

@@ -29,8 +29,8 @@ func newChaosCommand() *cobra.Command {
 		Short: "Attack a fresh deployment under load, and audit it",
 		Long: `Run a fresh deployment on loopback under load, and inflict overlapping faults
 drawn from a seed: kills, pauses, stops, power cuts, partitions, lost and damaged
-disks, and outside systems that hang, reset, restart and lose replies. It needs no
-root. Where there is no settle, it also plays the operator.
+disks, changes of build, and outside systems that hang, reset, restart and lose
+replies. It needs no root. Where there is no settle, it also plays the operator.
 
 The run passes if no node exits by itself, the cells serve after every healing,
 every order ends, acknowledged orders can be read back, and the audit is clean.

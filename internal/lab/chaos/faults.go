@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 )
 
 func kill(s *strike) error { return s.outage(s.Cluster.Kill, s.start) }
@@ -20,6 +21,18 @@ func (s *strike) outage(begin, end func(name string) error) error {
 	}
 	s.hold()
 	return s.each(end)
+}
+
+// stopTogether is the clean stop of a whole cell, whose last replicas write a checkpoint.
+func stopTogether(s *strike) error {
+	errs := make([]error, len(s.targets))
+	var stopping sync.WaitGroup
+	for i, n := range s.targets {
+		stopping.Go(func() { errs[i] = s.Cluster.Stop(n.Name) })
+	}
+	stopping.Wait()
+	s.hold()
+	return errors.Join(append(errs, s.each(s.start))...)
 }
 
 // cutPower is a crash of which nobody is told, and which the marker doesn't

@@ -22,8 +22,9 @@ type kind struct {
 	// minority says that it harms nothing but one or two replicas.
 	minority bool
 	// network says that it leaves processes alone, and so overlaps with any other.
-	network   bool
-	losesDisk bool
+	network      bool
+	losesDisk    bool
+	changesBuild bool
 	// operator says that it is a person's work where there is no settle.
 	operator bool
 	// cells says that it needs more than one.
@@ -38,6 +39,9 @@ var kinds = []kind{
 	{name: "cut a zone's power", weight: 2, aim: aZone, inflict: cutPower, minority: true},
 	{name: "cut a cell's power", weight: 2, aim: aCell, inflict: cutPower},
 	{name: "kill a majority", weight: 1, aim: aMajority, inflict: kill},
+	{name: "stop a cell", weight: 2, aim: aCell, inflict: stopTogether},
+	{name: "stop a cell one by one", weight: 1, aim: aCell, inflict: stop},
+	{name: "change replicas' build", weight: 3, aim: enoughToChangeTheBuild, inflict: changeBuild, changesBuild: true},
 	{name: "wipe replicas", weight: 2, aim: aMinority, inflict: wipe, minority: true, losesDisk: true},
 	{name: "roll back replicas", weight: 3, aim: aMinority, inflict: rollBack, minority: true, losesDisk: true},
 	{name: "corrupt a replica", weight: 2, aim: aReplica, inflict: corrupt, minority: true, losesDisk: true},

@@ -84,7 +84,7 @@ func (r *Rig) deploy(basePort int) (err error) {
 			system.Sockets = min(system.Sockets, 32+int(r.Rate*system.Standin.MaxLatency.Seconds()))
 		}
 	}
-	if err := r.Deployment.Save(); err != nil {
+	if err := errors.Join(r.Deployment.Save(), r.writeOtherBuild()); err != nil {
 		return err
 	}
 	if r.workload.Prepare != nil {

@@ -37,6 +37,8 @@ type node struct {
 	impaired   bool
 	releasedAt time.Time
 	leading    bool
+	// onOtherBuild changes as soon as a fault claims the replica to move it.
+	onOtherBuild bool
 }
 
 func newStorm(ctx context.Context, r *Rig) *storm {
@@ -151,6 +153,9 @@ func (s *storm) claim(strike *strike) error {
 	}
 	for _, n := range strike.targets {
 		n.claimed, n.impaired = n.claimed || exclusive, n.impaired || impairs
+		if strike.kind.changesBuild {
+			n.onOtherBuild = !n.onOtherBuild
+		}
 	}
 	s.active++
 	s.report.Faults[strike.name()]++

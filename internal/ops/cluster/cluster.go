@@ -109,6 +109,18 @@ func (c *Cluster) Start(name string) error {
 	return nil
 }
 
+// Install makes the binary the one that the node starts on from now on.
+func (c *Cluster) Install(name, binary string) error {
+	i := slices.IndexFunc(c.nodes, func(n config.Node) bool { return n.Name == name })
+	if i < 0 {
+		return fmt.Errorf("there is no node named %q", name)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes[i].Command[0] = binary
+	return nil
+}
+
 // Kill crashes a running node with SIGKILL, and returns once it is gone.
 func (c *Cluster) Kill(name string) error { return c.with(name, (*process).kill) }
 
