@@ -38,7 +38,8 @@ deadline would hold the order's bin for 30 s.
 whatever happens to epochs. A reply of over 4 MiB is never asked for again, since nothing can pass it on its connection.
 
 **Not silence, up to a point.** A bad reply shows that its system is alive. But a register that garbles everything would then let
-doses out for ever, so after 16 in a row they count as silence, and the system goes on [probation](probation.md).
+doses out for ever, so after 16 in a row they count as silence, and the system goes on [probation](probation.md). A reply whose
+only fault is its length does not count among those.
 
 **Naming the call.** A call's id holds the order's id, and logs must name no order. The log masks the hospital and the order:
 `a:812:*:*:cabinet:1`. Cell, position, system and attempt are enough to find the call in `unidose doubts`.

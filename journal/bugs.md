@@ -423,6 +423,7 @@ reproduced with real processes, except those marked *, which were found by readi
 | A cabinet that took 1.5 s a call, and could void a call that was still in its queue, dispensed 8 orders of 600. The rest stayed in doubt, most as `repeated_voids`. | Every attempt was settled after 1 s of silence, just before its turn. | From the third attempt on, each is left alone for twice as long as the last, starting at `timing.call`. All 600 are dispensed. | `TestACallThatSettleKeepsVoidingIsGivenEverLonger` |
 | After billing restarted, one long or lost reply from the *cabinet* held up every priced order in the cell. | That order was billing's probe, and could never ask billing. | A probe that waits for a person at another system makes way, unless that system may be hung. | `TestAProbeWithABadReplyFromAnotherSystemHoldsUpNobodyElse`, `TestAProbeThatAnotherSystemLostMakesWayOnlyIfThatSystemIsAtWork` |
 | In a quiet cell, two replies of `Internal error` in a row held up every order. | They named no call, so the first looked like silence and the second like a lost probe. | Such a line is blamed on the calls that were out when it came and that stay unanswered. The log names them. Blank lines are skipped. | `TestGarbageThatNamesNoCallIsBlamedOnTheCallThatStaysUnanswered`, `TestABlankLineIsNoReply` |
+| In a quiet cell, one drug's replies were all too long. After 16 of them, no order for any drug was dispensed. | They counted as silence, and the probe was one more of them. | A reply whose only fault is its length shows that its system is at work. | `TestRepliesThatAreOnlyTooLongNeverMeanThatASystemIsBroken` |
 | A gateway answered with an error for a hung register, and all 200 waiting controlled doses left with no entry. | A bad reply ended the probation. | It lets only the next dose probe, 16 times at most. | `TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut` |
 | A cabinet called a slow call void and then performed it, or a proxy sent a call twice. Two doses left, one was charted, and there was no incident. | The shim dropped any reply that its connection no longer owed. | It is reported as evidence, which can answer no call. | `TestAReplyThatFollowsItsOwnVoidIsReported`, `TestAnUnaskedReplyAnswersNothingButCanProveASecondDose` |
 | A pharmacist said "out of stock", and the true reply came with 66,000 bytes. There was no incident, and the patient passed the limit. | A long reply showed only that the call was performed. | Its short members are held against the resolution. | `TestALateReplyThatIsTooLongStillContradictsAResolution` |

@@ -36,7 +36,13 @@ func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 
 func (c *call) takeBadReply(bad *wire.BadReply) {
 	e, b := c.task.engine, c.Binding
-	if h := c.system.Health; b.BadReplies == 0 && h.BadInARow < maxBadInARow {
+	switch h := c.system.Health; {
+	case b.BadReplies > 0:
+	case len(bad.Abridged) > 0 && e.understands(c.task.Request, c.spec.index, bad.Abridged):
+		// Its length is its only fault, so the system is at work.
+		h.BadInARow = 0
+		e.hear(c)
+	case h.BadInARow < maxBadInARow:
 		h.BadInARow++
 		e.hearBadly(c)
 	}

@@ -135,3 +135,16 @@ func TestALateReplyThatIsTooLongStillContradictsAResolution(t *testing.T) {
 	badReply(c, "cabinet", "o1", &wire.BadReply{Performed: true, Abridged: []byte(et.Released)})
 	wantIncidents(t, c, 4, engine.DifferentReply)
 }
+
+func TestRepliesThatAreOnlyTooLongNeverMeanThatASystemIsBroken(t *testing.T) {
+	c := et.New(t)
+	for i := range 20 {
+		id := fmt.Sprint("o", i)
+		c.Place(c.Order(id, id, id), et.Free)
+		badReply(c, "cabinet", id, &wire.BadReply{Performed: true, Abridged: []byte(et.Released)})
+		if c.TimeOut(); c.Epoch("cabinet").Health.Probation {
+			t.Fatalf("number %d brought probation", i+1)
+		}
+		c.Want(id, "in_doubt")
+	}
+}

@@ -90,11 +90,16 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 
 // readable lets a malformed reply show that the attempt was performed, and nothing more.
 func (e *Engine) readable(a attempt, body []byte) []byte {
-	// The task's own program may keep what it reads.
-	if fresh, err := e.rules.Start(a.task.Request); len(body) > 0 && (err != nil || !fresh.Understands(a.spec.index, body)) {
+	if len(body) > 0 && !e.understands(a.task.Request, a.spec.index, body) {
 		return []byte(unreadable)
 	}
 	return body
+}
+
+// understands asks a fresh program, because the task's own may keep what it reads.
+func (e *Engine) understands(request []byte, call int, reply []byte) bool {
+	fresh, err := e.rules.Start(request)
+	return err == nil && fresh.Understands(call, reply)
 }
 
 // secondReply reports whether the shim that answered an attempt now gives other bytes.

@@ -969,7 +969,7 @@ type BadReply struct {
 	// The shim gave up waiting for its end.
 	Endless bool `protobuf:"varint,3,opt,name=endless,proto3" json:"endless,omitempty"`
 	// The short members of a reply whose only fault is its length. They answer no call,
-	// and are only held against what a person has said of it.
+	// but show that the system is at work, and are held against what a person has said.
 	Abridged []byte `protobuf:"bytes,4,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// As in a Reply.
 	Shim          string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
