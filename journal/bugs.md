@@ -421,7 +421,6 @@ reproduced with real processes, except those marked *, which were found by readi
 | What happened | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A cabinet that took 1.5 s a call, and could void a call that was still in its queue, dispensed 8 orders of 600. The rest stayed in doubt, most as `repeated_voids`. | Every attempt was settled after 1 s of silence, just before its turn. | From the third attempt on, each is left alone for twice as long as the last, starting at `timing.call`. All 600 are dispensed. | `TestACallThatSettleKeepsVoidingIsGivenEverLonger` |
-| After billing restarted, one long or lost reply from the *cabinet* held up every priced order in the cell. | That order was billing's probe, and could never ask billing. | A probe that waits for a person at another system makes way, unless that system may be hung. | `TestAProbeWithABadReplyFromAnotherSystemHoldsUpNobodyElse`, `TestAProbeThatAnotherSystemLostMakesWayOnlyIfThatSystemIsAtWork` |
 | In a quiet cell, two replies of `Internal error` in a row held up every order. | They named no call, so the first looked like silence and the second like a lost probe. | Such a line is blamed on the calls that were out when it came and that stay unanswered. The log names them. Blank lines are skipped. | `TestGarbageThatNamesNoCallIsBlamedOnTheCallThatStaysUnanswered`, `TestABlankLineIsNoReply` |
 | In a quiet cell, one drug's replies were all too long. After 16 of them, no order for any drug was dispensed. | They counted as silence, and the probe was one more of them. | A reply whose only fault is its length shows that its system is at work. | `TestRepliesThatAreOnlyTooLongNeverMeanThatASystemIsBroken` |
 | A gateway answered with an error for a hung register, and all 200 waiting controlled doses left with no entry. | A bad reply ended the probation. | It lets only the next dose probe, 16 times at most. | `TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut` |
@@ -438,6 +437,7 @@ These gaps were looked at and left:
 | Gap | Why it stays |
 | --- | --- |
 | A cabinet without `settle` is probed again once its last probe is in doubt. | Each such dose was ordered, is within its limit and is listed as a doubt. Otherwise one lost call would stop every hospital. |
+| After billing or the register was away, the first dose is its probe. If the *cabinet's* reply to that dose is bad or lost, every order that needs the system waits until that one call is resolved. | We let another dose probe, and the simulator rightly failed 10 seeds of 2,500: two doses left while the register was away. So we took that back (`TestAProbeThatIsInDoubtAtAnotherSystemHoldsBackTheRestUntilItIsResolved`). |
 | A bad cabinet reply for a controlled drug holds its bin. | The register's log must be in position order, and this entry needs `remaining`. `reconcile` frees the bin if the reply was only too long. |
 | A log that is cut cleanly after the last answered call looks whole. | It is, byte for byte, the honest log of a system that hung at that moment. |
 | A line that never ends and names no call silences its connection at each `settle`. | It can't be told from the calls that wait behind it. All of them are now asked for ever more rarely. |

@@ -48,7 +48,6 @@ At 3,000 a second, the last of those doses left within 0.2 s of the hang. Most w
 | A reply from an older epoch | No | It may have lain in a shim's journal since before the hang. |
 | A void | No | A system may settle calls and perform none. The call is made again, and its reply counts. |
 | A bad reply | No | A gateway may send one for a hung system. But one more dose may probe, 16 times in a row at most. |
-| The probe waits for a person at another system, which is at work | No | It can't ask this one, so one more dose may probe. |
 | A person resolves the probe's call | No | But one more dose may probe. |
 | A new epoch, or the probe's going into doubt | No | Neither says anything about the system. |
 

@@ -94,26 +94,6 @@ func (e *Engine) probeIsOut(s *system) bool {
 	}
 	for i := range probe.calls {
 		if call := &probe.calls[i]; call.system == s && call.unfinished() {
-			return call.Stage == wire.Call_BOUND || !probe.stuckOnItsWayTo(s)
-		}
-	}
-	return false
-}
-
-// stuckOnItsWayTo reports whether the task waits for a person to resolve its call to
-// another system. It then can't probe this one, which may long be back, and one bad or
-// lost reply would stop every task that needs it.
-//
-// The other system must be at work. If it is hung, it may yet perform every call that
-// it was sent, and each would be a probe.
-func (t *Task) stuckOnItsWayTo(s *system) bool {
-	for i := range t.calls {
-		call := &t.calls[i]
-		if call.system == s || !call.inDoubt() {
-			continue
-		}
-		lost := call.Binding.Stopped || !call.system.Settle && t.engine.timeIsUp(call.Binding.DoubtTick)
-		if h := call.system.Health; lost && !h.Probation || call.beyondHope() && h.BadInARow < maxBadInARow {
 			return true
 		}
 	}

@@ -143,36 +143,19 @@ func TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut(t *testing.T) {
 	c.WantSent("cabinet", "third")
 }
 
-// billingIsBack returns a cell whose billing has restarted, and is on probation. The
-// call of "probe" is out at the cabinet, and two more orders wait.
-func billingIsBack(t *testing.T) *et.Cell {
+// This is a limit that docs/promises.md states. The probe's dose may have left, and
+// nothing has shown that billing is back.
+func TestAProbeThatIsInDoubtAtAnotherSystemHoldsBackTheRestUntilItIsResolved(t *testing.T) {
 	c := et.New(t)
 	c.Open("cabinet", et.Neither)
 	c.Close("billing")
 	c.Open("billing", et.Ordered)
-	controlled(c, "probe", "second", "third")
+	controlled(c, "probe", "second")
 	c.WantSent("cabinet", "probe")
-	return c
-}
-
-func TestAProbeWithABadReplyFromAnotherSystemHoldsUpNobodyElse(t *testing.T) {
-	c := billingIsBack(t)
 	badReply(c, "cabinet", "probe", &wire.BadReply{Performed: true})
+	c.TimeOut()
+	c.WantSent("cabinet")
+	resolveAs(t, c, c.Call("cabinet", "probe", 1), et.Released)
+	c.Reply("billing", "probe", et.Done)
 	c.WantSent("cabinet", "second")
-}
-
-func TestAProbeThatAnotherSystemLostMakesWayOnlyIfThatSystemIsAtWork(t *testing.T) {
-	c := billingIsBack(t)
-	for range 3 {
-		c.TimeOut()
-		c.WantSent("cabinet") // It may be hung, and release all of its calls when it wakes.
-	}
-	c.Place(c.Order("free", "ann", "saline"), et.Free)
-	c.WantSent("cabinet", "free")
-	c.Reply("cabinet", "free", et.Released)
-	c.WantSent("cabinet", "second")
-	c.Reply("cabinet", "second", et.Released)
-	c.Reply("billing", "second", et.Done)
-	c.Reply("register", "second", et.Done)
-	c.Want("second", "dispensed")
 }
