@@ -31,7 +31,7 @@ var pure = map[string]string{
 	"internal/core/replica":   "invariant engine etcdraft fair pace placement wire",
 	"internal/core/shim":      "invariant pace wire",
 	"once/strictjson":         "",
-	"pharmacy":                "drugcode engine once settings strictjson wire",
+	"pharmacy":                "context drugcode once settings stored strictjson",
 	"pharmacy/drugcode":       "",
 }
 
@@ -43,6 +43,7 @@ var pureLibraries = strings.Fields(`
 
 // pureFunctions narrows the libraries of which only a part is pure.
 var pureFunctions = map[string][]string{
+	"context":      {}, // Only its type, which pharmacy.Service hands on.
 	"fmt":          {"Errorf", "Sprint", "Sprintf", "Append", "Appendf"},
 	"time":         {"Date", "Parse", "Unix", "UnixMicro", "UnixMilli"},
 	"math/rand/v2": {"New", "NewPCG"},
@@ -132,7 +133,8 @@ func TestImportsPointDown(t *testing.T) {
 			if own >= 0 && layerOf(t, path) > own {
 				t.Errorf("%s imports %s, which is in a layer above it", p.PkgPath, path)
 			}
-			if strings.HasPrefix(path, module) && strings.HasSuffix(path, "test") && !strings.HasSuffix(p.Name, "test") {
+			simulatesThePharmacy := p.PkgPath == module+"internal/lab/pharmacysim" && path == module+"pharmacy/pharmacytest"
+			if strings.HasPrefix(path, module) && strings.HasSuffix(path, "test") && !strings.HasSuffix(p.Name, "test") && !simulatesThePharmacy {
 				t.Errorf("%s imports the test fixtures in %s", p.PkgPath, path)
 			}
 		}

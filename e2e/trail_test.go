@@ -15,7 +15,15 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-func (c *cell) trail(flags ...string) (entries []trail.Entry) {
+// A trailEntry has the names that the pharmacy's clients see.
+type trailEntry struct {
+	trail.Entry
+	Hospital string `json:"hospital"`
+	Patient  string `json:"patient"`
+	OrderID  string `json:"order_id"`
+}
+
+func (c *cell) trail(flags ...string) (entries []trailEntry) {
 	c.t.Helper()
 	output, err := c.command("trail", append(flags, "--json")...)
 	must(c.t, err)

@@ -3,6 +3,7 @@ package once
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -29,7 +30,8 @@ type App[R any] struct {
 	// Done is the state of a task that has succeeded. The default is "done".
 	Done string
 
-	// Check refuses a request before it is admitted.
+	// Check refuses a request before it is admitted. The client is shown the error, and a
+	// [*FieldError] names the field too.
 	Check func(request R) error
 	// Same reports whether a request that repeats an id is a resend of the first. If not,
 	// it is refused. By default the two must be equal.
@@ -40,6 +42,28 @@ type App[R any] struct {
 	// Amend is called when there is proof that a call did other than its task believes,
 	// so that it can add the missing entries with [History.Amend].
 	Amend func(incident *Incident, request R)
+
+	// Parse reads the body of a request at the JSON door. The default takes a JSON object
+	// with exactly R's fields, of which only pointers and those tagged omitempty or omitzero
+	// may be left out. It refuses, by name, a field that is unknown, repeated or in another case.
+	Parse func(tenant, id string, body []byte) (R, error)
+	// Show appends the members that show a request in its record, each followed by a comma,
+	// to a JSON object. The default shows R's fields.
+	Show func(object []byte, request R) []byte
+	// Readable lists the tables whose values a token with the role "reading" may read, at
+	// GET /v1/{tenant}s/TENANT/state/TABLE/KEY. The answer is a [Reading].
+	Readable []AnyTable
+	// Doors adds routes and doors of the application's own. Each replica calls it once, as
+	// it starts, and stops if it returns an error.
+	Doors func(server *Server[R]) error
+	// Phrases replaces what clients are told with [ErrNotFound], [ErrTaken], [ErrTooOld],
+	// [ErrTooNew], [ErrNotDue], [ErrExpired], [ErrOverloaded] and [ErrFailed].
+	Phrases map[error]string
+	// OpenAPI, if set, is served at /openapi.yaml.
+	OpenAPI []byte
+	// Console, if set, has a file parts.js, which fits the console's pages to the
+	// application. docs/doors.md lists what that may export.
+	Console fs.FS
 
 	// Config adds settings of the application's own to the configuration file.
 	Config Config
@@ -63,8 +87,8 @@ type Incident struct {
 	changes []engine.Change
 }
 
-func (a *App[R]) rules() engine.Rules {
-	r := &rules[R]{App: a, done: a.Done}
+func (a *App[R]) rules(recordFields []string) *rules[R] {
+	r := &rules[R]{App: a, done: a.Done, recordFields: recordFields}
 	if r.done == "" {
 		r.done = "done"
 	}
@@ -73,7 +97,7 @@ func (a *App[R]) rules() engine.Rules {
 		panic("once: an App needs a Name and Run")
 	case len(a.Calls) > engine.MaxCalls:
 		panic(fmt.Sprintf("once: an App may have at most %d calls", engine.MaxCalls))
-	case slices.Contains([]string{engine.Failed, engine.Rejected, "pending", "in_doubt"}, r.done):
+	case slices.Contains([]string{Failed, Rejected, Pending, InDoubt}, r.done):
 		panic("once: " + r.done + " can't be the state of a success")
 	}
 	for _, call := range a.Calls {

@@ -43,6 +43,11 @@ type Sections[T any] struct {
 	Template string
 }
 
+// Of returns the tables as a replica's configuration has them. They must not be changed.
+func (s *Sections[T]) Of(server AnyServer) *T {
+	return server.replica().Node.Deployment().Sections.(*T)
+}
+
 // AnySections is a *[Sections] of any type.
 type AnySections interface{ definition() *app.Sections }
 

@@ -1,10 +1,7 @@
 package once
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
 
 	"larchfield.example/unidose/internal/core/app"
 )
@@ -19,6 +16,9 @@ type Words struct {
 	// Submitter names the role that may submit tasks, and Resolver the one that may settle
 	// calls in doubt. The defaults are "submitting" and "resolving".
 	Submitter, Resolver string
+	// Amended names the member of an incident which says that [App.Amend] added to a
+	// history. The default is "amended".
+	Amended string
 }
 
 // FieldError refuses a request for one of its fields. Its Problem must not quote the value.
@@ -28,37 +28,19 @@ type FieldError = app.FieldError
 // panics if the application is not well formed.
 func (a *App[R]) Definition() *app.Definition {
 	w := a.Words
+	words := app.Words{
+		Tenant: cmp.Or(w.Tenant, "tenant"), Task: cmp.Or(w.Task, "task"), Subject: cmp.Or(w.Subject, "subject"),
+		Submitter: cmp.Or(w.Submitter, "submitting"), Resolver: cmp.Or(w.Resolver, "resolving"),
+		Amended: cmp.Or(w.Amended, "amended"),
+	}
+	for _, word := range []string{words.Tenant, words.Task, words.Subject, words.Submitter, words.Resolver, words.Amended} {
+		mustBeName(word)
+	}
+	rules := a.rules(a.recordFields(words))
 	return &app.Definition{
-		Name: a.Name, Rules: a.rules(), Parse: a.parse, Show: a.show, Standins: a.standins(),
-		Recovery: a.recovery(), Config: a.Config.definition(), Done: cmp.Or(a.Done, "done"),
-		Words: app.Words{
-			Tenant: cmp.Or(w.Tenant, "tenant"), Task: cmp.Or(w.Task, "task"), Subject: cmp.Or(w.Subject, "subject"),
-			Submitter: cmp.Or(w.Submitter, "submitting"), Resolver: cmp.Or(w.Resolver, "resolving"),
-		},
+		Name: a.Name, Words: words, Rules: rules, Done: rules.done,
+		Parse: a.parser(words), Show: a.show, Subject: a.subject,
+		Doors: a.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
+		Standins: a.standins(), Recovery: a.recovery(), Config: a.Config.definition(),
 	}
-}
-
-func (a *App[R]) parse(_, _ string, body []byte) ([]byte, error) {
-	var request R
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if decoder.Decode(&request) != nil {
-		return nil, &FieldError{Field: "body", Problem: "is not a request of this application"}
-	}
-	return encode(&request)
-}
-
-func (a *App[R]) show(object, stored []byte) ([]byte, error) {
-	var request R
-	if err := decode(stored, &request); err != nil {
-		return nil, err
-	}
-	shown, err := json.Marshal(&request)
-	switch {
-	case err != nil || shown[0] != '{':
-		return nil, errors.Join(err, errors.New("a request is not a JSON object"))
-	case len(shown) == len("{}"):
-		return object, nil
-	}
-	return append(append(object, shown[1:len(shown)-1]...), ','), nil
 }

@@ -18,10 +18,10 @@ type History[E any] struct{ name string }
 // Entry is one event in a [History].
 type Entry[E any] struct {
 	// ID and AdmittedAt are those of the task that added it.
-	ID         string
-	AdmittedAt time.Time
-	Tag        string
-	Value      E
+	ID         string    `json:"id"`
+	AdmittedAt time.Time `json:"admitted_at"`
+	Tag        string    `json:"tag"`
+	Value      E         `json:"value"`
 }
 
 // NewHistory declares a table. Its name must differ from that of every other History and State.
@@ -93,16 +93,4 @@ func (h *History[E]) Amend(incident *Incident, key, tag string, value E) {
 		panic("once: " + h.name + " can't be amended: Plan did not claim that key and tag, or the value can't be stored")
 	}
 	incident.changes = append(incident.changes, engine.Change{Claim: index, Value: encoded})
-}
-
-// ClaimOf and Decode are for the library's own packages. See [engine.Engine.Read].
-func (h *History[E]) ClaimOf(key string) engine.Claim { return h.claimOf(key, "") }
-
-// Decode returns the entries of a reading.
-func (h *History[E]) Decode(reading engine.Reading) ([]Entry[E], error) {
-	encoded, err := reading.Value()
-	if err != nil {
-		return nil, err
-	}
-	return decodeEntries[E](encoded)
 }

@@ -108,13 +108,14 @@ func TestAPanicAfterACallWaitsForAPersonAndMendedRules(t *testing.T) {
 }
 
 func TestAPanicInThePlanRefusesTheRequest(t *testing.T) {
-	c := start(t, once.App[[]string]{
-		Plan: func(p *once.Plan, keys []string) { balance.Claim(p, keys[0]) },
-		Run:  func(*once.Task, []string) error { return nil },
+	type lookup struct{ Keys []string }
+	c := start(t, once.App[lookup]{
+		Plan: func(p *once.Plan, l lookup) { balance.Claim(p, l.Keys[0]) },
+		Run:  func(*once.Task, lookup) error { return nil },
 	})
-	if refusal := c.submit("1", nil); refusal != engine.Malformed {
+	if refusal := c.submit("1", lookup{}); refusal != engine.Malformed {
 		t.Errorf("the refusal is %v", refusal)
 	}
-	c.submit("2", []string{"a"})
+	c.submit("2", lookup{[]string{"a"}})
 	c.want("2", "done")
 }

@@ -21,6 +21,8 @@ type rules[R any] struct {
 	*App[R]
 	specs []engine.CallSpec
 	done  string
+	// recordFields are the names that a note can't have.
+	recordFields []string
 }
 
 func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }
@@ -31,7 +33,7 @@ func (r *rules[R]) CheckReply(call int, reply []byte) (err error) {
 }
 
 func (r *rules[R]) Start(request []byte) (engine.Program, error) {
-	p := &program[R]{rules: r}
+	p := &program[R]{rules: r, task: Task{recordFields: &r.recordFields}}
 	p.task.replies = append(p.task.replySpace[:0], make([]any, len(r.specs))...)
 	if err := p.Restart(request); err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 
 	"larchfield.example/unidose/once/strictjson"
 )
@@ -22,17 +21,8 @@ func shapeOf[A any]() (shape replyShape) {
 	if reply.Kind() != reflect.Struct {
 		panic(fmt.Sprintf("once: a reply must be a struct, which %v is not", reply))
 	}
-	for _, field := range reflect.VisibleFields(reply) {
-		tag := strings.Split(field.Tag.Get("json"), ",")
-		if !field.IsExported() || field.Anonymous && tag[0] == "" || tag[0] == "-" {
-			continue
-		}
-		if tag[0] == "" {
-			tag[0] = field.Name
-		}
-		shape.names = append(shape.names, tag[0])
-		shape.optional = append(shape.optional,
-			field.Type.Kind() == reflect.Pointer || slices.Contains(tag[1:], "omitempty") || slices.Contains(tag[1:], "omitzero"))
+	for _, field := range fieldsOf(reply) {
+		shape.names, shape.optional = append(shape.names, field.name), append(shape.optional, field.optional)
 	}
 	return shape
 }

@@ -27,6 +27,8 @@ func Reject(reason string) error { return rejection{reason} }
 type Task struct {
 	task *engine.Task
 	plan Plan
+	// recordFields are the names that a note can't have.
+	recordFields *[]string
 	// replies has the memory for each call's reply, and decoded a bit for each that holds one.
 	replies    []any
 	decoded    uint64
@@ -50,13 +52,10 @@ func (t *Task) AdmittedAt() time.Time { return time.UnixMilli(t.task.AdmittedMs)
 // [ReadOnly] has been answered. Without Commit, it happens when the task ends.
 func (t *Task) Commit() { t.task.Commit() }
 
-// recordFields are the library's own in a record.
-var recordFields = []string{"cell", "position", "moves", "admitted_at", "placed_by", "state", "reason", "fault", "replies", "resolutions"}
-
 // Note puts a named value into the task's record, for the client to see. It replaces an
-// earlier note of that name.
+// earlier note of that name. The record must have no other field of that name.
 func (t *Task) Note(name string, value any) {
-	if !isName(name) || slices.Contains(recordFields, name) {
+	if !isName(name) || slices.Contains(*t.recordFields, name) {
 		t.task.Misused("a note can't be named " + strconv.Quote(name))
 		return
 	}

@@ -14,7 +14,7 @@ var (
 )
 
 // The requests. They write their own JSON, which is several times quicker than
-// reflection. CheckName has seen to it that no value needs escaping.
+// reflection. once.CheckName has seen to it that no value needs escaping.
 type (
 	orderName struct{ hospital, orderID string }
 	item      struct {

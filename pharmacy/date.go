@@ -17,7 +17,7 @@ func (o Order) encodeDate(request *order) error {
 	}
 	date, err := time.Parse(time.RFC3339, strings.ToUpper(o.OrderedAt))
 	if err != nil || len(o.OrderedAt) > maxNameLength {
-		return &FieldError{"ordered_at", "must be an RFC 3339 time, such as 2027-01-04T08:30:00Z"}
+		return &once.FieldError{Field: "ordered_at", Problem: "must be an RFC 3339 time, such as 2027-01-04T08:30:00Z"}
 	}
 	// Sub saturates where UnixNano would wrap a far-off year round to today.
 	dateNS := int64(date.Sub(time.Unix(0, 0)))

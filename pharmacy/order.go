@@ -4,10 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strings"
 
-	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/stored"
 )
 
 // Order is one release of doses, as a front door receives it.
@@ -23,7 +22,7 @@ type Order struct {
 	// OrderedAt is then empty, or is when the message was sent, which a resend may change.
 	Undated bool `json:"-"`
 	Origin
-	Validity engine.Validity `json:"-"`
+	Validity Validity `json:"-"`
 }
 
 const (
@@ -31,46 +30,38 @@ const (
 	maxNameLength = 64
 )
 
-// FieldError names the field that makes a request bad. It never quotes the value.
-type FieldError struct{ Field, Problem string }
+// Validity is when an order may be admitted, in Unix nanoseconds. Zero is no bound.
+type Validity struct{ NotBeforeNS, NotAfterNS int64 }
 
-func (e *FieldError) Error() string { return e.Field + " " + e.Problem }
-
-// CheckName returns a *FieldError unless the value can be an id.
-func CheckName(field, value string) error {
-	allowed := func(r rune) bool {
-		return r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' || r == '.' || r == '_' || r == '-'
-	}
-	if value == "" {
-		return &FieldError{field, "is required"}
-	}
-	if len(value) > maxNameLength || strings.TrimFunc(value, allowed) != "" || strings.Trim(value, ".") == "" {
-		return &FieldError{field, fmt.Sprintf("must be 1 to %d of A-Z a-z 0-9 . _ - and not dots alone", maxNameLength)}
-	}
-	return nil
-}
-
-// Admit returns the command that places the order, or a *FieldError.
-func (o Order) Admit() (*wire.Admit, error) {
+// Request returns the order as a cell keeps it, or a *once.FieldError.
+func (o Order) Request() (Request, error) {
 	for _, name := range [...][2]string{
 		{"hospital", o.Hospital}, {"order_id", o.OrderID}, {"patient", o.Patient}, {"cabinet", o.Cabinet}, {"drug", o.Drug},
 	} {
-		if err := CheckName(name[0], name[1]); err != nil {
-			return nil, err
+		if err := once.CheckName(name[0], name[1]); err != nil {
+			return order{}, err
 		}
 	}
 	if o.Quantity < 1 || o.Quantity > maxQuantity {
-		return nil, &FieldError{"quantity", fmt.Sprintf("must be a whole number from 1 to %d", maxQuantity)}
+		return order{}, &once.FieldError{Field: "quantity", Problem: fmt.Sprintf("must be a whole number from 1 to %d", maxQuantity)}
 	}
 	if err := o.Origin.check(); err != nil {
-		return nil, err
+		return order{}, err
 	}
-	request := &order{patient: o.Patient, cabinet: o.Cabinet, drug: o.Drug, quantity: o.Quantity, origin: o.Origin, validity: o.Validity}
-	if err := o.encodeDate(request); err != nil {
-		return nil, err
+	request := order{patient: o.Patient, cabinet: o.Cabinet, drug: o.Drug, quantity: o.Quantity, origin: o.Origin, validity: o.Validity}
+	err := o.encodeDate(&request)
+	return request, err
+}
+
+// Request is how other packages name the type of App's requests.
+type Request = order
+
+// Order undoes Order.Request, once the cell has given the order a date.
+func (o order) Order(hospital, orderID string) Order {
+	return Order{
+		Hospital: hospital, OrderID: orderID, Patient: o.patient, Cabinet: o.cabinet, Drug: o.drug,
+		Quantity: o.quantity, OrderedAt: o.orderedAt, Origin: o.origin, Validity: o.validity,
 	}
-	encoded, err := request.AppendBinary(nil)
-	return &wire.Admit{Tenant: o.Hospital, Id: o.OrderID, Request: encoded}, err
 }
 
 // An order is a task's request, as the cell keeps it.
@@ -83,11 +74,11 @@ type order struct {
 	// sentAtNS is when the message of an undated order says that it was sent, if it says.
 	sentAtNS *int64
 	origin   Origin
-	validity engine.Validity
+	validity Validity
 }
 
 func (o *order) AppendBinary(to []byte) ([]byte, error) {
-	encoded, err := (&wire.Order{
+	encoded, err := (&stored.Order{
 		Patient: o.patient, Cabinet: o.cabinet, Drug: o.drug, Quantity: o.quantity,
 		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS, SentAtNs: o.sentAtNS,
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
@@ -97,13 +88,13 @@ func (o *order) AppendBinary(to []byte) ([]byte, error) {
 }
 
 func (o *order) UnmarshalBinary(encoded []byte) error {
-	var s wire.Order
+	var s stored.Order
 	err := s.UnmarshalVTUnsafe(encoded)
 	*o = order{
 		patient: s.Patient, cabinet: s.Cabinet, drug: s.Drug, quantity: s.Quantity,
 		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs, sentAtNS: s.SentAtNs,
 		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Occurrence: s.Occurrence},
-		validity: engine.Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
+		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
 	}
 	return err
 }

@@ -1,6 +1,10 @@
 package pharmacy
 
-import "fmt"
+import (
+	"fmt"
+
+	"larchfield.example/unidose/once"
+)
 
 // Origin is what an HL7 or FHIR message says about which order it is, beyond the id.
 // It never makes two orders out of one id. It only shows that a message is not a
@@ -23,7 +27,7 @@ const maxOriginLength = 256
 
 func (o Origin) check() error {
 	if max(len(o.Namespace), len(o.Sender), len(o.Occurrence)) > maxOriginLength {
-		return &FieldError{"order_id", fmt.Sprintf("must have a namespace and a sender of at most %d bytes", maxOriginLength)}
+		return &once.FieldError{Field: "order_id", Problem: fmt.Sprintf("must have a namespace and a sender of at most %d bytes", maxOriginLength)}
 	}
 	return nil
 }

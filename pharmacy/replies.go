@@ -7,7 +7,6 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/once/strictjson"
 	"larchfield.example/unidose/pharmacy/drugcode"
 )
@@ -98,16 +97,6 @@ func (e *registerEntry) UnmarshalJSON(reply []byte) error {
 		return errors.New("entry is not a whole number, from 1 up")
 	}
 	return nil
-}
-
-// CheckReply says why an order could not act on this reply of the named system, in
-// words that may be logged. It returns nil for a good reply.
-func CheckReply(system string, reply []byte) error {
-	call, known := engine.FindCall(Rules, system)
-	if !known {
-		return errors.New("there is no such system")
-	}
-	return Rules.CheckReply(call, reply)
 }
 
 func boolean(field []byte) (value, ok bool) {

@@ -6,16 +6,20 @@ import (
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
-// The states in which an order is acknowledged.
+// The states of an order. It is acknowledged in the first two.
 const (
 	Dispensed = "dispensed"
-	Rejected  = "rejected"
+	Rejected  = once.Rejected
+	Failed    = once.Failed
+	Pending   = once.Pending
+	InDoubt   = once.InDoubt
 )
 
-// app is the pharmacy. A hospital is a tenant, and an order a task.
-var app = &once.App[order]{
+// App is the pharmacy, but for what package doors adds. A hospital is a tenant, and an
+// order a task.
+var App = &once.App[order]{
 	Name:  "unidose",
-	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist"},
+	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose"},
 	Calls: []once.AnyCall{formulary, cabinet, billing, register},
 	Plan:  plan,
 	Run:   dispense,
@@ -24,16 +28,23 @@ var app = &once.App[order]{
 	Same:  order.isResentBy,
 	Stamp: (*order).stamp,
 	Amend: chartExtraDose,
+	Parse: parse,
+	Show:  show,
+	Phrases: map[error]string{
+		once.ErrTooOld:     "ordered_at is too long ago for a new order",
+		once.ErrTooNew:     "ordered_at is too far ahead",
+		once.ErrNotDue:     "the dose is not due yet; send the order when it is",
+		once.ErrExpired:    "the time for this dose has passed",
+		once.ErrOverloaded: "the cell, or this hospital's or this bin's share of it, is full; send it again",
+		once.ErrFailed:     "the order failed, and released nothing",
+	},
 
 	Recovery: recovery,
 	Config:   settings.Config,
 }
 
-// Definition plugs the pharmacy into the library, and Rules into its engine.
-var (
-	Definition = app.Definition()
-	Rules      = Definition.Rules
-)
+// Definition plugs App into the library.
+var Definition = App.Definition()
 
 // plan queues the order with its patient, and with its bin at the cabinet and at the
 // register. Its other calls commute with everyone's.

@@ -8,15 +8,15 @@ import (
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/systems"
 	"larchfield.example/unidose/internal/ops/cli"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/doors"
 )
 
 func main() { cli.Main(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
-	app := *pharmacy.Definition
+	app := doors.App().Definition()
 	app.Standins = systems.Models
-	p := &cli.Program{App: &app, Summary: "Replicated pharmacy ordering that never releases a dose twice", Weights: weighAsLoadDoes}
+	p := &cli.Program{App: app, Summary: "Replicated pharmacy ordering that never releases a dose twice", Weights: weighAsLoadDoes}
 	return p.Root(append(cli.InGroup(cli.GroupUse, newOrderCommand(p)),
 		cli.InGroup(cli.GroupTest, newDemoCommand(), newLoadCommand(), newAuditCommand(), newWaitsCommand(), newMergeCommand())...)...)
 }

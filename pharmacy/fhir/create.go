@@ -9,17 +9,14 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
-	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/front/httpdoor"
-	"larchfield.example/unidose/internal/front/service"
-	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 )
 
 // create is conditional whether or not it is asked to be. It answers 200 or 201
 // only for a dispensed order, since many clients look no further than that.
-func (d *door) create(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	if err := service.Allow(grant, access.Ordering, r.PathValue("hospital")); err != nil {
+func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
+	if err := d.service.MaySubmit(grant, r.PathValue("hospital")); err != nil {
 		return err
 	}
 	order, err := d.readOrder(w, r)
@@ -27,11 +24,11 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant access.Grant
 		return err
 	}
 	order.Undated = order.OrderedAt == ""
-	record, err := d.service.Place(r.Context(), grant, order.Order, httpdoor.PreferredWait(r))
+	record, err := d.service.Place(r.Context(), grant, order.Order, once.PreferredWait(r))
 	switch {
-	case errors.Is(err, service.ErrNotDue):
+	case errors.Is(err, once.ErrNotDue):
 		return unprocessable(r4.IssueTypeBusinessRule, order.period.NotBeforeWhere, "says that "+err.Error())
-	case errors.Is(err, service.ErrExpired):
+	case errors.Is(err, once.ErrExpired):
 		return unprocessable(r4.IssueTypeExpired, order.period.NotAfterWhere, "says that "+err.Error())
 	case err != nil:
 		return err
@@ -41,7 +38,7 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant access.Grant
 	switch {
 	case record.State == pharmacy.Rejected:
 		return notDispensed(http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule, record)
-	case record.State == engine.Failed:
+	case record.State == pharmacy.Failed:
 		return notDispensed(http.StatusFailedDependency, r4.IssueTypeProcessing, record)
 	case record.State != pharmacy.Dispensed:
 		status = http.StatusAccepted
@@ -61,7 +58,7 @@ func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translat
 	if query, err := parseQuery(r.URL.RawQuery); err != nil || len(query) > 0 {
 		return order, errQuery
 	}
-	body, err := readBody(w, r)
+	body, err := d.readBody(w, r)
 	if err != nil {
 		return order, err
 	}
@@ -81,11 +78,11 @@ func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translat
 	return order, nil
 }
 
-func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (d *door) readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != mediaType && given != "application/json" {
 		return nil, errNotJSON
 	}
-	return httpdoor.ReadBody(w, r, httpdoor.MaxBodyBytes)
+	return d.service.ReadBody(w, r)
 }
 
 // names reports whether a condition is a search for just this identifier. That is

@@ -4,17 +4,13 @@
 package fhir
 
 import (
+	"cmp"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"strings"
 
-	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
-
-	"larchfield.example/unidose/internal/front/httpdoor"
-	"larchfield.example/unidose/internal/front/service"
-	"larchfield.example/unidose/internal/node/trail"
-	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -25,58 +21,48 @@ const Path = "/fhir/"
 const mediaType = "application/fhir+json"
 
 type door struct {
-	node         httpdoor.Node
-	service      service.Service
-	tokens       httpdoor.Guard
+	service      pharmacy.Service
 	settings     settings.FHIR
 	vocabularies intake.Vocabularies
 }
 
-// New returns the handler of every path under Path.
-func New(node httpdoor.Node, keeper *access.Keeper) http.Handler {
-	tables := node.Deployment().Sections.(*settings.Tables)
-	d := &door{node: node, service: service.Service{Replica: node}, settings: tables.FHIR}
-	d.vocabularies, _ = intake.Compile(tables.Vocabularies) // Loading the configuration has checked them.
-	d.tokens = httpdoor.Guard{Door: trail.FHIR, Keeper: keeper, Service: d.service}
-	mux := http.NewServeMux()
-	// Clients read these to learn how to log in, so they need no token.
-	mux.HandleFunc("GET /fhir/metadata", serveCapabilities)
-	mux.HandleFunc("GET /fhir/{hospital}/metadata", serveCapabilities)
-	mux.Handle("POST /fhir/{hospital}/MedicationRequest", d.guard(d.create))
-	mux.Handle("GET /fhir/{hospital}/MedicationRequest", d.guard(d.search(requests)))
-	mux.Handle("GET /fhir/{hospital}/MedicationRequest/{id}", d.guard(d.read(requests)))
-	mux.Handle("GET /fhir/{hospital}/MedicationDispense", d.guard(d.search(dispenses)))
-	mux.Handle("GET /fhir/{hospital}/MedicationDispense/{id}", d.guard(d.read(dispenses)))
-	unsupported := d.guard(func(http.ResponseWriter, *http.Request, access.Grant) error { return errNoRoute })
-	mux.Handle("/", unsupported)
-	return httpdoor.CleanPaths(mux, unsupported)
+// New returns the door, for once.Server.OpenHTTP.
+func New(service pharmacy.Service, fhir settings.FHIR, vocabularies intake.Vocabularies) once.HTTPDoor {
+	d := &door{service, fhir, vocabularies}
+	return once.HTTPDoor{
+		Name: doorName, Prefix: Path, Refuse: writeError, About: about,
+		// Clients read these to learn how to log in, so they need no token.
+		Public: map[string]http.HandlerFunc{
+			"GET /fhir/metadata":            serveCapabilities,
+			"GET /fhir/{hospital}/metadata": serveCapabilities,
+		},
+		Routes: map[string]once.Handler{
+			"POST /fhir/{hospital}/MedicationRequest":      inJSON(d.create),
+			"GET /fhir/{hospital}/MedicationRequest":       inJSON(d.search(requests)),
+			"GET /fhir/{hospital}/MedicationRequest/{id}":  inJSON(d.read(requests)),
+			"GET /fhir/{hospital}/MedicationDispense":      inJSON(d.search(dispenses)),
+			"GET /fhir/{hospital}/MedicationDispense/{id}": inJSON(d.read(dispenses)),
+		},
+	}
 }
 
-func (d *door) guard(handle httpdoor.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		err := d.tokens.Serve(w, r, func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-			if !takesJSON(r) {
-				return errNotAcceptable
-			}
-			return handle(w, r, grant)
-		})
-		if err != nil {
-			writeError(w, d.redirect(w, r, err))
+func inJSON(handle once.Handler) once.Handler {
+	return func(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
+		if !takesJSON(r) {
+			return errNotAcceptable
 		}
+		return handle(w, r, grant)
 	}
 }
 
-// redirect turns another cell's hospital into a 307 to any replica of that cell,
-// and leaves every other error as it is.
-func (d *door) redirect(w http.ResponseWriter, r *http.Request, err error) error {
-	elsewhere, ok := errors.AsType[*service.ElsewhereError](err)
-	if !ok {
-		return err
+// about tells the trail which hospital, patient and order a refused request named.
+func about(r *http.Request) once.About {
+	query := r.URL.Query()
+	return once.About{
+		Tenant:  r.PathValue("hospital"),
+		Subject: strings.TrimPrefix(cmp.Or(query.Get("patient"), query.Get("subject")), "Patient/"),
+		ID:      cmp.Or(r.PathValue("id"), query.Get("identifier")),
 	}
-	if !httpdoor.PointTo(w, r, d.node, elsewhere.Cell) {
-		return refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, elsewhere.Error()+", which this replica's configuration lacks")
-	}
-	return refuse(http.StatusTemporaryRedirect, r4.IssueTypeTransient, elsewhere.Error())
 }
 
 func takesJSON(r *http.Request) bool {
@@ -95,6 +81,6 @@ func write(w http.ResponseWriter, status int, resource any) error {
 	if err != nil {
 		return err
 	}
-	httpdoor.Write(w, status, mediaType+"; charset=utf-8", body)
+	once.Respond(w, status, mediaType+"; charset=utf-8", body)
 	return nil
 }

@@ -10,9 +10,11 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -27,7 +29,12 @@ func (r refuser) Do(context.Context, *replica.Request, time.Duration) replica.An
 func (refuser) Trail() *trail.Recorder { return nil }
 
 func (refuser) Deployment() *config.Deployment {
-	return &config.Deployment{App: pharmacy.Definition, Sections: &settings.Tables{}, Cells: []config.Cell{{Name: "b", Replicas: []config.Replica{{API: "b1:7501"}}}}}
+	app := *pharmacy.App
+	app.Doors = func(server *once.Server[pharmacy.Request]) error {
+		server.OpenHTTP(New(pharmacy.Service{Server: server}, settings.FHIR{}, nil))
+		return nil
+	}
+	return &config.Deployment{App: app.Definition(), Cells: []config.Cell{{Name: "b", Replicas: []config.Replica{{API: "b1:7501"}}}}}
 }
 
 func TestRefusalsTellTheClientWhatToDoNext(t *testing.T) {
@@ -50,7 +57,11 @@ func TestRefusalsTellTheClientWhatToDoNext(t *testing.T) {
 		} {
 			request, got := httptest.NewRequest(method, path, strings.NewReader(good)), httptest.NewRecorder()
 			request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {mediaType}}
-			New(want.node, keeper).ServeHTTP(got, request)
+			h, err := host.New(want.node.Deployment(), config.Replica{}, want.node, keeper)
+			if err != nil {
+				t.Fatal(err)
+			}
+			h.HTTP[0].ServeHTTP(got, request)
 			if got.Code != want.status || got.Header().Get(want.header) != want.value || !strings.Contains(got.Body.String(), "OperationOutcome") {
 				t.Errorf("%s: want %+v, got %d %v %s", method, want, got.Code, got.Header(), got.Body)
 			}

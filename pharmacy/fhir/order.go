@@ -9,7 +9,7 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -62,7 +62,7 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	order.OrderID, order.Origin = t.identity()
 	t.checkElements()
 	period := t.Period(order.Quantity, order.OrderedAt)
-	order.Validity = engine.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
+	order.Validity = pharmacy.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
 
 	refusal := &outcome{status: http.StatusUnprocessableEntity}
 	for _, p := range t.Problems {
@@ -269,7 +269,7 @@ func (t *translation) checked(id, path string) string {
 
 // name reports whether the value can be an id of an order.
 func (t *translation) name(value, path string) bool {
-	err := pharmacy.CheckName("", value)
+	err := once.CheckName("", value)
 	if err != nil {
 		t.Malformed(path, strings.TrimSpace(err.Error()))
 	}

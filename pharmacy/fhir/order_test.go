@@ -9,7 +9,6 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -35,7 +34,7 @@ var goodOrder = pharmacy.Order{
 // orderOf returns the order's own fields, without its origin and validity.
 func orderOf(body string, settings settings.FHIR, tables ...intake.Tables) (pharmacy.Order, error) {
 	order, err := wholeOrderOf(body, settings, tables...)
-	order.Origin, order.Validity = pharmacy.Origin{}, engine.Validity{}
+	order.Origin, order.Validity = pharmacy.Origin{}, pharmacy.Validity{}
 	return order, err
 }
 
@@ -189,7 +188,7 @@ func FuzzRequest(f *testing.F) {
 			t.Fatal("accepted what is not an active order")
 		}
 		order.OrderedAt = goodOrder.OrderedAt
-		if _, err := order.Admit(); err != nil {
+		if _, err := order.Request(); err != nil {
 			t.Fatal(err)
 		}
 		shown, _ := json.Marshal(showRequest(&pharmacy.Record{Order: order, State: pharmacy.Pending}, settings.FHIR{}))

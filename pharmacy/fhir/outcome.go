@@ -7,10 +7,7 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
-	"larchfield.example/unidose/internal/front/httpdoor"
-	"larchfield.example/unidose/internal/front/service"
-	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/once"
 )
 
 // maxIssues keeps an answer from outgrowing its request.
@@ -54,21 +51,30 @@ var (
 	errNoRoute       = refuse(http.StatusNotFound, r4.IssueTypeNotSupported, "there is no such interaction: the base is /fhir/HOSPITAL, and /fhir/metadata lists what it can do")
 	errNotAcceptable = refuse(http.StatusNotAcceptable, r4.IssueTypeNotSupported, "the only format is "+mediaType)
 	errNotJSON       = refuse(http.StatusUnsupportedMediaType, r4.IssueTypeNotSupported, "Content-Type must be "+mediaType)
-	errUnavailable   = refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, service.ErrUnavailable.Error())
+	errUnavailable   = refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, once.ErrUnavailable.Error())
 )
 
+// outcomes words some of the library's errors in FHIR's terms.
 var outcomes = map[error]*outcome{
-	httpdoor.ErrCutShort:   refuse(http.StatusBadRequest, r4.IssueTypeStructure, httpdoor.ErrCutShort.Error()),
-	httpdoor.ErrTooLarge:   refuse(http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong, httpdoor.ErrTooLarge.Error()),
-	access.ErrUnauthorized: errUnauthorized,
-	access.ErrUnsure:       refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, access.ErrUnsure.Error()),
-	service.ErrForbidden:   refuse(http.StatusForbidden, r4.IssueTypeForbidden, service.ErrForbidden.Error()),
-	service.ErrNotFound:    refuse(http.StatusNotFound, r4.IssueTypeNotFound, service.ErrNotFound.Error()),
-	service.ErrTaken:       unprocessable(r4.IssueTypeDuplicate, identifierPath, "is taken by a different order"),
-	service.ErrTooOld:      unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order"),
-	service.ErrTooNew:      unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
-	service.ErrOverloaded:  refuse(http.StatusTooManyRequests, r4.IssueTypeThrottled, service.ErrOverloaded.Error()),
-	service.ErrUnavailable: errUnavailable,
+	once.ErrUnauthorized: errUnauthorized,
+	once.ErrNoRoute:      errNoRoute,
+	once.ErrTaken:        unprocessable(r4.IssueTypeDuplicate, identifierPath, "is taken by a different order"),
+	once.ErrTooOld:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order"),
+	once.ErrTooNew:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
+	once.ErrUnavailable:  errUnavailable,
+}
+
+// codes has the errors whose own text will do.
+var codes = map[error]struct {
+	status int
+	issue  r4.IssueType
+}{
+	once.ErrCutShort:   {http.StatusBadRequest, r4.IssueTypeStructure},
+	once.ErrTooLarge:   {http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong},
+	once.ErrUnsure:     {http.StatusServiceUnavailable, r4.IssueTypeTransient},
+	once.ErrForbidden:  {http.StatusForbidden, r4.IssueTypeForbidden},
+	once.ErrNotFound:   {http.StatusNotFound, r4.IssueTypeNotFound},
+	once.ErrOverloaded: {http.StatusTooManyRequests, r4.IssueTypeThrottled},
 }
 
 func unprocessable(code r4.IssueType, path, problem string) *outcome {
@@ -86,14 +92,27 @@ func explain(err error) *outcome {
 			return o
 		}
 	}
-	if bad, ok := errors.AsType[*pharmacy.FieldError](err); ok {
+	for known, code := range codes {
+		if errors.Is(err, known) {
+			return refuse(code.status, code.issue, err.Error())
+		}
+	}
+	if elsewhere, ok := errors.AsType[*once.ElsewhereError](err); ok && elsewhere.Located {
+		return refuse(http.StatusTemporaryRedirect, r4.IssueTypeTransient, elsewhere.Error())
+	} else if ok {
+		return refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, elsewhere.Error()+", which this replica's configuration lacks")
+	}
+	if bad, ok := errors.AsType[*once.FieldError](err); ok {
 		return refuse(http.StatusBadRequest, r4.IssueTypeValue, bad.Error())
 	}
 	slog.Error("could not answer a FHIR client", "error", err)
 	return errUnavailable
 }
 
-func writeError(w http.ResponseWriter, err error) {
+func writeError(w http.ResponseWriter, r *http.Request, err error) {
+	if errors.Is(err, once.ErrNoRoute) && !takesJSON(r) {
+		err = errNotAcceptable
+	}
 	o := explain(err)
 	_ = write(w, o.status, r4.OperationOutcome{Issue: o.issues}) // It holds only text, so it encodes.
 }

@@ -12,7 +12,6 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -40,7 +39,7 @@ var statuses = map[string]struct{ request, dispense string }{
 	pharmacy.InDoubt:   {"active", "on-hold"},
 	pharmacy.Dispensed: {"completed", "completed"},
 	pharmacy.Rejected:  {"stopped", "declined"},
-	engine.Failed:      {"stopped", "cancelled"},
+	pharmacy.Failed:    {"stopped", "cancelled"},
 }
 
 // The library would write both choices of medication[x], one of them empty. These
@@ -81,8 +80,7 @@ func showDispense(record *pharmacy.Record, settings settings.FHIR) any {
 		Location:                  cabinet(record),
 		AuthorizingPrescription:   []r4.Reference{{Reference: new("MedicationRequest/" + id)}},
 	}
-	var bin struct{ Released bool }
-	if json.Unmarshal(record.Replies.Cabinet, &bin) == nil && bin.Released {
+	if record.Released() {
 		dispense.Quantity = quantity(record)
 	}
 	return shownDispense{ResourceType: "MedicationDispense", OtherMedicationDispense: dispense}

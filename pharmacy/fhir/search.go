@@ -11,9 +11,7 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
-	"larchfield.example/unidose/internal/front/httpdoor"
-	"larchfield.example/unidose/internal/front/service"
-	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 )
 
@@ -44,8 +42,8 @@ var (
 	bySubject = parameter{name: "subject", kind: byPatient.kind, doc: byPatient.doc, id: byPatient.id, ofPatient: true}
 )
 
-func (d *door) read(v view) httpdoor.Handler {
-	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+func (d *door) read(v view) once.Handler {
+	return func(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
 		record, err := d.service.Get(r.Context(), grant, r.PathValue("hospital"), orderID(r.PathValue("id")))
 		if err != nil {
 			return err
@@ -54,10 +52,10 @@ func (d *door) read(v view) httpdoor.Handler {
 	}
 }
 
-func (d *door) search(v view) httpdoor.Handler {
-	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+func (d *door) search(v view) once.Handler {
+	return func(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
 		hospital := r.PathValue("hospital")
-		if err := service.Allow(grant, access.Reading, hospital); err != nil {
+		if err := d.service.MayRead(grant, hospital); err != nil {
 			return err
 		}
 		by, value, err := v.parseSearch(r.URL.RawQuery)
@@ -108,9 +106,9 @@ func (v view) parseSearch(rawQuery string) (by parameter, value string, err erro
 	return by, "", refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "a search takes one value of just one of: "+strings.Join(known, ", "))
 }
 
-func (d *door) findOrder(ctx context.Context, grant access.Grant, hospital, id string) ([]*pharmacy.Record, error) {
+func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital, id string) ([]*pharmacy.Record, error) {
 	record, err := d.service.Get(ctx, grant, hospital, id)
-	if errors.Is(err, service.ErrNotFound) {
+	if errors.Is(err, once.ErrNotFound) {
 		return nil, nil
 	}
 	return []*pharmacy.Record{record}, err

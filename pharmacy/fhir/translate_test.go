@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -14,8 +13,8 @@ import (
 func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 	due := time.Date(2027, 1, 5, 9, 0, 0, 0, time.UTC)
 	midnight := time.Date(2027, 1, 4, 23, 0, 0, 0, time.UTC) // in authoredOn's zone
-	tomorrow := engine.Validity{NotBeforeNS: due.UnixNano(), NotAfterNS: due.Add(24 * time.Hour).UnixNano()}
-	for e, want := range map[edit]engine.Validity{
+	tomorrow := pharmacy.Validity{NotBeforeNS: due.UnixNano(), NotAfterNS: due.Add(24 * time.Hour).UnixNano()}
+	for e, want := range map[edit]pharmacy.Validity{
 		dosage(`"timing":{"event":["2027-01-05T09:00:00Z"]}`):             tomorrow,
 		repeating(`"boundsPeriod":{"start":"2027-01-05T04:00:00-05:00"}`): tomorrow,
 		repeating(`"boundsPeriod":{"end":"2027-01-05T09:00:00Z"}`):        {NotAfterNS: due.UnixNano()},

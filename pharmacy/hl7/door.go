@@ -9,18 +9,15 @@ package hl7
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"larchfield.example/unidose/internal/node/gate"
-	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/mllp"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 const (
@@ -36,8 +33,8 @@ const (
 	maxWrite    = 30 * time.Second
 )
 
-// Limits have room for about 1,500 senders, who may all stay connected while idle.
-var Limits = gate.Limits{
+// limits have room for about 1,500 senders, who may all stay connected while idle.
+var limits = once.Limits{
 	Strangers: 1024, StrangerBytes: 16 << 20, Grace: 250 * time.Millisecond, Patience: maxStranger,
 	MemberBytes: 64 << 20,
 }
@@ -46,59 +43,40 @@ var Limits = gate.Limits{
 // goroutine that waits for its orders.
 func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 
-// Service is what the door needs of service.Service.
+// Service is what the door needs of pharmacy.Service.
 type Service interface {
-	Place(ctx context.Context, grant access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
-	NoteRefusal(err error, grant access.Grant, what, hospital, patient, orderID string)
+	Place(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
+	MaySubmit(grant once.Grant, hospital string) error
+	NoteRefusal(err error, grant once.Grant, what string, about once.About)
 }
 
 // Door is safe for concurrent use.
 type Door struct {
 	service Service
-	keeper  *access.Keeper
 	sites   sites
 }
 
-// New returns a door that reads messages as the deployment's sites and vocabularies say.
-func New(service Service, keeper *access.Keeper, deployment *config.Deployment) (*Door, error) {
-	sites, err := newSites(deployment)
+// New returns a door that reads messages as the configuration's sites and vocabularies say.
+func New(service Service, tables *settings.Tables) (*Door, error) {
+	sites, err := newSites(tables)
 	if err != nil {
 		return nil, err
 	}
-	return &Door{service, keeper, sites}, nil
+	return &Door{service, sites}, nil
 }
 
-// Serve takes messages until ctx ends, and closes the listener. The listener must
-// add TLS, because messages carry tokens, and should have a gate with Limits beneath it.
-func (d *Door) Serve(ctx context.Context, listener net.Listener) {
-	context.AfterFunc(ctx, func() { listener.Close() })
-	var connections sync.WaitGroup
-	defer connections.Wait()
-	for {
-		socket, err := listener.Accept()
-		switch {
-		case err == nil:
-			connections.Go(func() { d.attend(ctx, socket) })
-		case ctx.Err() != nil:
-			return
-		default: // such as a lack of file descriptors, which passes
-			slog.Warn("cannot accept an MLLP connection", "error", err)
-			time.Sleep(100 * time.Millisecond)
-		}
-	}
+// TCP returns the door, for once.Server.OpenTCP.
+func (d *Door) TCP() once.TCPDoor {
+	return once.TCPDoor{Name: doorName, Port: settings.MLLP, Limits: limits, Attend: d.attend}
 }
 
 // attend takes a connection's messages one at a time, so that their orders get
 // their positions in the order sent.
-func (d *Door) attend(ctx context.Context, socket net.Conn) {
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
+func (d *Door) attend(ctx context.Context, socket once.Conn) {
 	var owed errgroup.Group
 	owed.SetLimit(maxOwed)
 	defer owed.Wait()
 
-	gated := gate.Of(socket)
-	ctx = gate.WithConn(ctx, socket)
 	reader := mllp.NewReader(socket, maxMessageBytes)
 	for patience := maxStranger; ; patience = maxIdle {
 		_ = socket.SetDeadline(time.Now().Add(patience)) // It fails only if the read will.
@@ -106,23 +84,21 @@ func (d *Door) attend(ctx context.Context, socket net.Conn) {
 		if err != nil && !errors.Is(err, mllp.ErrTooLong) {
 			return
 		}
-		x := d.open(socket, frame, err != nil)
-		if gated.Digested(); x.known {
-			gated.Admit(x.grant.Name)
-		}
+		x := d.open(socket.Authenticate, frame, err != nil)
+		socket.Digested()
 		if x.header.Field(9) == "ACK" && patience == maxIdle {
 			continue // Senders acknowledge our ACKs, and to answer could start a loop.
 		}
 		held := exchangeBytes(frame)
-		gated.Hold(held)
+		socket.Hold(held)
 		if send(socket, x.answer(ctx)); x.owesOutcome {
 			owed.Go(func() error {
-				defer gated.Release(held)
+				defer socket.Release(held)
 				send(socket, x.outcome(ctx))
 				return nil
 			})
 		} else {
-			gated.Release(held)
+			socket.Release(held)
 		}
 		if !x.known {
 			return

@@ -2,6 +2,7 @@ package hl7
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/once/mllp"
 )
@@ -17,7 +19,8 @@ func TestAConnectionOutlastsBadMessagesButNotABadToken(t *testing.T) {
 	f := newFixture(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	go f.Serve(t.Context(), listener)
+	attend := func(ctx context.Context, conn *host.Conn) { f.attend(ctx, conn) }
+	go (&host.Host{Keeper: f.keeper}).Serve(t.Context(), host.TCPDoor{Attend: attend}, listener)
 	socket, err := net.Dial("tcp", listener.Addr().String())
 	must(t, err)
 	defer socket.Close()
@@ -64,7 +67,7 @@ func FuzzMessage(f *testing.F) {
 		door.placed = nil
 		code, _, _ := strings.Cut(door.exchange(t, text), " ")
 		for _, order := range door.placed {
-			if _, err := order.Admit(); err != nil || order.Hospital != "h1" || !strings.Contains(text, "TOKEN") {
+			if _, err := order.Request(); err != nil || order.Hospital != "h1" || !strings.Contains(text, "TOKEN") {
 				t.Fatalf("placed %v: %v", order, err)
 			}
 		}

@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"time"
 
-	"larchfield.example/unidose/internal/front/service"
-	"larchfield.example/unidose/internal/node/trail"
-	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
@@ -27,7 +24,7 @@ const (
 type exchange struct {
 	service Service
 	header  er7.Segment
-	grant   access.Grant
+	grant   once.Grant
 	// known says that the message had a valid token.
 	known bool
 	// refusal is what is wrong with the message as a whole.
@@ -47,13 +44,13 @@ type order struct {
 	problem *problem
 }
 
-// open reads and checks a whole message, and places nothing.
-func (d *Door) open(socket net.Conn, frame []byte, tooLong bool) *exchange {
+// open reads and checks a whole message, and places nothing. The token is in MSH-8. If
+// that is empty, authenticate goes by the connection's client certificate.
+func (d *Door) open(authenticate func(token string) (once.Grant, error), frame []byte, tooLong bool) *exchange {
 	message, err := er7.Parse(frame)
 	x := &exchange{service: d.service, header: message.Header()}
-	grant, denial := d.authenticate(socket, x.header)
+	grant, denial := authenticate(x.header.Field(8))
 	x.grant, x.known = grant, denial == nil
-	x.grant.Door, x.grant.Address = trail.HL7, addressOf(socket)
 	switch {
 	case tooLong:
 		x.refusal = errTooLong
@@ -62,7 +59,7 @@ func (d *Door) open(socket net.Conn, frame []byte, tooLong bool) *exchange {
 	case !x.known:
 		x.refusal = explainError(denial)
 	default:
-		x.orders, x.refusal = d.sites.of(x.header).read(message, x.grant)
+		x.orders, x.refusal = d.sites.of(x.header).read(message, func(hospital string) error { return d.service.MaySubmit(grant, hospital) })
 	}
 	if !x.known {
 		var about pharmacy.Order
@@ -72,7 +69,7 @@ func (d *Door) open(socket net.Conn, frame []byte, tooLong bool) *exchange {
 		x.noteRefusal(denial, about)
 	}
 	for _, o := range x.orders {
-		x.noteRefusal(service.Allow(x.grant, access.Ordering, o.Hospital), o.Order)
+		x.noteRefusal(x.service.MaySubmit(x.grant, o.Hospital), o.Order)
 	}
 	return x
 }
@@ -84,10 +81,10 @@ func (x *exchange) answer(ctx context.Context) []byte {
 		return x.accept(ctx, cmp.Or(onAccept, never), cmp.Or(onOutcome, never))
 	}
 	if len(x.orders) == 1 { // With none behind it, it needs one trip through the log.
-		x.admit(ctx, service.DefaultWait)
+		x.admit(ctx, once.DefaultWait)
 	} else {
 		x.admit(ctx, 0)
-		x.await(ctx, service.DefaultWait)
+		x.await(ctx, once.DefaultWait)
 	}
 	return x.acknowledge(outcomeCodes)
 }
@@ -160,7 +157,7 @@ func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
 	switch record, err := x.service.Place(ctx, x.grant, o.Order, wait); {
 	case err == nil:
 		o.problem = explainRecord(record)
-	case errors.Is(err, access.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
+	case errors.Is(err, once.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
 		// The token ended while the order ran. A refusal would say that nothing was placed.
 	default:
 		x.noteRefusal(err, o.Order)

@@ -10,7 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -23,17 +23,17 @@ type fakeDesk struct {
 	placed []pharmacy.Order
 }
 
-func (d *fakeDesk) Place(_ context.Context, _ access.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
+func (d *fakeDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
 	record := &pharmacy.Record{Order: order, State: pharmacy.Dispensed}
 	switch order.Drug {
 	case "unavailable":
-		return nil, service.ErrUnavailable
+		return nil, once.ErrUnavailable
 	case "elsewhere":
-		return nil, &service.ElsewhereError{Cell: "b"}
+		return nil, &once.ElsewhereError{Cell: "b"}
 	case "not_due":
-		return nil, service.ErrNotDue
+		return nil, library.Worded(once.ErrNotDue)
 	case "taken":
-		return nil, service.ErrTaken
+		return nil, library.Worded(once.ErrTaken)
 	case "rejected", "failed", "in_doubt":
 		record.State, record.Reason = order.Drug, "why_"+order.Drug
 	}
@@ -51,9 +51,13 @@ func (d *fakeDesk) Place(_ context.Context, _ access.Grant, order pharmacy.Order
 	return record, nil
 }
 
+// library has no replica behind it, but can check a grant and word an error.
+var library = service.New(pharmacy.Definition, nil)
+
 type fixture struct {
 	*Door
 	*fakeDesk
+	keeper *access.Keeper
 	// tokens are named for their one role, at h1, but for "h2", which orders at h2.
 	tokens map[string]string
 }
@@ -79,7 +83,8 @@ func newConfiguredFixture(t testing.TB, tables *settings.Tables) *fixture {
 	must(t, err)
 	keeper, err := access.Load(dir)
 	must(t, err)
-	f.Door, err = New(f.fakeDesk, keeper, &config.Deployment{Sections: tables})
+	f.keeper = keeper
+	f.Door, err = New(f.fakeDesk, tables)
 	must(t, err)
 	return f
 }
@@ -113,7 +118,7 @@ func (f *fixture) complete(text string) []byte {
 
 // exchange returns a summary of each ACK that the message gets.
 func (f *fixture) exchange(t *testing.T, text string) string {
-	x := f.open(nil, f.complete(text), false)
+	x := f.open(f.keeper.Check, f.complete(text), false)
 	acks := summary(t, x.answer(t.Context()))
 	if x.owesOutcome {
 		acks += " / " + summary(t, x.outcome(t.Context()))
@@ -135,4 +140,8 @@ func summary(t *testing.T, ack []byte) string {
 	return text
 }
 
-func (*fakeDesk) NoteRefusal(error, access.Grant, string, string, string, string) {}
+func (*fakeDesk) NoteRefusal(error, once.Grant, string, once.About) {}
+
+func (*fakeDesk) MaySubmit(grant once.Grant, hospital string) error {
+	return library.Allow(grant, access.Ordering, hospital)
+}

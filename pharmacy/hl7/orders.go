@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"larchfield.example/unidose/internal/front/service"
-	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
-	"larchfield.example/unidose/pharmacy"
 )
 
 var (
@@ -20,7 +18,7 @@ var (
 
 // read returns a message's orders. If any is malformed or forbidden, then every
 // one has a problem, so that the sender can correct the message as a whole.
-func (s *site) read(message er7.Message, grant access.Grant) ([]*order, *problem) {
+func (s *site) read(message er7.Message, allow func(hospital string) error) ([]*order, *problem) {
 	if refusal := s.checkHeader(message.Header()); refusal != nil {
 		return nil, refusal
 	}
@@ -40,7 +38,7 @@ func (s *site) read(message er7.Message, grant access.Grant) ([]*order, *problem
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+": an order cannot be changed, held or cancelled here")
 		}
 		if o.problem == nil {
-			o.problem = s.check(o, orders, grant)
+			o.problem = s.check(o, orders, allow)
 		}
 		orders = append(orders, o)
 	}
@@ -80,12 +78,12 @@ func split(message er7.Message) (head er7.Message, groups []er7.Message) {
 }
 
 // check foresees each refusal that doesn't depend on the cell's state.
-func (s *site) check(o *order, earlier []*order, grant access.Grant) *problem {
-	_, err := o.Admit()
-	if bad, ok := errors.AsType[*pharmacy.FieldError](err); ok {
+func (s *site) check(o *order, earlier []*order, allow func(hospital string) error) *problem {
+	_, err := o.Request()
+	if bad, ok := errors.AsType[*once.FieldError](err); ok {
 		return final(badField, "malformed", s.sources[bad.Field].name+" "+bad.Problem)
 	}
-	if err := service.Allow(grant, access.Ordering, o.Hospital); err != nil {
+	if err := allow(o.Hospital); err != nil {
 		return explainError(err)
 	}
 	// The second would pass for a resend of the first, and its dose be dropped.

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
-	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/front/service"
-	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 )
@@ -58,36 +56,38 @@ func passing(reason, text string) *problem {
 	return &problem{condition: otherError, reason: reason, text: text, again: true}
 }
 
-var deskProblems = map[error]problem{
-	access.ErrUnsure:       {condition: otherError, reason: "unavailable", again: true},
-	service.ErrForbidden:   {condition: otherError, reason: "forbidden"},
-	service.ErrTaken:       {condition: duplicateKey, reason: "taken"},
-	service.ErrTooOld:      {condition: otherError, reason: "too_old"},
-	service.ErrTooNew:      {condition: otherError, reason: "too_new"},
-	service.ErrNotDue:      {condition: otherError, reason: "not_due"},
-	service.ErrExpired:     {condition: otherError, reason: "expired"},
-	service.ErrOverloaded:  {condition: otherError, reason: "overloaded", again: true},
-	service.ErrUnavailable: {condition: otherError, reason: "unavailable", again: true},
+var serviceProblems = map[error]problem{
+	once.ErrUnsure:      {condition: otherError, reason: "unavailable", again: true},
+	once.ErrForbidden:   {condition: otherError, reason: "forbidden"},
+	once.ErrTaken:       {condition: duplicateKey, reason: "taken"},
+	once.ErrTooOld:      {condition: otherError, reason: "too_old"},
+	once.ErrTooNew:      {condition: otherError, reason: "too_new"},
+	once.ErrNotDue:      {condition: otherError, reason: "not_due"},
+	once.ErrExpired:     {condition: otherError, reason: "expired"},
+	once.ErrOverloaded:  {condition: otherError, reason: "overloaded", again: true},
+	once.ErrUnavailable: {condition: otherError, reason: "unavailable", again: true},
 }
 
 func explainError(err error) *problem {
-	if errors.Is(err, access.ErrUnauthorized) {
+	if errors.Is(err, once.ErrUnauthorized) {
 		return errNoToken
 	}
-	for known, p := range deskProblems {
+	for known, p := range serviceProblems {
 		if errors.Is(err, known) {
-			p.text = known.Error()
+			if p.text = err.Error(); known == once.ErrUnavailable {
+				p.text = known.Error() // A sender can do nothing with the cause.
+			}
 			return &p
 		}
 	}
-	if bad, ok := errors.AsType[*pharmacy.FieldError](err); ok {
+	if bad, ok := errors.AsType[*once.FieldError](err); ok {
 		return final(badField, "malformed", bad.Error())
 	}
-	if elsewhere, ok := errors.AsType[*service.ElsewhereError](err); ok {
+	if elsewhere, ok := errors.AsType[*once.ElsewhereError](err); ok {
 		return passing("wrong_cell", elsewhere.Error()+"; send it to one of that cell's replicas")
 	}
 	slog.Error("could not answer an HL7 sender", "error", err)
-	return explainError(service.ErrUnavailable)
+	return explainError(once.ErrUnavailable)
 }
 
 func explainProblem(p intake.Problem) *problem {
@@ -101,9 +101,9 @@ func explainProblem(p intake.Problem) *problem {
 func explainRefusal(err error, period intake.Period) *problem {
 	p := explainError(err)
 	switch {
-	case errors.Is(err, service.ErrNotDue):
+	case errors.Is(err, once.ErrNotDue):
 		p.text = period.NotBeforeWhere + ": " + p.text
-	case errors.Is(err, service.ErrExpired):
+	case errors.Is(err, once.ErrExpired):
 		p.text = period.NotAfterWhere + ": " + p.text
 	}
 	return p
@@ -114,7 +114,7 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 	switch record.State {
 	case pharmacy.Dispensed:
 		return nil
-	case pharmacy.Rejected, engine.Failed:
+	case pharmacy.Rejected, pharmacy.Failed:
 		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): no dose was or will be released", record.State, record.Reason))
 	default:
 		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")

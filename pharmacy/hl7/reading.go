@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
@@ -73,7 +72,7 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 	r.checkSegments()
 	r.readOrigin()
 	o.period = r.Period(o.Quantity, o.OrderedAt)
-	o.Validity = engine.Validity{NotBeforeNS: o.period.NotBeforeNS, NotAfterNS: o.period.NotAfterNS}
+	o.Validity = pharmacy.Validity{NotBeforeNS: o.period.NotBeforeNS, NotAfterNS: o.period.NotAfterNS}
 	if len(r.Problems) > 0 {
 		return explainProblem(r.Problems[0])
 	}

@@ -4,20 +4,19 @@ import (
 	"testing"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
-func validity(from, until string) engine.Validity {
+func validity(from, until string) pharmacy.Validity {
 	nanoseconds := func(text string) int64 {
 		if at, err := time.Parse(time.RFC3339, text); err == nil {
 			return at.UnixNano()
 		}
 		return 0
 	}
-	return engine.Validity{NotBeforeNS: nanoseconds(from), NotAfterNS: nanoseconds(until)}
+	return pharmacy.Validity{NotBeforeNS: nanoseconds(from), NotAfterNS: nanoseconds(until)}
 }
 
 // orderOf returns the one order that a message must place.
@@ -25,7 +24,7 @@ func (f *fixture) orderOf(t *testing.T, text string) pharmacy.Order {
 	t.Helper()
 	f.placed = nil
 	if got := f.exchange(t, text); got != "AA" || len(f.placed) != 1 {
-		t.Fatalf("got %q, and placed %v, for\n%s", f.open(nil, f.complete(text), false).answer(t.Context()), f.placed, edit(text, "\r", "\n"))
+		t.Fatalf("got %q, and placed %v, for\n%s", f.open(f.keeper.Check, f.complete(text), false).answer(t.Context()), f.placed, edit(text, "\r", "\n"))
 	}
 	return f.placed[0]
 }
@@ -35,7 +34,7 @@ func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 	f := newFixture(t)
 	for _, c := range []struct {
 		fields []string
-		want   engine.Validity
+		want   pharmacy.Validity
 	}{
 		{[]string{"TQ1-7", "202701050900"}, tomorrow},
 		{[]string{"TQ1-7", "202701050400-0500"}, tomorrow},

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -33,8 +32,7 @@ type source struct {
 	name string
 }
 
-func newSites(deployment *config.Deployment) (sites, error) {
-	tables := deployment.Sections.(*settings.Tables)
+func newSites(tables *settings.Tables) (sites, error) {
 	vocabularies, err := intake.Compile(tables.Vocabularies)
 	if err != nil {
 		return nil, err

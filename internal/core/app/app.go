@@ -3,6 +3,7 @@
 package app
 
 import (
+	"io/fs"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -26,6 +27,17 @@ type Definition struct {
 	// Show appends to a JSON object the members that show a stored request, each
 	// followed by a comma.
 	Show func(object, request []byte) ([]byte, error)
+	// Subject returns whom or what a stored request is about, or "".
+	Subject func(request []byte) string
+
+	// Doors adds the application's own routes and doors to a *host.Host. That type is in a
+	// layer above this one.
+	Doors func(host any) error
+	// Phrases replaces the texts of package service's errors.
+	Phrases map[error]string
+	// OpenAPI describes the JSON door, and Console holds the console's parts.js. Either may be nil.
+	OpenAPI []byte
+	Console fs.FS
 
 	Config Config
 	// Standins has, by the name of an outside system, what makes a fresh model of it.
@@ -53,6 +65,8 @@ type Words struct {
 	// Submitter names the role that may submit tasks, and Resolver the one that may
 	// settle calls in doubt.
 	Submitter, Resolver string
+	// Amended names the member of an incident which says that it added to a history.
+	Amended string
 }
 
 // FieldError names the field that makes a request bad. It never quotes the value.

@@ -111,7 +111,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	e.state.LastPosition++
 	task := e.blankTask()
 	task.Cell, task.Position, task.Moves = e.cell, e.state.LastPosition, e.Moves(admit.Tenant)
-	task.PlacedBy = e.keepName(admit.By)
+	task.PlacedBy, task.Door = e.keepName(admit.By), e.keepName(admit.Door)
 	// The key is a copy of both names.
 	task.key, task.Tenant, task.Id = key, key[1:1+len(admit.Tenant)], key[len(key)-len(admit.Id):]
 	task.Request, task.AdmittedMs, task.StampUs, task.HoldsClaims = request, e.state.NowMs, e.stampUS, true

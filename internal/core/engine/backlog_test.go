@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // A backlog is a cell of 24 orders, so a window of 6 calls, whose billing system
@@ -38,14 +39,14 @@ func (b *backlog) answer(system, reply string) {
 }
 
 // order takes one more order as far as billing lets it go.
-func (b *backlog) order() *pharmacy.Record {
+func (b *backlog) order() *pharmacytest.Record {
 	b.orders++
 	hospital := "h" + strconv.Itoa(b.orders)
-	admit, _ := pharmacy.Order{Hospital: hospital, OrderID: "o", Patient: "p", Cabinet: "c", Drug: "d", Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"}.Admit()
+	admit, _ := pharmacytest.Admit(pharmacy.Order{Hospital: hospital, OrderID: "o", Patient: "p", Cabinet: "c", Drug: "d", Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"})
 	b.apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 	b.answer("formulary", `{"listed":true,"max_daily":4,"interacts":[],"controlled":false,"price_cents":1}`)
 	b.answer("cabinet", `{"released":true,"remaining":1}`)
-	record, err := pharmacy.DecodeRecord(b.Record(hospital, "o"))
+	record, err := pharmacytest.DecodeRecord(b.Record(hospital, "o"))
 	if err != nil {
 		b.t.Fatal(err)
 	}
@@ -54,7 +55,7 @@ func (b *backlog) order() *pharmacy.Record {
 
 func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
 	b := &backlog{t: t}
-	b.Engine, _ = engine.Restore("a", pharmacy.Rules, b, nil)
+	b.Engine, _ = engine.Restore("a", pharmacytest.Rules, b, nil)
 	const hourMS = 3_600_000
 	b.Begin(&wire.Entry{
 		TickMs:   time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli(),

@@ -10,6 +10,7 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 const (
@@ -114,7 +115,7 @@ func TestAnOutageThatFewerThanThreeClocksBearOutFailsWaitingOrdersAndAgesNoDose(
 }
 
 func TestANewCellWaitsForThreeClocksThatAgree(t *testing.T) {
-	e, err := engine.Restore("a", pharmacy.Rules, et.Disk{}, nil)
+	e, err := engine.Restore("a", pharmacytest.Rules, et.Disk{}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

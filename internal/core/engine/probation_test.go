@@ -7,6 +7,7 @@ import (
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // controlled places an order that needs the register, for a patient and a bin of its own.
@@ -111,7 +112,7 @@ func TestABacklogGoesOutOnlyAsFastAsItsSystemsAnswer(t *testing.T) {
 	var listings []*wire.Command
 	for i := range 600 {
 		id := fmt.Sprint("o", i)
-		admit, _ := c.Order(id, id, id).Admit()
+		admit, _ := pharmacytest.Admit(c.Order(id, id, id))
 		call := fmt.Sprintf("a:%d:%s:%s:formulary:1", i+1, et.Hospital, id)
 		c.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 		listings = append(listings, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(et.Priced)}}})

@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // BenchmarkAnOrder is what one order costs the one goroutine that applies entries,
@@ -24,7 +25,7 @@ func BenchmarkAnOrder(b *testing.B) {
 		"billing":   `{"ref":"0123456789abcdef"}`,
 	}
 	now, disk := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), enginetest.Disk{}
-	e, _ := engine.Restore("a", pharmacy.Rules, disk, nil)
+	e, _ := engine.Restore("a", pharmacytest.Rules, disk, nil)
 	const dayMS = 86_400_000
 	e.Begin(&wire.Entry{TickMs: now.UnixMilli(), Settings: &wire.Settings{MaxInFlight: 1 << 15, WindowMs: dayMS, DeadlineMs: dayMS, RetentionMs: 7 * dayMS}})
 	for _, system := range []string{"formulary", "cabinet", "billing"} {
@@ -45,10 +46,10 @@ func BenchmarkAnOrder(b *testing.B) {
 		commands := due[entry%slowestCall]
 		due[entry%slowestCall] = nil
 		for n := entry * perEntry; n < (entry+1)*perEntry; n++ {
-			admit, _ := pharmacy.Order{
+			admit, _ := pharmacytest.Admit(pharmacy.Order{
 				Hospital: fmt.Sprint("h", n/4%140), OrderID: fmt.Sprint("0123456789-", n), Patient: fmt.Sprint("p", n/4),
 				Cabinet: fmt.Sprint("c", n/4%23), Drug: fmt.Sprint("d", n%397), Quantity: 1, OrderedAt: now.Format(time.RFC3339),
-			}.Admit()
+			})
 			admit.By = "ehr-h017"
 			commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 		}

@@ -6,12 +6,13 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func TestADoseIsAdmittedOnlyWhileItIsDueButItsResendAtAnyTime(t *testing.T) {
 	c := et.New(t)
 	order := c.Order("o1", "ann", "aspirin")
-	order.Validity = engine.Validity{NotBeforeNS: c.Now.Add(time.Hour).UnixNano(), NotAfterNS: c.Now.Add(2 * time.Hour).UnixNano()}
+	order.Validity = pharmacy.Validity{NotBeforeNS: c.Now.Add(time.Hour).UnixNano(), NotAfterNS: c.Now.Add(2 * time.Hour).UnixNano()}
 	late := order
 	late.OrderID = "late"
 

@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // The replica that made a proposal applies it an item at a time, and its peers apply
@@ -22,7 +23,7 @@ func TestAllReplicasRunTheEngineAtTheSamePlacesInALongProposal(t *testing.T) {
 	orderedAt := time.Unix(1_800_000_000, 0).Add(c.now / 2).Format(time.RFC3339Nano)
 	for i := range 10 {
 		id := fmt.Sprint("o", i)
-		admit, _ := pharmacy.Order{Hospital: "h1", OrderID: id, Patient: id, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: orderedAt}.Admit()
+		admit, _ := pharmacytest.Admit(pharmacy.Order{Hospital: "h1", OrderID: id, Patient: id, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: orderedAt})
 		submit(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 	}
 	submit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "formulary", Number: 1, Nonce: 1}}})

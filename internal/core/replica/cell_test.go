@@ -11,7 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // A cell is five replicas with a perfect network and perfect disks. Faults are
@@ -35,7 +35,7 @@ func newCell(t *testing.T) *cell {
 		var err error
 		c.disks[id] = enginetest.Disk{}
 		c.replicas[id], err = replica.New(replica.Config{
-			ID: id, Cell: "a", Rules: pharmacy.Rules, Incarnation: 100 + id,
+			ID: id, Cell: "a", Rules: pharmacytest.Rules, Incarnation: 100 + id,
 			Settings: &wire.Settings{WindowMs: 1000, DeadlineMs: 1000, RetentionMs: 10_000, MaxInFlight: 100, CallTicks: 10},
 			Election: 400 * time.Millisecond, Silence: time.Second, KeepLogBytes: 1 << 20,
 			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},

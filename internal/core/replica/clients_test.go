@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 func TestAResolutionIsTakenWhileOrdersAreRefused(t *testing.T) {
@@ -72,7 +73,7 @@ func TestAFullCellRefusesANewOrderAloneButTakesAResendAndAnotherHospitals(t *tes
 	r, orderedAt := c.replicas[1], time.Unix(1_800_000_000, 0).Add(c.now/2).Format(time.RFC3339Nano)
 	place := func(hospital string, number int) *replica.Request {
 		id := fmt.Sprint("o", number)
-		admit, err := pharmacy.Order{Hospital: hospital, OrderID: id, Patient: id, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: orderedAt}.Admit()
+		admit, err := pharmacytest.Admit(pharmacy.Order{Hospital: hospital, OrderID: id, Patient: id, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: orderedAt})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"io"
@@ -10,17 +10,18 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 func TestAVoteGoesOnlyToTheIncarnationThatAskedForIt(t *testing.T) {
 	const candidate, askingIncarnation = 2, 7
 	for heardIncarnation, want := range map[uint64]bool{askingIncarnation: true, askingIncarnation + 1: false} {
-		voter, err := New(Config{
-			ID: 1, Rules: pharmacy.Rules, Incarnation: 1, Election: time.Second,
+		voter, err := replica.New(replica.Config{
+			ID: 1, Rules: pharmacytest.Rules, Incarnation: 1, Election: time.Second,
 			Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
-		}, Saved{Head: &wire.LogHead{}})
+		}, replica.Saved{Head: &wire.LogHead{}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -28,7 +29,8 @@ func TestAVoteGoesOnlyToTheIncarnationThatAskedForIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		ask := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(uint64(candidate)), To: &voter.ID, Term: new(uint64(1))}
-		voter.FromPeer(candidate, &wire.PeerMessage{Incarnation: askingIncarnation, Raft: [][]byte{encodeRaft(ask)}})
+		asked, _ := proto.Marshal(ask) // It has no field that can fail.
+		voter.FromPeer(candidate, &wire.PeerMessage{Incarnation: askingIncarnation, Raft: [][]byte{asked}})
 		voter.Flush()
 
 		// The voter hears from the candidate again while its vote is being synced.

@@ -825,7 +825,9 @@ type Admit struct {
 	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Request []byte                 `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	// The name of the sender's token.
-	By            string `protobuf:"bytes,9,opt,name=by,proto3" json:"by,omitempty"`
+	By string `protobuf:"bytes,9,opt,name=by,proto3" json:"by,omitempty"`
+	// The door that it came through. Empty means the JSON door.
+	Door          string `protobuf:"bytes,91,opt,name=door,proto3" json:"door,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +886,13 @@ func (x *Admit) GetRequest() []byte {
 func (x *Admit) GetBy() string {
 	if x != nil {
 		return x.By
+	}
+	return ""
+}
+
+func (x *Admit) GetDoor() string {
+	if x != nil {
+		return x.Door
 	}
 	return ""
 }
@@ -1429,12 +1438,13 @@ const file_log_proto_rawDesc = "" +
 	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
 	"revokeKeys\x124\n" +
 	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokensB\x06\n" +
-	"\x04kind\"Y\n" +
+	"\x04kind\"m\n" +
 	"\x05Admit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
-	"\x02by\x18\t \x01(\tR\x02by\"]\n" +
+	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"]\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +

@@ -646,7 +646,9 @@ type Task struct {
 	Id       string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	Request  []byte                 `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
 	// The name of the first sender's token.
-	PlacedBy   string `protobuf:"bytes,90,opt,name=placed_by,json=placedBy,proto3" json:"placed_by,omitempty"`
+	PlacedBy string `protobuf:"bytes,90,opt,name=placed_by,json=placedBy,proto3" json:"placed_by,omitempty"`
+	// The door that it first came through. Empty means the JSON door.
+	Door       string `protobuf:"bytes,91,opt,name=door,proto3" json:"door,omitempty"`
 	AdmittedMs int64  `protobuf:"varint,6,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
 	EndedMs    int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	StampUs    int64  `protobuf:"varint,8,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
@@ -748,6 +750,13 @@ func (x *Task) GetRequest() []byte {
 func (x *Task) GetPlacedBy() string {
 	if x != nil {
 		return x.PlacedBy
+	}
+	return ""
+}
+
+func (x *Task) GetDoor() string {
+	if x != nil {
+		return x.Door
 	}
 	return ""
 }
@@ -1700,14 +1709,15 @@ const file_state_proto_rawDesc = "" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\x91\x05\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xa5\x05\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\fR\arequest\x12\x1b\n" +
-	"\tplaced_by\x18Z \x01(\tR\bplacedBy\x12\x1f\n" +
+	"\tplaced_by\x18Z \x01(\tR\bplacedBy\x12\x12\n" +
+	"\x04door\x18[ \x01(\tR\x04door\x12\x1f\n" +
 	"\vadmitted_ms\x18\x06 \x01(\x03R\n" +
 	"admittedMs\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMs\x12\x19\n" +

@@ -16,7 +16,7 @@ func (a *api) postAct(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if !grant.Operates() {
 		return service.ErrForbidden
 	}
-	body, err := readJSON(w, r)
+	body, err := a.readJSON(w, r)
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,14 @@
-// Package api is the JSON front door, as openapi.yaml describes it.
+// Package api is the JSON front door. Its paths and fields are in the application's words.
 package api
 
 import (
 	"net/http"
+	"strings"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/trail"
@@ -22,32 +25,34 @@ type Node interface {
 }
 
 type api struct {
-	member  config.Replica
-	cell    string
-	node    Node
-	service service.Service
-	guard   httpdoor.Guard
+	member   config.Replica
+	cell     string
+	node     Node
+	service  service.Service
+	guard    httpdoor.Guard
+	words    app.Words
+	errQuery error
 }
 
 // New returns the API of one replica of the named cell.
-func New(cell string, member config.Replica, node Node, keeper *access.Keeper) http.Handler {
-	a := &api{member: member, cell: cell, node: node, service: service.Service{Replica: node}}
-	a.guard = httpdoor.Guard{Door: trail.JSON, Keeper: keeper, Service: a.service}
-	const order = "/v1/hospitals/{hospital}/orders/{order_id}"
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /openapi.yaml", serveOpenAPI)
+func New(cell string, node Node, h *host.Host) http.Handler {
+	definition := h.Service.App
+	a := &api{member: h.Member, cell: cell, node: node, service: h.Service, guard: h.Guard(trail.JSON), words: definition.Words}
+	a.errQuery = &problem{Status: http.StatusBadRequest, Detail: strings.TrimSpace(definition.Say(" a {task} takes no query parameters"))}
+	errUncleanPath := &problem{Status: http.StatusBadRequest, Detail: definition.Say("{tenant}, {task}_id and {subject} must not be empty or dots alone")}
+	const task = "/v1/{tenant}s/{{tenant}}/{task}s/{{task}_id}"
+	routes := map[string]methods{}
 	for pattern, methods := range map[string]methods{
-		order:                  {http.MethodPut: a.placeOrder, http.MethodGet: a.getOrder},
-		order + "/resolutions": {http.MethodPost: a.resolve},
-		"/v1/hospitals/{hospital}/patients/{patient}/doses": {http.MethodGet: a.getDoses},
+		task:                           {http.MethodPut: a.submit, http.MethodGet: a.getTask},
+		task + "/resolutions":          {http.MethodPost: a.resolve},
 		"/v1/acts":                     {http.MethodGet: a.listActs, http.MethodPost: a.postAct},
-		order + "/evidence":            {http.MethodPost: a.submitEvidence},
+		task + "/evidence":             {http.MethodPost: a.submitEvidence},
 		"/v1/attempts":                 {http.MethodGet: a.listAttempts},
 		"/v1/incidents":                {http.MethodGet: a.listIncidents},
 		"/v1/incidents/closures":       {http.MethodPost: a.closeIncidents},
 		"/v1/doubts":                   {http.MethodGet: a.listDoubts},
-		"/v1/moves/{hospital}":         {http.MethodGet: a.getStanding, http.MethodPut: a.putStep},
-		"/v1/moves/{hospital}/records": {http.MethodGet: a.getPage},
+		"/v1/moves/{{tenant}}":         {http.MethodGet: a.getStanding, http.MethodPut: a.putStep},
+		"/v1/moves/{{tenant}}/records": {http.MethodGet: a.getPage},
 		"/v1/export":                   {http.MethodGet: a.export},
 		"/v1/keys":                     {http.MethodGet: a.listKeys},
 		"/v1/placement":                {http.MethodGet: a.getPlacement},
@@ -58,9 +63,36 @@ func New(cell string, member config.Replica, node Node, keeper *access.Keeper) h
 		"/v1/vouch":                    {http.MethodPost: a.vouch},
 		"/":                            nil,
 	} {
+		routes[definition.Say(pattern)] = methods
+	}
+	addOwn(routes, h.Routes)
+	mux := http.NewServeMux()
+	for pattern, methods := range routes {
 		mux.Handle(pattern, a.route(methods))
 	}
-	return httpdoor.CleanPaths(mux, func(w http.ResponseWriter, _ *http.Request) { writeError(w, errUncleanPath) })
+	if definition.OpenAPI != nil {
+		mux.HandleFunc("GET /openapi.yaml", a.serveOpenAPI)
+	}
+	return httpdoor.CleanPaths(mux, func(w http.ResponseWriter, _ *http.Request) { a.writeError(w, errUncleanPath) })
+}
+
+// addOwn adds the application's own routes, which can't replace any other.
+func addOwn(routes map[string]methods, own []host.Route) {
+	for _, route := range own {
+		if routes[route.Path][route.Method] != nil || route.Path == "/" {
+			panic("once: there is already a route " + route.Method + " " + route.Path)
+		}
+		if routes[route.Path] == nil {
+			routes[route.Path] = methods{}
+		}
+		routes[route.Path][route.Method] = func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+			answer, err := route.Answer(r, grant)
+			if err != nil {
+				return err
+			}
+			return writeJSON(w, http.StatusOK, answer)
+		}
+	}
 }
 
 type methods map[string]httpdoor.Handler
@@ -68,7 +100,7 @@ type methods map[string]httpdoor.Handler
 func (a *api) route(methods methods) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if err := a.guard.Serve(w, r, methods.serve); err != nil {
-			writeError(w, a.redirect(w, r, err))
+			a.writeError(w, a.redirect(w, r, err))
 		}
 	}
 }
@@ -78,7 +110,7 @@ func (m methods) serve(w http.ResponseWriter, r *http.Request, grant access.Gran
 		return handle(w, r, grant)
 	}
 	if m == nil {
-		return errNoRoute
+		return httpdoor.ErrNoRoute
 	}
 	for method := range m {
 		w.Header().Add("Allow", method)

@@ -9,7 +9,7 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
-func readJSON(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (a *api) readJSON(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if contentType := r.Header.Get("Content-Type"); contentType != "" && contentType != "application/json" {
 		if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != "application/json" {
 			return nil, errNotJSON
@@ -19,14 +19,10 @@ func readJSON(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 }
 
 func writeJSON(w http.ResponseWriter, status int, value any) error {
-	return write(w, status, "application/json", value)
-}
-
-func write(w http.ResponseWriter, status int, contentType string, value any) error {
 	body, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	httpdoor.Write(w, status, contentType, body)
+	httpdoor.Write(w, status, "application/json", body)
 	return nil
 }

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // newDoor returns a door with no replica behind it, and a token that allows everything.
@@ -27,7 +29,11 @@ func newDoor(t *testing.T) (door http.Handler, token string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New("a", config.Replica{}, nil, keeper), token
+	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, nil, keeper)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return New("a", nil, h), token
 }
 
 func TestALateBodyIsToBeSentAgainOnEveryRouteThatTakesOne(t *testing.T) {

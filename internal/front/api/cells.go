@@ -9,8 +9,8 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 )
 
-// redirect turns another cell's hospital into a 307 to any replica of that cell. A
-// hospital between two cells stays a 503, or they would send its clients to and
+// redirect turns another cell's tenant into a 307 to any replica of that cell. A
+// tenant between two cells stays a 503, or they would send its clients to and
 // fro, but that too says where else to ask.
 func (a *api) redirect(w http.ResponseWriter, r *http.Request, err error) error {
 	if arriving, ok := errors.AsType[*service.ArrivingError](err); ok {
@@ -20,7 +20,7 @@ func (a *api) redirect(w http.ResponseWriter, r *http.Request, err error) error 
 	if !ok {
 		return err
 	}
-	if !httpdoor.PointTo(w, r, a.node, elsewhere.Cell) {
+	if !elsewhere.Located {
 		return &problem{Status: http.StatusServiceUnavailable, Detail: elsewhere.Error() + ", which this replica's configuration lacks"}
 	}
 	return &problem{Status: http.StatusTemporaryRedirect, Detail: elsewhere.Error()}
@@ -31,9 +31,9 @@ func (a *api) getPlacement(w http.ResponseWriter, r *http.Request, grant access.
 	if err != nil {
 		return err
 	}
-	where.Cells = map[string][]string{}
+	cells := map[string][]string{}
 	for _, cell := range a.node.Deployment().Cells {
-		where.Cells[cell.Name] = cell.URLs()
+		cells[cell.Name] = cell.URLs()
 	}
-	return writeJSON(w, http.StatusOK, where)
+	return writeJSON(w, http.StatusOK, map[string]any{"founding": where.Founding, a.words.Tenant + "s": where.Hospitals, "cells": cells})
 }

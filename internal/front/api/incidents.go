@@ -17,7 +17,7 @@ func (a *api) listIncidents(w http.ResponseWriter, r *http.Request, grant access
 }
 
 func (a *api) closeIncidents(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	body, err := readJSON(w, r)
+	body, err := a.readJSON(w, r)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (a *api) closeIncidents(w http.ResponseWriter, r *http.Request, grant acces
 }
 
 func (a *api) submitEvidence(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	body, err := readJSON(w, r)
+	body, err := a.readJSON(w, r)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,8 @@ func (a *api) submitEvidence(w http.ResponseWriter, r *http.Request, grant acces
 	if json.Unmarshal(body, &evidence) != nil {
 		return &problem{Status: http.StatusBadRequest, Detail: `the body must have "call", and "replies" or "void"`}
 	}
-	if err := a.service.Submit(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), evidence); err != nil {
+	tenant, id := a.service.PathOf(r)
+	if err := a.service.SubmitEvidence(r.Context(), grant, tenant, id, evidence); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -11,11 +13,11 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // maxStepBytes has room for a page of records.
@@ -24,7 +26,7 @@ const maxStepBytes = 4 << 20
 var errNotStep = &problem{Status: http.StatusBadRequest, Detail: "the body must be one step of a move, of at most 4 MiB"}
 
 func (a *api) getStanding(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	standing, err := a.service.Standing(r.Context(), grant, r.PathValue("hospital"))
+	standing, err := a.service.Standing(r.Context(), grant, r.PathValue(a.words.Tenant))
 	if err != nil {
 		return err
 	}
@@ -36,7 +38,7 @@ func (a *api) getPage(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err != nil {
 		return err
 	}
-	page, err := a.service.Page(r.Context(), grant, r.PathValue("hospital"), after, []byte(r.URL.Query().Get("swept_after")))
+	page, err := a.service.Page(r.Context(), grant, r.PathValue(a.words.Tenant), after, []byte(r.URL.Query().Get("swept_after")))
 	if err != nil {
 		return err
 	}
@@ -44,8 +46,8 @@ func (a *api) getPage(w http.ResponseWriter, r *http.Request, grant access.Grant
 }
 
 func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	hospital := r.PathValue("hospital")
-	if err := service.AllowMove(grant, hospital); err != nil {
+	tenant := r.PathValue(a.words.Tenant)
+	if err := a.service.AllowMove(grant, tenant); err != nil {
 		return err
 	}
 	step := &wire.MoveStep{}
@@ -56,7 +58,7 @@ func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err != nil || protojson.Unmarshal(body, step) != nil {
 		return errNotStep
 	}
-	if err := a.service.Step(r.Context(), grant, hospital, step); err != nil {
+	if err := a.service.Step(r.Context(), grant, tenant, step); err != nil {
 		return err
 	}
 	if step.GetCopy() == nil {
@@ -75,13 +77,23 @@ func (a *api) export(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, export)
+	records := []byte{'['}
+	for i, task := range export.Records {
+		if records, err = task.AppendJSON(records); err != nil {
+			return err
+		}
+		records = append(strconv.AppendUint(append(records[:len(records)-1], `,"slot":`...), export.Slots[i], 10), '}', ',')
+	}
+	records = append(bytes.TrimSuffix(records, []byte(",")), ']')
+	httpdoor.Write(w, http.StatusOK, "application/json", fmt.Appendf(nil, `{"cell":%q,"%ss":%s,"through":%d,"last":%d,"expired":%d}`,
+		export.Cell, a.words.Task, records, export.Through, export.Last, export.Expired))
+	return nil
 }
 
 func slotAfter(r *http.Request) (uint64, error) {
 	after, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("after"), "0"), 10, 64)
 	if err != nil {
-		return 0, &pharmacy.FieldError{Field: "after", Problem: "must be the number of a slot"}
+		return 0, &app.FieldError{Field: "after", Problem: "must be the number of a slot"}
 	}
 	return after, nil
 }

@@ -43,7 +43,7 @@ func (a *api) listDoubts(w http.ResponseWriter, r *http.Request, grant access.Gr
 }
 
 func (a *api) resolve(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	body, err := readJSON(w, r)
+	body, err := a.readJSON(w, r)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,8 @@ func (a *api) resolve(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if json.Unmarshal(body, &resolution) != nil {
 		return &problem{Status: http.StatusBadRequest, Detail: `the body must have "call", "why", and "reply" or "void"`}
 	}
-	if err := a.service.Resolve(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), resolution); err != nil {
+	tenant, id := a.service.PathOf(r)
+	if err := a.service.Resolve(r.Context(), grant, tenant, id, resolution); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -2,33 +2,34 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 
+	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // A problem is an error in the form of RFC 9457.
 type problem struct {
-	Type   string           `json:"type"`
-	Title  string           `json:"title"`
-	Status int              `json:"status"`
-	Detail string           `json:"detail"`
-	Field  string           `json:"field,omitempty"`
-	Order  *pharmacy.Record `json:"order,omitempty"`
+	Type   string `json:"type"`
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+	Field  string `json:"field,omitempty"`
+	// task is shown under the application's word for one.
+	task *record.Record
 }
 
 func (p *problem) Error() string { return p.Detail }
 
 var (
-	errUncleanPath  = &problem{Status: http.StatusBadRequest, Detail: "hospital, order_id and patient must not be empty or dots alone"}
-	errNotObject    = &problem{Status: http.StatusBadRequest, Detail: "the body must be one JSON object"}
-	errQuery        = &problem{Status: http.StatusBadRequest, Detail: "an order takes no query parameters"}
 	errUnauthorized = &problem{Status: http.StatusUnauthorized, Detail: "Authorization must be Bearer and a valid token"}
-	errNoRoute      = &problem{Status: http.StatusNotFound, Detail: "there is no such route"}
 	errMethod       = &problem{Status: http.StatusMethodNotAllowed, Detail: "this route does not take that method"}
 	errNotJSON      = &problem{Status: http.StatusUnsupportedMediaType, Detail: "Content-Type must be application/json"}
 )
@@ -38,6 +39,9 @@ var statuses = map[error]int{
 	httpdoor.ErrTooLarge:   http.StatusRequestEntityTooLarge,
 	access.ErrUnsure:       http.StatusServiceUnavailable,
 	service.ErrForbidden:   http.StatusForbidden,
+	httpdoor.ErrNoRoute:    http.StatusNotFound,
+	service.ErrNotDue:      http.StatusUnprocessableEntity,
+	service.ErrExpired:     http.StatusUnprocessableEntity,
 	service.ErrNotFound:    http.StatusNotFound,
 	service.ErrNoIncident:  http.StatusConflict,
 	service.ErrNotInDoubt:  http.StatusConflict,
@@ -49,7 +53,7 @@ var statuses = map[error]int{
 	service.ErrUnavailable: http.StatusServiceUnavailable,
 }
 
-func explain(err error) problem {
+func (a *api) explain(err error) problem {
 	if errors.Is(err, access.ErrUnauthorized) {
 		return *errUnauthorized
 	}
@@ -64,18 +68,27 @@ func explain(err error) problem {
 	}
 	for known, status := range statuses {
 		if errors.Is(err, known) {
-			return problem{Status: status, Detail: known.Error()}
+			return problem{Status: status, Detail: a.service.Worded(known).Error()}
 		}
 	}
-	if bad, ok := errors.AsType[*pharmacy.FieldError](err); ok {
+	if bad, ok := errors.AsType[*app.FieldError](err); ok {
 		return problem{Status: http.StatusBadRequest, Detail: bad.Error(), Field: bad.Field}
 	}
 	slog.Error("could not answer a client", "error", err)
 	return problem{Status: http.StatusServiceUnavailable, Detail: service.ErrUnavailable.Error()}
 }
 
-func writeError(w http.ResponseWriter, err error) {
-	p := explain(err)
+func (a *api) writeError(w http.ResponseWriter, err error) {
+	p := a.explain(err)
 	p.Type, p.Title = "about:blank", http.StatusText(p.Status)
-	_ = write(w, p.Status, "application/problem+json", p) // Its record has been decoded, so it encodes.
+	body, _ := json.Marshal(p) // It holds only text and a number.
+	if p.task != nil {
+		shown, err := p.task.MarshalJSON()
+		if err != nil {
+			a.writeError(w, err)
+			return
+		}
+		body = fmt.Appendf(body[:len(body)-1], `,"%s":%s}`, a.words.Task, shown)
+	}
+	httpdoor.Write(w, p.Status, "application/problem+json", body)
 }

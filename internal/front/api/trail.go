@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 
 	"larchfield.example/unidose/internal/node/trail"
@@ -12,10 +13,14 @@ func (a *api) getTrail(w http.ResponseWriter, r *http.Request, grant access.Gran
 	if err != nil {
 		return err
 	}
-	query := trail.Query{Hospital: r.URL.Query().Get("hospital"), Patient: r.URL.Query().Get("patient"), After: after}
+	query := trail.Query{Tenant: r.URL.Query().Get(a.words.Tenant), Subject: r.URL.Query().Get(a.words.Subject), After: after}
 	page, err := a.service.Trail(r.Context(), grant, query)
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, page)
+	body, err := a.service.App.Marshal(page)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, json.RawMessage(body))
 }

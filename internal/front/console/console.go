@@ -1,23 +1,29 @@
 // Package console serves /console/: a page, embedded in the binary, that shows a
-// cell and lets a pharmacist resolve its calls in doubt and close its incidents.
+// cell and lets a person resolve its calls in doubt and close its incidents.
 //
 // The page uses the client API like anyone else, and two routes of its own under
-// /console/data/, which may change from one version to the next.
+// /console/data/, which may change from one version to the next. What it knows of the
+// application is in two scripts: names.js, which is made from the definition, and parts.js,
+// which the application may replace.
 package console
 
 import (
+	"cmp"
 	"embed"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
+	"strings"
 
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/health"
-	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // Path is where the console is served.
@@ -38,13 +44,25 @@ type console struct {
 }
 
 // New returns the handler of everything under Path.
-func New(service service.Service, watch *health.Watch[health.Report], keeper *access.Keeper) http.Handler {
-	c := console{service, watch, httpdoor.Guard{Door: trail.Console, Keeper: keeper, Service: service}}
-	static, _ := fs.Sub(embedded, "static") // The name is a valid one.
+func New(guard httpdoor.Guard, watch *health.Watch[health.Report]) http.Handler {
+	c, definition := console{guard.Service, watch, guard}, guard.Service.App
+	static, _ := fs.Sub(embedded, "static")       // The name is a valid one.
+	index, _ := fs.ReadFile(static, "index.html") // It is embedded.
+	files := http.StripPrefix(Path, http.FileServerFS(static))
+	// These are served in place of an embedded file.
+	own := map[string]http.Handler{
+		"":         serveText("text/html", definition.Say(string(index))),
+		"names.js": serveText("text/javascript", namesScript(definition)),
+	}
+	if definition.Console != nil {
+		own["parts.js"] = http.StripPrefix(Path, http.FileServerFS(definition.Console))
+	}
 	mux := http.NewServeMux()
-	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(static)))
+	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, r *http.Request) {
+		cmp.Or(own[strings.TrimPrefix(r.URL.Path, Path)], files).ServeHTTP(w, r)
+	})
 	mux.Handle("GET "+Path+"data/cell", c.data(c.cell))
-	mux.Handle("GET "+Path+"data/orders/{hospital}/{order_id}", c.data(c.order))
+	mux.Handle(definition.Say("GET "+Path+"data/{task}s/{{tenant}}/{{task}_id}"), c.data(c.task))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -52,6 +70,27 @@ func New(service service.Service, watch *health.Watch[health.Report], keeper *ac
 		w.Header().Set("Cache-Control", "no-store")
 		mux.ServeHTTP(w, r)
 	})
+}
+
+func serveText(mediaType, text string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", mediaType+"; charset=utf-8")
+		_, _ = io.WriteString(w, text) // A page that has gone will ask again.
+	})
+}
+
+func namesScript(definition *app.Definition) string {
+	words, readOnly := definition.Words, []string{}
+	for _, call := range definition.Rules.Calls() {
+		if call.Harmless {
+			readOnly = append(readOnly, call.Name)
+		}
+	}
+	names, _ := json.Marshal(map[string]any{ // It holds only text.
+		"app": definition.Name, "tenant": words.Tenant, "task": words.Task, "aTask": definition.Say(" a {task}")[1:],
+		"id": words.Task + "_id", "resolver": words.Resolver, "amended": words.Amended, "done": definition.Done, "readOnly": readOnly,
+	})
+	return fmt.Sprintf("export const names = %s;\n", names)
 }
 
 // cell is for any token, as /v1/status is.
@@ -64,12 +103,16 @@ func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
 	}{v, grant.Name, grant.Has(access.Pharmacist)}, err
 }
 
-func (c console) order(r *http.Request, grant access.Grant) (any, error) {
-	record, timeline, err := c.service.Timeline(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"))
+func (c console) task(r *http.Request, grant access.Grant) (any, error) {
+	tenant, id := c.service.PathOf(r)
+	task, err := c.service.Get(r.Context(), grant, tenant, id)
+	if err != nil {
+		return nil, err
+	}
 	return struct {
-		*pharmacy.Record
-		pharmacy.Timeline
-	}{record, timeline}, err
+		Record *record.Record `json:"record"`
+		Steps  []record.Step  `json:"steps"`
+	}{task, task.Timeline().Steps}, nil
 }
 
 func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.HandlerFunc {
@@ -89,7 +132,7 @@ func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.
 }
 
 func status(err error) int {
-	_, malformed := errors.AsType[*pharmacy.FieldError](err)
+	_, malformed := errors.AsType[*app.FieldError](err)
 	_, elsewhere := errors.AsType[*service.ElsewhereError](err)
 	switch {
 	case errors.Is(err, access.ErrUnauthorized):

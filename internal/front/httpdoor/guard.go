@@ -18,6 +18,9 @@ type Guard struct {
 	Door    string
 	Keeper  *access.Keeper
 	Service service.Service
+	Node    Node
+	// About says what a refused request concerned. By default the URL does, in the application's words.
+	About func(*http.Request) (tenant, subject, id string)
 }
 
 // Serve returns the handler's error, or that of the token. After
@@ -33,6 +36,10 @@ func (g Guard) Serve(w http.ResponseWriter, r *http.Request, handle Handler) err
 		gate.From(r.Context()).Admit(grant.Name)
 		err = handle(w, r, grant)
 	}
+	if err == nil {
+		return nil
+	}
+	g.locate(w, r, err)
 	if errors.Is(err, access.ErrUnauthorized) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
@@ -40,16 +47,30 @@ func (g Guard) Serve(w http.ResponseWriter, r *http.Request, handle Handler) err
 	return err
 }
 
-// noteRefusal names the hospital, patient and order that the URL does, at any door.
+// locate points the client of another cell's tenant to any replica of that cell.
+func (g Guard) locate(w http.ResponseWriter, r *http.Request, err error) {
+	if elsewhere, ok := errors.AsType[*service.ElsewhereError](err); ok {
+		elsewhere.Located = PointTo(w, r, g.Node, elsewhere.Cell)
+	}
+}
+
 func (g Guard) noteRefusal(err error, r *http.Request, grant access.Grant) {
 	if !errors.Is(err, access.ErrUnauthorized) && !errors.Is(err, service.ErrForbidden) {
 		return
 	}
-	query, what := r.URL.Query(), r.Pattern
+	what, about := r.Pattern, g.About
 	if !strings.Contains(what, " ") && slices.Contains([]string{http.MethodGet, http.MethodPut, http.MethodPost}, r.Method) {
 		what = r.Method + " " + what
 	}
-	patient := strings.TrimPrefix(cmp.Or(r.PathValue("patient"), query.Get("patient"), query.Get("subject")), "Patient/")
-	orderID := cmp.Or(r.PathValue("order_id"), r.PathValue("id"), query.Get("identifier"))
-	g.Service.NoteRefusal(err, grant, what, cmp.Or(r.PathValue("hospital"), query.Get("hospital")), patient, orderID)
+	if about == nil {
+		about = g.namedInURL
+	}
+	tenant, subject, id := about(r)
+	g.Service.NoteRefusal(err, grant, what, tenant, subject, id)
+}
+
+func (g Guard) namedInURL(r *http.Request) (tenant, subject, id string) {
+	query, words := r.URL.Query(), g.Service.App.Words
+	tenant, id = g.Service.PathOf(r)
+	return cmp.Or(tenant, query.Get(words.Tenant)), cmp.Or(r.PathValue(words.Subject), r.PathValue("key"), query.Get(words.Subject)), id
 }

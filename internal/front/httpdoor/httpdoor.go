@@ -1,5 +1,5 @@
-// Package httpdoor is the HTTP that the JSON door, the FHIR door and the console have
-// in common: tokens, paths, bodies, waits and redirects. Each words its own errors.
+// Package httpdoor is the HTTP that the JSON door, the console and an application's own
+// doors have in common: tokens, paths, bodies, waits and redirects. Each words its own errors.
 package httpdoor
 
 import (
@@ -19,6 +19,9 @@ import (
 // MaxBodyBytes is the limit on any body but a step of a move.
 const MaxBodyBytes = 64 << 10
 
+// ErrNoRoute says that a door has nothing at the path.
+var ErrNoRoute = errors.New("there is no such route")
+
 // These are ReadBody's errors.
 var (
 	ErrTooLarge = errors.New("the body is over 64 KiB")
@@ -36,7 +39,7 @@ type Node interface {
 type Handler func(w http.ResponseWriter, r *http.Request, grant access.Grant) error
 
 // CleanPaths gives to unclean the requests that mux would redirect, since the
-// redirect might be to another hospital or order.
+// redirect might be to another tenant or task.
 func CleanPaths(mux *http.ServeMux, unclean http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if escaped := r.URL.EscapedPath(); path.Clean(escaped) != escaped {

@@ -12,7 +12,7 @@ import (
 //
 // net/http takes a header that its timeout cut off for a malformed one, and answers
 // 400. That is final, and the delay may have been the network's or our own. With no
-// answer, the client sends its order again.
+// answer, the client sends its task again.
 type hangUpListener struct{ net.Listener }
 
 func (l hangUpListener) Accept() (net.Conn, error) {

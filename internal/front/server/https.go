@@ -12,13 +12,12 @@ import (
 
 	"larchfield.example/unidose/internal/front/api"
 	"larchfield.example/unidose/internal/front/console"
-	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/node/metrics"
-	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/pharmacy/fhir"
 )
 
 const (
@@ -31,7 +30,7 @@ const (
 )
 
 // httpsLimits let in thousands at once, since an HTTP/1.1 client needs a connection for
-// each order that it waits on. One token can have about 7,500 orders waiting that way,
+// each task that it waits on. One token can have about 7,500 tasks waiting that way,
 // or 9,000 over HTTP/2. A client may connect long before its first request, so a
 // stranger may idle for as long as anybody.
 var httpsLimits = gate.Limits{
@@ -41,22 +40,29 @@ var httpsLimits = gate.Limits{
 
 // routes puts every door that speaks HTTP on one port. It is no ServeMux, because
 // that would redirect paths that the doors must refuse.
-func routes(deployment *config.Deployment, cell *config.Cell, member config.Replica, node observedNode, keeper *access.Keeper) http.Handler {
-	jsonDoor := node.tracer.Continuing(api.New(cell.Name, member, node, keeper))
-	fhirDoor := node.tracer.Continuing(fhir.New(node, keeper))
-	watch := health.WatchReplica(node, cell, deployment.Systems)
+func routes(deployment *config.Deployment, cell *config.Cell, node observedNode, doors *host.Host) http.Handler {
+	jsonDoor := node.tracer.Continuing(api.New(cell.Name, node, doors))
+	member, own := doors.Member, slices.Clone(doors.HTTP)
+	for i := range own {
+		own[i].Handler = node.tracer.Continuing(own[i].Handler)
+	}
+	watch := health.WatchReplica(node, deployment, cell)
 	monitor, monitored := metrics.ForReplica(deployment.App, cell.Name, member.Name, member.Zone, watch, node.answers, metrics.ForKeys(deployment.App, node.Identity()),
 		metrics.ForAuthentication(deployment.App, node.trail.FailedAuthentications)), metrics.Paths()
-	page := console.New(service.Service{Replica: node}, watch, keeper)
+	page := console.New(doors.Guard(trail.Console), watch)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {
 		case strings.HasPrefix(path, console.Path) || path == strings.TrimSuffix(console.Path, "/"):
 			page.ServeHTTP(w, r)
 		case slices.Contains(monitored, path):
 			monitor.ServeHTTP(w, r)
-		case strings.HasPrefix(path, fhir.Path):
-			fhirDoor.ServeHTTP(w, r)
 		default:
+			for _, door := range own {
+				if strings.HasPrefix(path, door.Prefix) {
+					door.ServeHTTP(w, r)
+					return
+				}
+			}
 			jsonDoor.ServeHTTP(w, r)
 		}
 	})

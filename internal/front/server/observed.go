@@ -14,7 +14,7 @@ import (
 )
 
 // observedNode is the replica as every front door gets it, so that none can forget
-// to count or trace an order, to keep a token within its memory, or to charge for a refusal.
+// to count or trace a task, to keep a token within its memory, or to charge for a refusal.
 type observedNode struct {
 	*replicad.Node
 	answers *metrics.Answers
@@ -35,12 +35,12 @@ func (n observedNode) Do(ctx context.Context, request *replica.Request, wait tim
 	}
 	if request.Command.GetAdmit() != nil {
 		n.answers.Count(answer, time.Since(started))
-		n.tracer.Order(ctx, answer, started)
+		n.tracer.Task(ctx, answer, started)
 	}
 	return answer
 }
 
-// waitsLong reports whether the request is a hospital's order or read. Those are what
+// waitsLong reports whether the request is a tenant's task or read. Those are what
 // pile up, and an operator must be able to act even with a token that has too many.
 func waitsLong(request *replica.Request) bool {
 	return request.Command.GetAdmit() != nil || request.OwnedOnly

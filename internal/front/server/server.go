@@ -9,7 +9,7 @@ import (
 	"net"
 	"time"
 
-	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/node/metrics"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/node/tracing"
@@ -19,7 +19,7 @@ import (
 	"larchfield.example/unidose/internal/setup/keys"
 )
 
-// maxDrain is how long a replica that is told to stop waits for its orders.
+// maxDrain is how long a replica that is told to stop waits for its tasks.
 const maxDrain = 3 * time.Second
 
 // Run runs the named replica until ctx ends or the replica fails. After an error
@@ -38,7 +38,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err != nil {
 		return err
 	}
-	tracer, err := tracing.FromEnvironment(ctx, name)
+	tracer, err := tracing.FromEnvironment(ctx, deployment.App, name)
 	if err != nil {
 		return err
 	}
@@ -50,32 +50,36 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	keeper.Follow(started)
 	go keeper.Watch(ctx)
 	node := observedNode{started, metrics.NewAnswers(deployment.App), tracer, trail.NewRecorder(name, started)}
-	recording, stopRecording := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopRecording()
-	go node.trail.Run(recording)
-	stopMLLP, err := serveMLLP(member.Ports["mllp"], deployment, service.Service{Replica: node}, keeper, identity.Serving())
+	// The doors and the trail outlast ctx, while the replica drains.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	go node.trail.Run(running)
+	doors, err := host.New(deployment, member, node, keeper)
+	if err == nil {
+		err = openTCPDoors(running, doors, identity.Serving())
+	}
 	if err != nil {
 		return errors.Join(err, node.Close())
 	}
-	defer stopMLLP()
+	node.trail.CountFailuresAt(doors.Names())
 	listener, err := net.Listen("tcp", config.ListenAddress(member.API))
 	if err != nil {
 		return errors.Join(err, node.Close())
 	}
 
-	https := newHTTPS(routes(deployment, cell, member, node, keeper), identity.Serving())
+	https := newHTTPS(routes(deployment, cell, node, doors), identity.Serving())
 	defer https.Close()
 	served := make(chan error, 1)
 	go func() {
 		served <- https.ServeTLS(guard(listener), "", "")
 	}()
-	slog.Info("replica listening", "name", name, "api", member.URL(), "mllp", member.Ports["mllp"], "peer", member.Peer)
+	slog.Info("replica listening", "name", name, "api", member.URL(), "peer", member.Peer)
 
 	select {
 	case err = <-served:
 	case <-node.Failed():
 	case <-ctx.Done():
-		flushing, cancel := context.WithTimeout(recording, time.Second)
+		flushing, cancel := context.WithTimeout(running, time.Second)
 		defer cancel()
 		node.trail.Flush(flushing) // A replica that is leaving takes no more requests.
 		node.Leave()

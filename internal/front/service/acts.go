@@ -4,15 +4,15 @@ import (
 	"context"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
 const (
-	// operating is the share of the replica that operators take. It is no hospital's name.
+	// operating is the share of the replica that operators take. It is no tenant's name.
 	operating     = "/operator"
 	maxListedActs = 1000
 	maxWhyBytes   = 1000
@@ -29,24 +29,24 @@ func (s Service) Act(ctx context.Context, grant access.Grant, act *wire.Act) err
 		return ErrForbidden
 	}
 	if act.Id == 0 {
-		return &pharmacy.FieldError{Field: "id", Problem: "is required: a random number, the same in every resend"}
+		return s.badField("id", "is required: a random number, the same in every resend")
 	}
-	if err := checkWhy(act.Why); err != nil {
+	if err := s.checkWhy(act.Why); err != nil {
 		return err
 	}
 	for _, token := range act.GetMergeTokens().GetTokens() {
 		if err := access.Validate(token); err != nil {
-			return &pharmacy.FieldError{Field: "mergeTokens", Problem: "has a bad " + err.Error()}
+			return &app.FieldError{Field: "mergeTokens", Problem: "has a bad " + err.Error()}
 		}
 	}
 	act.By = grant.Name
 	command := &wire.Command{Kind: &wire.Command_Act{Act: act}}
-	return refusal(s.Replica.Do(ctx, &replica.Request{Tenant: operating, Command: command}, DefaultWait))
+	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: operating, Command: command}, DefaultWait))
 }
 
-func checkWhy(why string) error {
+func (s Service) checkWhy(why string) error {
 	if strings.TrimSpace(why) == "" || len(why) > maxWhyBytes {
-		return &pharmacy.FieldError{Field: "why", Problem: "is required, and may be 1000 bytes long"}
+		return s.badField("why", "is required, and may be 1000 bytes long")
 	}
 	return nil
 }
@@ -93,7 +93,7 @@ func (s Service) inspect(ctx context.Context, grant access.Grant, read func(*eng
 	if !grant.Operates() {
 		return ErrForbidden
 	}
-	return refusal(s.Replica.Do(ctx, &replica.Request{Tenant: operating, By: grant.Name, EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
+	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: operating, By: grant.Name, EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
 		read(e)
 		return true
 	}}, DefaultWait))

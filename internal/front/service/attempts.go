@@ -4,15 +4,15 @@ import (
 	"context"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // Attempts is one page of the attempts that a cell has made at one system's calls.
 type Attempts struct {
-	Cell     string             `json:"cell"`
-	Attempts []pharmacy.Attempt `json:"attempts"`
+	Cell     string           `json:"cell"`
+	Attempts []record.Attempt `json:"attempts"`
 	// These are slots, as in an Export.
 	Through uint64 `json:"through"`
 	Last    uint64 `json:"last"`
@@ -22,15 +22,15 @@ type Attempts struct {
 	NowUS int64 `json:"now_us"`
 }
 
-// Attempts returns those of the grant's hospitals' orders that ended after that slot.
-// The page after slot 0 also has those of the orders in flight.
+// Attempts returns those of the grant's tenants' orders that ended after that slot.
+// The page after slot 0 also has those of the tasks in flight.
 func (s Service) Attempts(ctx context.Context, grant access.Grant, system string, after uint64) (*Attempts, error) {
 	if !grant.Has(access.Pharmacist) {
 		return nil, ErrForbidden
 	}
-	page := &Attempts{Attempts: []pharmacy.Attempt{}}
+	page := &Attempts{Attempts: []record.Attempt{}}
 	var inFlight [][]byte
-	var running int // Those of the orders in flight come first.
+	var running int // Those of the tasks in flight come first.
 	look := func(e *engine.Engine) {
 		epoch := e.Epoch(system)
 		if page.EndedEpoch = epoch.GetNumber(); epoch.GetOpen() {
@@ -44,12 +44,12 @@ func (s Service) Attempts(ctx context.Context, grant access.Grant, system string
 		ended := view.Export(after)
 		page.Through, page.Last = ended.Through, ended.Last
 		for i, encoded := range append(inFlight, ended.Records...) {
-			var task wire.Task
-			if err := task.UnmarshalVTUnsafe(encoded); err != nil {
+			task, err := record.Decode(s.App, encoded)
+			if err != nil {
 				return err
 			}
 			if grant.Covers(task.Tenant) {
-				page.Attempts = append(page.Attempts, pharmacy.Attempts(&task, system)...)
+				page.Attempts = append(page.Attempts, task.Attempts(system)...)
 			}
 			if i < len(inFlight) {
 				running = len(page.Attempts)
@@ -66,13 +66,17 @@ func (s Service) Attempts(ctx context.Context, grant access.Grant, system string
 	return page, nil
 }
 
-func (s Service) noteAttempts(ctx context.Context, grant access.Grant, running, ended []pharmacy.Attempt, slots *wire.Slots) error {
-	event := func(a pharmacy.Attempt) *wire.Event {
-		hospital, orderID, _ := engine.ParseCall(a.Call)
-		return eventOf(grant, "calls", hospital, "", orderID)
+func (s Service) noteAttempts(ctx context.Context, grant access.Grant, running, ended []record.Attempt, slots *wire.Slots) error {
+	event := func(a record.Attempt) *wire.Event {
+		tenant, id, _ := engine.ParseCall(a.Call)
+		return eventOf(grant, "calls", tenant, "", id)
 	}
-	if err := noteList(ctx, s, running, event); err != nil {
+	var events []*wire.Event
+	for _, attempt := range running {
+		events = append(events, event(attempt))
+	}
+	if err := s.noteList(ctx, events); err != nil {
 		return err
 	}
-	return noteSlots(ctx, s, grant, "calls", slots, ended, func(a pharmacy.Attempt) string { return event(a).Tenant })
+	return noteSlots(ctx, s, grant, "calls", slots, ended, func(a record.Attempt) string { return event(a).Tenant })
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,27 +13,35 @@ import (
 )
 
 const (
-	// A request for a hospital that is between two cells is tried again every
+	// A request for a tenant that is between two cells is tried again every
 	// holdStep, for up to maxHold. A move needs well under that.
 	holdStep = 50 * time.Millisecond
 	maxHold  = 3 * time.Second
 )
 
-// ElsewhereError says that the hospital belongs to another cell, and that nothing
+// ElsewhereError says that the tenant belongs to another cell, and that nothing
 // was admitted here.
-type ElsewhereError struct{ Cell string }
+type ElsewhereError struct {
+	Cell string
+	// Located says that an HTTP door has put one of that cell's replicas in the header Location.
+	Located bool
 
-func (e *ElsewhereError) Error() string { return "this hospital belongs to cell " + e.Cell }
+	tenantWord string
+}
 
-// ArrivingError is ErrUnavailable for a hospital that this cell expects, and has not
+func (e *ElsewhereError) Error() string {
+	return "this " + cmp.Or(e.tenantWord, "tenant") + " belongs to cell " + e.Cell
+}
+
+// ArrivingError is ErrUnavailable for a tenant that this cell expects, and has not
 // been handed. If that move was undone, only the other cell may know it.
 type ArrivingError struct{ From string }
 
-func (e *ArrivingError) Error() string { return "this hospital is on its way from cell " + e.From }
+func (e *ArrivingError) Error() string { return "this tenant is on its way from cell " + e.From }
 
 func (e *ArrivingError) Unwrap() error { return ErrUnavailable }
 
-// hold calls ask, with what is left of wait, until it does not find the hospital
+// hold calls ask, with what is left of wait, until it does not find the tenant
 // in the middle of a move.
 func hold(ctx context.Context, wait time.Duration, ask func(wait time.Duration) replica.Answer) replica.Answer {
 	began := time.Now()
@@ -46,7 +55,7 @@ func hold(ctx context.Context, wait time.Duration, ask func(wait time.Duration) 
 	}
 }
 
-// Placement returns where this cell knows the grant's hospitals to be. It leaves
+// Placement returns where this cell knows the grant's tenants to be. It leaves
 // the map's Cells to the caller.
 func (s Service) Placement(ctx context.Context, grant access.Grant) (*placement.Map, error) {
 	var founding *placement.Founding

@@ -5,22 +5,21 @@ import (
 	"encoding/json"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
-// Doubt is a call that may or may not have been performed.
+// Doubt is a call that may or may not have been performed. It is shown with its task's request.
 type Doubt struct {
-	Call   string `json:"call"`
-	System string `json:"system"`
-	pharmacy.Order
+	Call     string `json:"call"`
+	System   string `json:"system"`
 	Cell     string `json:"cell"`
 	Position uint64 `json:"position"`
 	// Lane tells reconcile which calls keep their order.
 	Lane string `json:"lane,omitempty"`
-	// Behind has the first few orders that wait for it.
+	// Behind has the first few tasks that wait for it.
 	Behind []string `json:"behind"`
 	// Stranded says that a history which the cell has forgotten may have made the call,
 	// under this id or that of a later attempt.
@@ -29,41 +28,42 @@ type Doubt struct {
 	ListedUS int64 `json:"listed_us"`
 }
 
-// Doubts lists this cell's calls in doubt at the grant's hospitals, oldest first.
+// Doubts lists this cell's calls in doubt at the grant's tenants, oldest first.
 // With a system named, it lists only that system's.
-func (s Service) Doubts(ctx context.Context, grant access.Grant, system string) ([]Doubt, error) {
+func (s Service) Doubts(ctx context.Context, grant access.Grant, system string) ([]json.RawMessage, error) {
 	if !grant.Has(access.Pharmacist) {
 		return nil, ErrForbidden
 	}
 	var all []engine.Doubt
 	var listedUS int64
-	var doubts []Doubt
+	var events []*wire.Event
+	doubts := []json.RawMessage{}
 	// The tasks in doubt are in memory, so only the loop can list them.
-	err := s.scan(ctx, grant, "", func(e *engine.Engine) { all, listedUS = e.Doubts(), e.StampUS() }, func(*engine.View) (err error) {
-		doubts, err = decodeDoubts(all, grant, system, listedUS)
-		return err
+	err := s.scan(ctx, grant, "", func(e *engine.Engine) { all, listedUS = e.Doubts(), e.StampUS() }, func(*engine.View) error {
+		for _, doubt := range all {
+			task, err := record.Decode(s.App, doubt.Record)
+			if err != nil {
+				return err
+			}
+			if !grant.Covers(task.Tenant) || system != "" && system != doubt.System {
+				continue
+			}
+			shown, err := record.WithRequest(s.App, Doubt{
+				Call: doubt.Call, System: doubt.System, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
+				Behind: append([]string{}, doubt.Behind...), Stranded: doubt.Stranded, ListedUS: listedUS,
+			}, task.Tenant, task.Id, task.Request)
+			if err != nil {
+				return err
+			}
+			doubts, events = append(doubts, shown), append(events, eventOf(grant, "doubt", task.Tenant, task.Subject(), task.Id))
+		}
+		return nil
 	})
 	if err == nil {
-		err = noteList(ctx, s, doubts, func(doubt Doubt) *wire.Event {
-			return eventOf(grant, "doubt", doubt.Hospital, doubt.Patient, doubt.OrderID)
-		})
+		err = s.noteList(ctx, events)
 	}
 	if err != nil {
 		return nil, err
-	}
-	return doubts, nil
-}
-
-func decodeDoubts(all []engine.Doubt, grant access.Grant, system string, listedUS int64) ([]Doubt, error) {
-	doubts := []Doubt{}
-	for _, doubt := range all {
-		record, err := pharmacy.DecodeRecord(doubt.Record)
-		if err != nil {
-			return nil, err
-		}
-		if grant.Covers(record.Hospital) && (system == "" || system == doubt.System) {
-			doubts = append(doubts, Doubt{doubt.Call, doubt.System, record.Order, record.Cell, record.Position, doubt.Lane, append([]string{}, doubt.Behind...), doubt.Stranded, listedUS})
-		}
 	}
 	return doubts, nil
 }
@@ -78,20 +78,25 @@ type Resolution struct {
 }
 
 // Resolve puts a resolution into the log, in the name of the grant.
-func (s Service) Resolve(ctx context.Context, grant access.Grant, hospital, orderID string, r Resolution) error {
-	if err := Allow(grant, access.Pharmacist, hospital); err != nil {
+func (s Service) Resolve(ctx context.Context, grant access.Grant, tenant, id string, r Resolution) error {
+	if err := s.Allow(grant, access.Pharmacist, tenant); err != nil {
 		return err
 	}
-	switch tenant, id, _ := engine.ParseCall(r.Call); {
-	case tenant != hospital || id != orderID:
-		return &pharmacy.FieldError{Field: "call", Problem: "is not a call of this order"}
+	switch {
+	case !isCallOf(r.Call, tenant, id):
+		return s.badField("call", "is not a call of this {task}")
 	case r.Void == (len(r.Reply) > 0):
-		return &pharmacy.FieldError{Field: "reply", Problem: "or void is required, and not both"}
+		return s.badField("reply", "or void is required, and not both")
 	}
-	if err := checkWhy(r.Why); err != nil {
+	if err := s.checkWhy(r.Why); err != nil {
 		return err
 	}
 	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why}
 	command := &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}
-	return refusal(s.Replica.Do(ctx, &replica.Request{Tenant: hospital, Command: command}, DefaultWait))
+	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Command: command}, DefaultWait))
+}
+
+func isCallOf(call, tenant, id string) bool {
+	callsTenant, callsID, _ := engine.ParseCall(call)
+	return callsTenant == tenant && callsID == id
 }

@@ -4,30 +4,25 @@ import (
 	"context"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
-// Export is one page of the orders that have ended in a cell, in the order that
+// Export is one page of the tasks that have ended in a cell, in the order that
 // they ended. Each takes the cell's next slot.
 type Export struct {
-	Cell   string     `json:"cell"`
-	Orders []Exported `json:"orders"`
+	Cell string
+	// Records are final, and each is in the slot with the same index.
+	Records []*record.Record
+	Slots   []uint64
 	// Through is the slot to go on after. The export has caught up once that is Last.
-	Through uint64 `json:"through"`
-	Last    uint64 `json:"last"`
+	Through, Last uint64
 	// Expired is the newest slot that is past retention, and gone.
-	Expired uint64 `json:"expired"`
+	Expired uint64
 }
 
-// Exported is a final record and its slot.
-type Exported struct {
-	Slot uint64 `json:"slot"`
-	pharmacy.Record
-}
-
-// Export returns the next orders of the grant's hospitals after that slot. A page
+// Export returns the next orders of the grant's tenants after that slot. A page
 // may be empty and yet not be the last.
 func (s Service) Export(ctx context.Context, grant access.Grant, after uint64) (*Export, error) {
 	if !grant.Has(access.Reading) {
@@ -36,11 +31,11 @@ func (s Service) Export(ctx context.Context, grant access.Grant, after uint64) (
 	var cell string
 	var export *Export
 	err := s.scan(ctx, grant, "", func(e *engine.Engine) { cell = e.Cell() }, func(view *engine.View) (err error) {
-		export, err = decodeExport(view.Export(after), grant, cell, after)
+		export, err = s.decodeExport(view.Export(after), grant, cell, after)
 		return err
 	})
 	if err == nil {
-		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: after, Through: export.Through}, export.Orders, func(e Exported) string { return e.Hospital })
+		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: after, Through: export.Through}, export.Records, func(r *record.Record) string { return r.Tenant })
 	}
 	if err != nil {
 		return nil, err
@@ -48,18 +43,18 @@ func (s Service) Export(ctx context.Context, grant access.Grant, after uint64) (
 	return export, nil
 }
 
-func decodeExport(found engine.Export, grant access.Grant, cell string, after uint64) (*Export, error) {
+func (s Service) decodeExport(found engine.Export, grant access.Grant, cell string, after uint64) (*Export, error) {
 	if after > found.Last {
-		return nil, &pharmacy.FieldError{Field: "after", Problem: "is past this cell's newest slot"}
+		return nil, s.badField("after", "is past this cell's newest slot")
 	}
-	export := &Export{Cell: cell, Orders: []Exported{}, Through: found.Through, Last: found.Last, Expired: found.Expired}
+	export := &Export{Cell: cell, Through: found.Through, Last: found.Last, Expired: found.Expired}
 	for i, encoded := range found.Records {
-		record, err := pharmacy.DecodeRecord(encoded)
+		task, err := record.Decode(s.App, encoded)
 		if err != nil {
 			return nil, err
 		}
-		if grant.Covers(record.Hospital) {
-			export.Orders = append(export.Orders, Exported{found.Slots[i], *record})
+		if grant.Covers(task.Tenant) {
+			export.Records, export.Slots = append(export.Records, task), append(export.Slots, found.Slots[i])
 		}
 	}
 	return export, nil

@@ -1,20 +1,21 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
-// Incidents lists this cell's open incidents at the grant's hospitals, oldest first, and
+// Incidents lists this cell's open incidents at the grant's tenants, oldest first, and
 // if asked the closed ones too. It works while the cell is halted.
-func (s Service) Incidents(ctx context.Context, grant access.Grant, closedToo bool) ([]pharmacy.Incident, error) {
+func (s Service) Incidents(ctx context.Context, grant access.Grant, closedToo bool) ([]json.RawMessage, error) {
 	if !grant.Has(access.Pharmacist) {
 		return nil, ErrForbidden
 	}
@@ -25,21 +26,20 @@ func (s Service) Incidents(ctx context.Context, grant access.Grant, closedToo bo
 	if err != nil {
 		return nil, err
 	}
-	incidents := []pharmacy.Incident{}
-	for _, kept := range all {
-		incident, err := pharmacy.DecodeIncident(cell, kept)
+	var events []*wire.Event
+	incidents := []json.RawMessage{}
+	for _, kept := range slices.SortedStableFunc(slices.Values(all), func(a, b *wire.Incident) int { return cmp.Compare(a.AtMs, b.AtMs) }) {
+		tenant, id, _ := engine.ParseCall(kept.Call)
+		if !grant.Covers(tenant) || !closedToo && kept.Closed != nil {
+			continue
+		}
+		shown, err := record.ShowIncident(s.App, cell, kept)
 		if err != nil {
 			return nil, err
 		}
-		if grant.Covers(incident.Hospital) && (closedToo || incident.Closed == nil) {
-			incidents = append(incidents, incident)
-		}
+		incidents, events = append(incidents, shown), append(events, eventOf(grant, "incident", tenant, s.App.Subject(kept.Request), id))
 	}
-	slices.SortStableFunc(incidents, func(a, b pharmacy.Incident) int { return a.At.Compare(b.At) })
-	err = noteList(ctx, s, incidents, func(i pharmacy.Incident) *wire.Event {
-		return eventOf(grant, "incident", i.Hospital, i.Patient, i.OrderID)
-	})
-	if err != nil {
+	if err := s.noteList(ctx, events); err != nil {
 		return nil, err
 	}
 	return incidents, nil
@@ -53,18 +53,18 @@ type Closure struct {
 
 // CloseIncidents puts a closure into the log, in the name of the grant.
 func (s Service) CloseIncidents(ctx context.Context, grant access.Grant, c Closure) error {
-	hospital, _, system := engine.ParseCall(c.Call)
+	tenant, _, system := engine.ParseCall(c.Call)
 	if system == "" {
-		return &pharmacy.FieldError{Field: "call", Problem: "is not the id of a call"}
+		return s.badField("call", "is not the id of a call")
 	}
-	if err := Allow(grant, access.Pharmacist, hospital); err != nil {
+	if err := s.Allow(grant, access.Pharmacist, tenant); err != nil {
 		return err
 	}
-	if err := checkWhy(c.Why); err != nil {
+	if err := s.checkWhy(c.Why); err != nil {
 		return err
 	}
 	command := &wire.Command{Kind: &wire.Command_Closure{Closure: &wire.Closure{Call: c.Call, By: grant.Name, Why: c.Why}}}
-	return refusal(s.Replica.Do(ctx, &replica.Request{Tenant: hospital, Command: command}, DefaultWait))
+	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Command: command}, DefaultWait))
 }
 
 // Evidence is all that an action log says of one call: a reply for each time that it
@@ -78,23 +78,23 @@ type Evidence struct {
 // maxEvidenceReplyBytes keeps incidents small: a cell has all of its own in memory.
 const maxEvidenceReplyBytes = 4 << 10
 
-// Submit puts evidence into the log, in the name of the grant. The cell raises an
+// SubmitEvidence puts evidence into the log, in the name of the grant. The cell raises an
 // incident if that contradicts what it believes.
-func (s Service) Submit(ctx context.Context, grant access.Grant, hospital, orderID string, e Evidence) error {
-	if err := Allow(grant, access.Pharmacist, hospital); err != nil {
+func (s Service) SubmitEvidence(ctx context.Context, grant access.Grant, tenant, id string, e Evidence) error {
+	if err := s.Allow(grant, access.Pharmacist, tenant); err != nil {
 		return err
 	}
-	if tenant, id, _ := engine.ParseCall(e.Call); tenant != hospital || id != orderID {
-		return &pharmacy.FieldError{Field: "call", Problem: "is not a call of this order"}
+	if !isCallOf(e.Call, tenant, id) {
+		return s.badField("call", "is not a call of this {task}")
 	}
 	unfit := func(reply json.RawMessage) bool { return len(reply) > maxEvidenceReplyBytes || reply[0] != '{' }
 	if len(e.Replies) == 0 && !e.Void || len(e.Replies) > engine.MaxEvidenceReplies || slices.ContainsFunc(e.Replies, unfit) {
-		return &pharmacy.FieldError{Field: "replies", Problem: "must be up to 16 objects of up to 4 KiB, and at least one unless void is given"}
+		return s.badField("replies", "must be up to 16 objects of up to 4 KiB, and at least one unless void is given")
 	}
 	evidence := &wire.Evidence{Call: e.Call, Void: e.Void, By: grant.Name}
 	for _, reply := range e.Replies {
 		evidence.Replies = append(evidence.Replies, reply)
 	}
 	command := &wire.Command{Kind: &wire.Command_Evidence{Evidence: evidence}}
-	return refusal(s.Replica.Do(ctx, &replica.Request{Tenant: hospital, Command: command}, DefaultWait))
+	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Command: command}, DefaultWait))
 }

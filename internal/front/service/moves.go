@@ -3,34 +3,34 @@ package service
 import (
 	"context"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/pharmacy"
 )
 
-// moving is the share of the replica that moves take. It is no hospital's name, so
+// moving is the share of the replica that moves take. It is no tenant's name, so
 // the orders that a move holds back cannot crowd out the move.
 const moving = "/move"
 
-// AllowMove is not for the admin of just that hospital: a move writes records into
+// AllowMove is not for the admin of just that tenant: a move writes records into
 // a cell that others share.
-func AllowMove(grant access.Grant, hospital string) error {
+func (s Service) AllowMove(grant access.Grant, tenant string) error {
 	if !grant.Operates() {
 		return ErrForbidden
 	}
-	return pharmacy.CheckName("hospital", hospital)
+	return app.CheckName(s.App.Words.Tenant, tenant)
 }
 
-// Standing returns this cell's account of a hospital, whichever cell owns it.
-func (s Service) Standing(ctx context.Context, grant access.Grant, hospital string) (*wire.Standing, error) {
-	if err := AllowMove(grant, hospital); err != nil {
+// Standing returns this cell's account of a tenant, whichever cell owns it.
+func (s Service) Standing(ctx context.Context, grant access.Grant, tenant string) (*wire.Standing, error) {
+	if err := s.AllowMove(grant, tenant); err != nil {
 		return nil, err
 	}
 	var encoded []byte
 	err := s.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
-		encoded = e.Standing(hospital)
+		encoded = e.Standing(tenant)
 		return true
 	})
 	if err != nil {
@@ -40,13 +40,13 @@ func (s Service) Standing(ctx context.Context, grant access.Grant, hospital stri
 	return standing, standing.UnmarshalVT(encoded)
 }
 
-// Page returns the next records of a hospital that is moving away from this cell.
-func (s Service) Page(ctx context.Context, grant access.Grant, hospital string, after uint64, sweptAfter []byte) (*wire.Page, error) {
-	if err := AllowMove(grant, hospital); err != nil {
+// Page returns the next records of a tenant that is moving away from this cell.
+func (s Service) Page(ctx context.Context, grant access.Grant, tenant string, after uint64, sweptAfter []byte) (*wire.Page, error) {
+	if err := s.AllowMove(grant, tenant); err != nil {
 		return nil, err
 	}
 	var page *wire.Page
-	err := s.scan(ctx, grant, "", func(e *engine.Engine) { page = e.BlankPage(hospital, after, sweptAfter) }, func(view *engine.View) error {
+	err := s.scan(ctx, grant, "", func(e *engine.Engine) { page = e.BlankPage(tenant, after, sweptAfter) }, func(view *engine.View) error {
 		page = view.Fill(page)
 		return nil
 	})
@@ -57,7 +57,7 @@ func (s Service) Page(ctx context.Context, grant access.Grant, hospital string, 
 		return nil, ErrOutOfStep
 	}
 	if len(page.Records) > 0 {
-		event := eventOf(grant, "move", hospital, "", "")
+		event := eventOf(grant, "move", tenant, "", "")
 		event.Slots = &wire.Slots{After: page.After, Through: page.Through}
 		if err := s.noteRead(ctx, event); err != nil {
 			return nil, err
@@ -66,18 +66,18 @@ func (s Service) Page(ctx context.Context, grant access.Grant, hospital string, 
 	return page, nil
 }
 
-// Step puts one step of a hospital's move into the log.
-func (s Service) Step(ctx context.Context, grant access.Grant, hospital string, step *wire.MoveStep) error {
-	if err := AllowMove(grant, hospital); err != nil {
+// Step puts one step of a tenant's move into the log.
+func (s Service) Step(ctx context.Context, grant access.Grant, tenant string, step *wire.MoveStep) error {
+	if err := s.AllowMove(grant, tenant); err != nil {
 		return err
 	}
-	if engine.TenantOf(step) != hospital {
-		return &pharmacy.FieldError{Field: "tenant", Problem: "differs from the hospital in the path"}
+	if engine.TenantOf(step) != tenant {
+		return s.badField("tenant", "differs from the {tenant} in the path")
 	}
 	step.By = grant.Name
 	answer := s.Replica.Do(ctx, &replica.Request{Tenant: moving, Command: &wire.Command{Kind: &wire.Command_Move{Move: step}}}, DefaultWait)
 	if answer.Refusal == engine.Malformed {
-		return &pharmacy.FieldError{Field: "records", Problem: "must be final records of this hospital"}
+		return s.badField("records", "must be final records of this {tenant}")
 	}
-	return refusal(answer)
+	return s.refusal(answer)
 }

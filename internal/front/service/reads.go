@@ -10,22 +10,22 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 )
 
-// read reads a hospital that this cell owns, or with "" the cell itself. It runs on
-// the core's loop, where every order waits for it, so it may look up a key or two. For
+// read reads a tenant that this cell owns, or with "" the cell itself. It runs on
+// the core's loop, where every task waits for it, so it may look up a key or two. For
 // anything longer there is scan.
-func (s Service) read(ctx context.Context, grant access.Grant, hospital string, wait time.Duration, read func(*engine.Engine, uint64) bool) error {
-	return s.ask(ctx, grant, replica.Request{Tenant: hospital, Read: read}, wait)
+func (s Service) read(ctx context.Context, grant access.Grant, tenant string, wait time.Duration, read func(*engine.Engine, uint64) bool) error {
+	return s.ask(ctx, grant, replica.Request{Tenant: tenant, Read: read}, wait)
 }
 
 // scan is read for many records. It first calls look, if there is one, on the loop,
 // for what the engine has only in memory. It then calls scan off the loop, with the
 // stored state of that same moment. Scans take turns, so the costly work, such as
 // decoding, belongs inside. After an error, nothing that they saw may be used.
-func (s Service) scan(ctx context.Context, grant access.Grant, hospital string, look func(*engine.Engine), scan func(*engine.View) error) error {
-	return s.scanAs(ctx, grant, replica.Request{Tenant: hospital}, look, scan)
+func (s Service) scan(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan func(*engine.View) error) error {
+	return s.scanAs(ctx, grant, replica.Request{Tenant: tenant}, look, scan)
 }
 
-// scanEvenHalted is a scan of the cell itself, for what people need in order to end a
+// scanEvenHalted is a scan of the cell itself, for what people need in task to end a
 // halt or to look into it.
 func (s Service) scanEvenHalted(ctx context.Context, grant access.Grant, look func(*engine.Engine), scan func(*engine.View) error) error {
 	return s.scanAs(ctx, grant, replica.Request{EvenHalted: true}, look, scan)
@@ -45,10 +45,10 @@ func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica
 }
 
 func (s Service) ask(ctx context.Context, grant access.Grant, request replica.Request, wait time.Duration) error {
-	// No hospital's name has a slash.
+	// No tenant's name has a slash.
 	request.Reader, request.OwnedOnly = "/token/"+grant.Name, request.Tenant != ""
 	request.By = grant.Name
-	return refusal(hold(ctx, wait, func(wait time.Duration) replica.Answer {
+	return s.refusal(hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		return s.Replica.Do(ctx, new(request), wait)
 	}))
 }

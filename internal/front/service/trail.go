@@ -5,16 +5,16 @@ import (
 	"errors"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/sys/sleep"
-	"larchfield.example/unidose/pharmacy"
 )
 
-func eventOf(grant access.Grant, what, hospital, patient, orderID string) *wire.Event {
-	return &wire.Event{By: grant.Name, Door: grant.Door, Address: grant.Address, What: what, Tenant: hospital, Subject: patient, Id: orderID}
+func eventOf(grant access.Grant, what, tenant, subject, id string) *wire.Event {
+	return &wire.Event{By: grant.Name, Door: grant.Door, Address: grant.Address, What: what, Tenant: tenant, Subject: subject, Id: id}
 }
 
 // noteRead puts a read in the trail. After an error, what was read must not be shown.
@@ -27,24 +27,24 @@ func (s Service) noteRead(ctx context.Context, event *wire.Event) error {
 }
 
 // noteList is noteRead for each item of a list that programs keep asking for.
-func noteList[T any](ctx context.Context, s Service, list []T, event func(T) *wire.Event) error {
-	if len(list) > 0 && !s.Replica.Trail().KeepsUp(ctx) {
+func (s Service) noteList(ctx context.Context, events []*wire.Event) error {
+	if len(events) > 0 && !s.Replica.Trail().KeepsUp(ctx) {
 		return ErrUnavailable
 	}
-	for _, item := range list {
-		s.Replica.Trail().AddListed(event(item))
+	for _, event := range events {
+		s.Replica.Trail().AddListed(event)
 	}
 	return nil
 }
 
-// noteSlots is noteRead for what was shown of the orders in a run of slots.
-func noteSlots[T any](ctx context.Context, s Service, grant access.Grant, what string, slots *wire.Slots, shown []T, hospital func(T) string) error {
+// noteSlots is noteRead for what was shown of the tasks in a run of slots.
+func noteSlots[T any](ctx context.Context, s Service, grant access.Grant, what string, slots *wire.Slots, shown []T, tenant func(T) string) error {
 	if len(shown) == 0 {
 		return nil
 	}
 	for _, item := range shown {
-		if !grant.Covers(access.AllHospitals) && !slices.Contains(slots.Tenants, hospital(item)) {
-			slots.Tenants = append(slots.Tenants, hospital(item))
+		if !grant.Covers(access.AllHospitals) && !slices.Contains(slots.Tenants, tenant(item)) {
+			slots.Tenants = append(slots.Tenants, tenant(item))
 		}
 	}
 	event := eventOf(grant, what, "", "", "")
@@ -54,25 +54,25 @@ func noteSlots[T any](ctx context.Context, s Service, grant access.Grant, what s
 
 // NoteRefusal puts a request in the trail if err refuses its token. what names the
 // request, and must be no text of the client's. The other names may be anything.
-func (s Service) NoteRefusal(err error, grant access.Grant, what, hospital, patient, orderID string) {
+func (s Service) NoteRefusal(err error, grant access.Grant, what, tenant, subject, id string) {
 	action := wire.Event_UNAUTHORIZED
 	if errors.Is(err, ErrForbidden) {
 		action = wire.Event_FORBIDDEN
 	} else if !errors.Is(err, access.ErrUnauthorized) {
 		return
 	}
-	event := eventOf(grant, what, hospital, patient, orderID)
+	event := eventOf(grant, what, tenant, subject, id)
 	event.Action = action
 	s.Replica.Trail().AddRefusal(event)
 }
 
-// Trail returns a page of this cell's trail, whichever cell owns the hospital now. It is
-// for the hospital's admin, and works while the cell is halted.
+// Trail returns a page of this cell's trail, whichever cell owns the tenant now. It is
+// for the tenant's admin, and works while the cell is halted.
 func (s Service) Trail(ctx context.Context, grant access.Grant, q trail.Query) (*trail.Page, error) {
-	if err := allowTrail(grant, q); err != nil {
+	if err := s.allowTrail(grant, q); err != nil {
 		return nil, err
 	}
-	s.Replica.Trail().Add(eventOf(grant, "trail", q.Hospital, q.Patient, ""))
+	s.Replica.Trail().Add(eventOf(grant, "trail", q.Tenant, q.Subject, ""))
 	// The pause gives the other replicas time to store what they have just been asked.
 	if q.After == 0 && !sleep.For(ctx, 2*trail.BatchGap) || !s.Replica.Trail().Flush(ctx) {
 		return nil, ErrUnavailable
@@ -80,9 +80,9 @@ func (s Service) Trail(ctx context.Context, grant access.Grant, q trail.Query) (
 	var cell string
 	var running [][]byte
 	var page *trail.Page
-	look := func(e *engine.Engine) { cell, running = e.Cell(), e.RunningAbout(q.Hospital, q.Patient) }
+	look := func(e *engine.Engine) { cell, running = e.Cell(), e.RunningAbout(q.Tenant, q.Subject) }
 	err := s.scanEvenHalted(ctx, grant, look, func(view *engine.View) (err error) {
-		page, err = trail.Search(cell, view, running, q)
+		page, err = trail.Search(s.App, cell, view, running, q)
 		return err
 	})
 	if err != nil {
@@ -91,12 +91,12 @@ func (s Service) Trail(ctx context.Context, grant access.Grant, q trail.Query) (
 	return page, nil
 }
 
-func allowTrail(grant access.Grant, q trail.Query) error {
+func (s Service) allowTrail(grant access.Grant, q trail.Query) error {
 	switch {
-	case q.Patient != "":
-		return errors.Join(Allow(grant, access.Admin, q.Hospital), pharmacy.CheckName("patient", q.Patient))
-	case q.Hospital != "":
-		return Allow(grant, access.Admin, q.Hospital)
+	case q.Subject != "":
+		return errors.Join(s.Allow(grant, access.Admin, q.Tenant), app.CheckName(s.App.Words.Subject, q.Subject))
+	case q.Tenant != "":
+		return s.Allow(grant, access.Admin, q.Tenant)
 	case !grant.Operates():
 		return ErrForbidden
 	}

@@ -10,7 +10,7 @@ import (
 	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/workload"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // runAudit shows the audit only what can be seen from outside.
@@ -46,7 +46,7 @@ func lineOf(attempt workload.Attempt) (line history.Attempt, err error) {
 	}
 	body := attempt.Answer
 	if attempt.Record != nil {
-		if body, err = pharmacy.DecodeRecord(attempt.Record); err != nil {
+		if body, err = pharmacytest.DecodeRecord(attempt.Record); err != nil {
 			return line, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/workload"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // The stand-in formulary's drugs, by what they lead to.
@@ -27,10 +28,10 @@ var drugs = []string{
 
 // Order returns the request for an order, which must be well formed.
 func Order(o history.Request) workload.Request {
-	admit, err := pharmacy.Order{
+	admit, err := pharmacytest.Admit(pharmacy.Order{
 		Hospital: o.Hospital, OrderID: o.OrderID, Patient: o.Patient, Cabinet: o.Cabinet,
 		Drug: o.Drug, Quantity: int64(o.Quantity), OrderedAt: o.OrderedAt,
-	}.Admit()
+	})
 	if err != nil {
 		panic(err)
 	}
@@ -76,12 +77,8 @@ func probe(at workload.Occasion) workload.Request {
 
 // readDoses reads those of the order's patient.
 func readDoses(e *engine.Engine, of workload.Request, position uint64) (doses any, ready bool, err error) {
-	chart := pharmacy.ReadChart(e, of.Tenant, orderOf(of).Patient, position)
-	if chart == nil {
-		return nil, false, nil
-	}
-	doses, err = chart.Doses()
-	return doses, true, err
+	found, err := pharmacytest.ReadDoses(e, of.Tenant, orderOf(of).Patient, position)
+	return found, found != nil, err
 }
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

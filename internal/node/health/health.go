@@ -1,6 +1,6 @@
 // Package health reads how a replica is doing, for the metrics, the health checks
-// and the console. It reads only when asked, so it costs an order nothing, and it
-// holds no patient's data.
+// and the console. It reads only when asked, so it costs a task nothing, and it
+// holds no subject's data.
 package health
 
 import (
@@ -30,9 +30,9 @@ type Report struct {
 	DiskLoss string `json:"disk_loss"`
 	// Crawling says that it is not serving because its disk is far slower than its peers'.
 	Crawling bool `json:"crawling"`
-	// Total says that every order waits for all those before it.
+	// Total says that every task waits for all those before it.
 	Total bool `json:"total"`
-	// Position is that of the newest order, and so counts the cell's orders.
+	// Position is that of the newest task, and so counts the cell's tasks.
 	Position    uint64    `json:"position"`
 	InFlight    int       `json:"in_flight"`
 	MaxInFlight int       `json:"max_in_flight"`

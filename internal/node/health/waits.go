@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/record"
 )
 
 const (
-	// Waits come from the cell's latest records, whichever replicas took the orders.
+	// Waits come from the cell's latest records, whichever replicas took the tasks.
 	sampledRecords = 200
 	// sampledAge keeps a cell that has stalled from showing the waits of better times.
 	sampledAge = time.Minute
@@ -30,12 +31,16 @@ func summarize(waitsUS []int64) Waits {
 	return Waits{n, waitsUS[n/2], waitsUS[n*99/100]}
 }
 
-func (v *Report) measure(records [][]byte, now time.Time) {
-	var orders []int64
+func (v *Report) measure(definition *app.Definition, records [][]byte, now time.Time) {
+	var tasks []int64
 	calls := map[string][]int64{}
-	for _, record := range records {
-		timeline, err := pharmacy.DecodeTimeline(record)
-		if err != nil || len(timeline.Steps) == 0 {
+	for _, encoded := range records {
+		task, err := record.Decode(definition, encoded)
+		if err != nil {
+			continue
+		}
+		timeline := task.Timeline()
+		if len(timeline.Steps) == 0 {
 			continue
 		}
 		var lastUS int64
@@ -45,12 +50,12 @@ func (v *Report) measure(records [][]byte, now time.Time) {
 		if now.Sub(timeline.AdmittedAt) > sampledAge+time.Duration(lastUS)*time.Microsecond {
 			continue
 		}
-		orders = append(orders, lastUS)
+		tasks = append(tasks, lastUS)
 		for _, step := range timeline.Steps {
 			calls[step.System] = append(calls[step.System], step.AnsweredAfterUS-step.SentAfterUS)
 		}
 	}
-	v.Wait = summarize(orders)
+	v.Wait = summarize(tasks)
 	for i := range v.Systems {
 		v.Systems[i].Wait = summarize(calls[v.Systems[i].Name])
 	}

@@ -82,17 +82,17 @@ type Node interface {
 }
 
 // WatchReplica returns a watch on a replica of that cell.
-func WatchReplica(node Node, cell *config.Cell, systems []config.System) *Watch[Report] {
+func WatchReplica(node Node, deployment *config.Deployment, cell *config.Cell) *Watch[Report] {
 	return NewWatch(func() (v *Report) {
 		var records [][]byte
-		look := func(core *replica.Replica) { v = read(core, cell, systems) }
+		look := func(core *replica.Replica) { v = read(core, cell, deployment.Systems) }
 		scan := func(view *engine.View) { records = view.LatestRecords(sampledRecords) }
 		if !node.View(look, scan) {
 			return nil
 		}
 		now := time.Now()
 		v.AtMS = now.UnixMilli()
-		v.measure(records, now)
+		v.measure(deployment.App, records, now)
 		return v
 	})
 }

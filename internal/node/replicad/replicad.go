@@ -22,7 +22,6 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // Node is a running replica.
@@ -138,7 +137,7 @@ func (n *Node) openCore() error {
 	}
 	d := n.deployment
 	n.core, err = replica.New(replica.Config{
-		ID: n.id, Cell: n.cell.Name, Rules: pharmacy.Rules, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
+		ID: n.id, Cell: n.cell.Name, Rules: d.App.Rules, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
 		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
 	}, saved)

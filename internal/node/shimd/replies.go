@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/connector"
-	"larchfield.example/unidose/pharmacy"
 )
 
 var (
@@ -43,8 +43,9 @@ func (n *node) takeReply(number uint64, reply *wire.Reply) {
 	})
 	// The cell judges a reply's fields, but its engine has no log. So they are judged
 	// here too, once the reply is on its way.
-	if len(reply.Body) > 0 {
-		if err := pharmacy.CheckReply(n.system.Name, reply.Body); err != nil {
+	rules := n.deployment.App.Rules
+	if call, known := engine.FindCall(rules, engine.CallName(reply.Call)); known && len(reply.Body) > 0 {
+		if err := rules.CheckReply(call, reply.Body); err != nil {
 			n.complaints.add(err, reply.Call)
 		}
 	}
@@ -90,6 +91,6 @@ func (c *complaints) log(why error, calls ...string) {
 	}
 }
 
-// callID matches CELL:POSITION:HOSPITAL:ORDER:SYSTEM:ATTEMPT. The log must name no
-// order, and has no need to: the other parts are enough to find the call among the doubts.
-var callID = regexp.MustCompile(`^([a-z0-9-]{1,63}:\d{1,20}):[^:]+:[^:]+:([a-z]{1,20}:\d{1,10})$`)
+// callID matches CELL:POSITION:TENANT:ID:NAME:ATTEMPT. The log must name no
+// task, and has no need to: the other parts are enough to find the call among the doubts.
+var callID = regexp.MustCompile(`^([a-z0-9-]{1,63}:\d{1,20}):[^:]+:[^:]+:([a-z0-9_]{1,32}(?:\.[a-z0-9_]{1,32})?:\d{1,10})$`)

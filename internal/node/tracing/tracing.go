@@ -1,8 +1,8 @@
 // Package tracing exports an OpenTelemetry trace for each order that a replica
-// answers. The calls' spans are made afterwards, from the order's timeline, so the
+// answers. The calls' spans are made afterwards, from the task's timeline, so the
 // cores and the shims know nothing of tracing.
 //
-// A span names an order only by its cell and position.
+// A span names a task only by its cell and position.
 package tracing
 
 import (
@@ -21,9 +21,10 @@ import (
 	sdk "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // maxFlush is how long a replica that is stopping waits for its collector.
@@ -33,12 +34,13 @@ const maxFlush = time.Second
 type Tracer struct {
 	provider *sdk.TracerProvider
 	tracer   trace.Tracer
+	app      *app.Definition
 }
 
 // FromEnvironment returns nil unless OpenTelemetry's standard variables name an
 // OTLP/HTTP endpoint. The others set headers, TLS, sampling and the size of the
-// queue, past which spans are dropped: an order never waits for the collector.
-func FromEnvironment(ctx context.Context, node string) (*Tracer, error) {
+// queue, past which spans are dropped: a task never waits for the collector.
+func FromEnvironment(ctx context.Context, definition *app.Definition, node string) (*Tracer, error) {
 	if os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT") == "" && os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT") == "" {
 		return nil, nil
 	}
@@ -47,12 +49,12 @@ func FromEnvironment(ctx context.Context, node string) (*Tracer, error) {
 		return nil, err
 	}
 	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { slog.Warn("could not export traces", "error", err) }))
-	service := resource.NewSchemaless(attribute.String("service.name", "unidose"), attribute.String("service.instance.id", node))
+	service := resource.NewSchemaless(attribute.String("service.name", definition.Name), attribute.String("service.instance.id", node))
 	if service, err = resource.Merge(service, resource.Environment()); err != nil {
 		return nil, err
 	}
 	provider := sdk.NewTracerProvider(sdk.WithBatcher(exporter), sdk.WithResource(service))
-	return &Tracer{provider, provider.Tracer("unidose")}, nil
+	return &Tracer{provider, provider.Tracer(definition.Name), definition}, nil
 }
 
 // Close sends what is still queued, if that is quick.
@@ -67,57 +69,57 @@ func (t *Tracer) Close() {
 	}
 }
 
-// Continuing makes an order's trace part of the one that its request names in traceparent.
+// Continuing makes a task's trace part of the one that its request names in traceparent.
 func (t *Tracer) Continuing(next http.Handler) http.Handler {
 	if t == nil {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// Tracestate and baggage are free text, and so might name a patient.
+		// Tracestate and baggage are free text, and so might name a subject.
 		parent := propagation.MapCarrier{"traceparent": r.Header.Get("Traceparent")}
 		next.ServeHTTP(w, r.WithContext(propagation.TraceContext{}.Extract(r.Context(), parent)))
 	})
 }
 
-// Order traces the answer to an admission that was asked for at started.
-func (t *Tracer) Order(ctx context.Context, answer replica.Answer, started time.Time) {
+// Task traces the answer to an admission that was asked for at started.
+func (t *Tracer) Task(ctx context.Context, answer replica.Answer, started time.Time) {
 	if t == nil {
 		return
 	}
-	ctx, span := t.tracer.Start(ctx, "order", trace.WithSpanKind(trace.SpanKindServer), trace.WithTimestamp(started))
+	ctx, span := t.tracer.Start(ctx, t.app.Words.Task, trace.WithSpanKind(trace.SpanKindServer), trace.WithTimestamp(started))
 	defer span.End()
 	if !span.IsRecording() {
 		return
 	}
-	record, err := pharmacy.DecodeRecord(answer.Record)
+	task, err := record.Decode(t.app, answer.Record)
 	if err != nil {
 		span.SetStatus(codes.Error, "answered without a record")
 		return
 	}
-	span.SetAttributes(attribute.String("unidose.cell", record.Cell),
-		attribute.Int64("unidose.position", int64(record.Position)), attribute.String("unidose.state", record.State))
-	if record.State == engine.Failed {
-		span.SetStatus(codes.Error, record.Reason)
+	span.SetAttributes(attribute.String(t.app.Name+".cell", task.Cell),
+		attribute.Int64(t.app.Name+".position", int64(task.Position)), attribute.String(t.app.Name+".state", task.State()))
+	if task.State() == engine.Failed {
+		span.SetStatus(codes.Error, task.Reason)
 	}
-	timeline, _ := pharmacy.DecodeTimeline(answer.Record) // It has just been decoded.
+	timeline := task.Timeline()
 	for _, step := range timeline.Steps {
 		t.call(ctx, timeline.AdmittedAt, step)
 	}
 }
 
-func (t *Tracer) call(ctx context.Context, admitted time.Time, step pharmacy.Step) {
-	if step.Stage == pharmacy.Planned || step.Stage == pharmacy.Waiting {
+func (t *Tracer) call(ctx context.Context, admitted time.Time, step record.Step) {
+	if step.Stage == record.Planned || step.Stage == record.Waiting {
 		return
 	}
 	after := func(us int64) trace.SpanEventOption {
 		return trace.WithTimestamp(admitted.Add(time.Duration(us) * time.Microsecond))
 	}
-	_, span := t.tracer.Start(ctx, step.System, trace.WithSpanKind(trace.SpanKindClient), after(step.SentAfterUS),
-		trace.WithAttributes(attribute.String("unidose.stage", step.Stage), attribute.Int("unidose.attempt", int(step.Voids)+1)))
+	_, span := t.tracer.Start(ctx, step.Call, trace.WithSpanKind(trace.SpanKindClient), after(step.SentAfterUS),
+		trace.WithAttributes(attribute.String(t.app.Name+".stage", step.Stage), attribute.Int(t.app.Name+".attempt", int(step.Voids)+1)))
 	switch step.Stage {
-	case pharmacy.Answered:
+	case record.Answered:
 		span.End(after(step.AnsweredAfterUS))
-	case pharmacy.InDoubt:
+	case record.InDoubt:
 		span.SetStatus(codes.Error, "in doubt")
 		span.End()
 	default:

@@ -1,5 +1,5 @@
 // Package trail records who read what and who was refused, and answers the question of
-// who placed, read or changed a patient's orders. engine/trail.go says how it is stored.
+// who placed, read or changed a subject's tasks. engine/trail.go says how it is stored.
 package trail
 
 import (
@@ -25,7 +25,7 @@ const (
 	maxLag  = 500 * time.Millisecond
 	maxWait = 5 * time.Second
 
-	// share is what batches take of the replica. It is no hospital's name.
+	// share is what batches take of the replica. It is no tenant's name.
 	share = "the trail"
 )
 
@@ -81,7 +81,7 @@ func (r *Recorder) add(event *wire.Event) {
 }
 
 // AddListed is Add for a read that programs repeat every few seconds, such as that of
-// the calls in doubt. It keeps one event a period for each reader and order.
+// the calls in doubt. It keeps one event a period for each reader and task.
 func (r *Recorder) AddListed(event *wire.Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

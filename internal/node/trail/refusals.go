@@ -4,8 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // Anyone who can reach a port can be refused, as often as they like. So in each period
@@ -18,11 +18,9 @@ const (
 	maxPending = 16384
 )
 
-// The front doors.
+// The front doors that every application has.
 const (
 	JSON    = "json"
-	FHIR    = "fhir"
-	HL7     = "hl7"
 	Console = "console"
 )
 
@@ -40,7 +38,16 @@ type refusalKind struct {
 
 func newRefusals() refusals {
 	// A count that starts at zero shows its first rise.
-	return refusals{map[string]int{}, map[refusalKind]uint64{}, map[string]uint64{JSON: 0, FHIR: 0, HL7: 0, Console: 0}}
+	return refusals{map[string]int{}, map[refusalKind]uint64{}, map[string]uint64{JSON: 0, Console: 0}}
+}
+
+// CountFailuresAt starts a count of failed authentications at each of an application's own doors.
+func (r *Recorder) CountFailuresAt(doors []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, door := range doors {
+		r.refusals.failures[door] += 0
+	}
 }
 
 // AddRefusal takes an event that is UNAUTHORIZED or FORBIDDEN, and never waits. Its
@@ -62,7 +69,7 @@ func (r *Recorder) AddRefusal(event *wire.Event) {
 
 // nameOrNothing copies the name, since it may be part of a long request.
 func nameOrNothing(text string) string {
-	if pharmacy.CheckName("", text) != nil {
+	if app.CheckName("", text) != nil {
 		return ""
 	}
 	return strings.Clone(text)

@@ -1,4 +1,4 @@
-package trail
+package trail_test
 
 import (
 	"context"
@@ -13,6 +13,8 @@ import (
 	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	. "larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func file(c *enginetest.Cell, events ...*wire.Event) {
@@ -23,7 +25,7 @@ func file(c *enginetest.Cell, events ...*wire.Event) {
 func search(t *testing.T, c *enginetest.Cell, q Query) (entries []Entry) {
 	t.Helper()
 	for more := true; more; more = q.After != 0 {
-		page, err := Search("a", c.View(c.Disk), c.RunningAbout(q.Hospital, q.Patient), q)
+		page, err := Search(pharmacy.Definition, "a", c.View(c.Disk), c.RunningAbout(q.Tenant, q.Subject), q)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -36,7 +38,7 @@ func want(t *testing.T, entries []Entry, lines ...string) {
 	t.Helper()
 	var got []string
 	for _, e := range entries {
-		got = append(got, strings.Join(strings.Fields(fmt.Sprintln(e.By, e.Action, e.What, e.OrderID)), " "))
+		got = append(got, strings.Join(strings.Fields(fmt.Sprintln(e.By, e.Action, e.What, e.ID)), " "))
 	}
 	if !slices.Equal(got, lines) {
 		t.Errorf("got %q, want %q", got, lines)
@@ -60,24 +62,24 @@ func TestAPatientsTrailHasWhatConcernsThatPatientAndNoOther(t *testing.T) {
 		&wire.Event{By: "mover", What: "move", Tenant: "h1", Slots: &wire.Slots{Through: 2}},
 		&wire.Event{By: "mover", What: "move", Tenant: "h2", Slots: &wire.Slots{Through: 2}},
 	)
-	want(t, search(t, c, Query{Hospital: "h1", Patient: "ann"}),
+	want(t, search(t, c, Query{Tenant: "h1", Subject: "ann"}),
 		"placed order o1", "placed order o3", "nurse read doses", "guest refused o3", "all read export o1", "mover read move o1")
-	want(t, search(t, c, Query{Hospital: "h2"}),
+	want(t, search(t, c, Query{Tenant: "h2"}),
 		"nurse read doses", "all read export", "later read export", "foreign read export", "mover read move")
 }
 
 func TestALongTrailIsFoundWholeAndExpiresWithTheRecords(t *testing.T) {
 	c := enginetest.New(t)
-	const reads = 2*maxPageEntries + 500
+	const reads = 2*MaxPageEntries + 500
 	var events []*wire.Event
 	for i := range reads {
 		events = append(events, &wire.Event{Tenant: "h1", Subject: "ann", Id: fmt.Sprint(i)}, &wire.Event{Tenant: "h1", Subject: fmt.Sprint("p", i)})
 	}
 	events[0].AtMs = c.Now.AddDate(10, 0, 0).UnixMilli() // One replica's clock is wrong.
 	file(c, events...)
-	entries := search(t, c, Query{Hospital: "h1", Patient: "ann"})
+	entries := search(t, c, Query{Tenant: "h1", Subject: "ann"})
 	for i, entry := range entries {
-		if entry.OrderID != fmt.Sprint(i) || len(entries) != reads {
+		if entry.ID != fmt.Sprint(i) || len(entries) != reads {
 			t.Fatalf("entry %d of %d is %+v", i, len(entries), entry)
 		}
 	}
@@ -97,8 +99,8 @@ func TestOrdersAreFoundAcrossBlocksOfMarks(t *testing.T) {
 	for i := range 1100 {
 		c.Place(c.Order(fmt.Sprint("o", i), fmt.Sprint("p", i%512), "d1"), `{"ref":"r","listed":false}`)
 	}
-	want(t, search(t, c, Query{Hospital: "h1", Patient: "p0"}), "placed order o0", "placed order o512", "placed order o1024")
-	want(t, search(t, c, Query{Hospital: "h1", Patient: "p511"}), "placed order o511", "placed order o1023")
+	want(t, search(t, c, Query{Tenant: "h1", Subject: "p0"}), "placed order o0", "placed order o512", "placed order o1024")
+	want(t, search(t, c, Query{Tenant: "h1", Subject: "p511"}), "placed order o511", "placed order o1023")
 }
 
 // A flakyNode applies every batch, and until answersAt says that it can't tell.
@@ -117,7 +119,7 @@ func (n flakyNode) NowMS() int64 { return n.Now.UnixMilli() }
 func TestReadsWaitForATrailThatLagsAndNoEventIsStoredTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := enginetest.New(t)
-		r := NewRecorder("a1", flakyNode{c, time.Now().Add(time.Second + maxWait + time.Second)})
+		r := NewRecorder("a1", flakyNode{c, time.Now().Add(time.Second + MaxWait + time.Second)})
 		go r.Run(t.Context())
 		r.Add(&wire.Event{By: "nurse", What: "doses"})
 		if !r.KeepsUp(t.Context()) {
@@ -140,18 +142,18 @@ func TestAStrangerAddsLittleToTheTrailAndHidesNobodyElse(t *testing.T) {
 		go r.Run(t.Context())
 		const attempts = 100_000
 		for range attempts {
-			r.AddRefusal(&wire.Event{Action: wire.Event_UNAUTHORIZED, Door: FHIR, Tenant: "h1", Subject: strings.Repeat("x", 1000)})
+			r.AddRefusal(&wire.Event{Action: wire.Event_UNAUTHORIZED, Door: "fhir", Tenant: "h1", Subject: strings.Repeat("x", 1000)})
 		}
 		r.AddRefusal(&wire.Event{Action: wire.Event_FORBIDDEN, By: "guest", Door: JSON, Tenant: "h1", Subject: "ann"})
-		time.Sleep(period + time.Second)
+		time.Sleep(Period + time.Second)
 		synctest.Wait()
 
 		entries := search(t, c, Query{})
-		if len(entries) != maxDetailed+2 || entries[0].Patient != "" || entries[maxDetailed+1].Count != attempts-maxDetailed {
+		if len(entries) != MaxDetailed+2 || entries[0].Subject != "" || entries[MaxDetailed+1].Count != attempts-MaxDetailed {
 			t.Errorf("got %d entries, from %+v to %+v", len(entries), entries[0], entries[len(entries)-1])
 		}
-		want(t, search(t, c, Query{Hospital: "h1", Patient: "ann"}), "guest refused")
-		if failures := r.FailedAuthentications(); failures[FHIR] != attempts || failures[JSON] != 0 {
+		want(t, search(t, c, Query{Tenant: "h1", Subject: "ann"}), "guest refused")
+		if failures := r.FailedAuthentications(); failures["fhir"] != attempts || failures[JSON] != 0 {
 			t.Errorf("the metric has %v", failures)
 		}
 	})

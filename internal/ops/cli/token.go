@@ -15,11 +15,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/pharmacy"
 )
 
 // tokenPatience is short because a cell that is missed is told by the next command.
@@ -138,7 +138,7 @@ func (p *Program) newTokenIssueCommand() *cobra.Command {
 
 func makeToken(name string, hospitals, roleNames []string, lifetime time.Duration) (token *wire.Token, secret string, err error) {
 	for _, hospital := range hospitals {
-		if err := pharmacy.CheckName("--hospital", hospital); err != nil && hospital != access.AllHospitals {
+		if err := app.CheckName("--hospital", hospital); err != nil && hospital != access.AllHospitals {
 			return nil, "", err
 		}
 	}

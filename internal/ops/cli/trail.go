@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +40,8 @@ If a cell does not answer, trail prints what the others hold and exits with 1.`,
 			return err
 		}
 		if *asJSON {
-			return errors.Join(PrintIndented(cmd.OutOrStdout(), entries), err)
+			worded, wordingErr := p.App.Marshal(entries)
+			return errors.Join(wordingErr, PrintIndented(cmd.OutOrStdout(), json.RawMessage(worded)), err)
 		}
 		return errors.Join(printTrail(cmd.OutOrStdout(), entries), err)
 	})
@@ -58,7 +60,7 @@ func printTrail(w io.Writer, entries []trail.Entry) error {
 			what = fmt.Sprint(e.Count, " more requests")
 		}
 		fmt.Fprintf(table, "%s\t%q", e.At.Format("2006-01-02T15:04:05.000Z"), e.By) // A JWT's subject may be any text.
-		for _, field := range []string{action, what, e.Hospital, e.Patient, e.OrderID, e.Door, e.Address, e.Cell} {
+		for _, field := range []string{action, what, e.Tenant, e.Subject, e.ID, e.Door, e.Address, e.Cell} {
 			fmt.Fprint(table, "\t", cmp.Or(field, "-"))
 		}
 		fmt.Fprintln(table)

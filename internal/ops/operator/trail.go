@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -27,9 +28,13 @@ func Trail(ctx context.Context, deployment *config.Deployment, replicas *oncecli
 		asking.Go(func() {
 			for after, more := uint64(0), true; more; {
 				query := url.Values{words.Tenant: {tenant}, words.Subject: {subject}, "after": {strconv.FormatUint(after, 10)}}
+				var body json.RawMessage
 				var page trail.Page
 				ctx, cancel := context.WithTimeout(ctx, patience)
-				err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/trail?"+query.Encode(), nil, &page)
+				err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/trail?"+query.Encode(), nil, &body)
+				if err == nil {
+					err = deployment.App.Unmarshal(body, &page)
+				}
 				if cancel(); err != nil {
 					errs[i] = fmt.Errorf("the trail of cell %s is missing: %w", cell.Name, err)
 					return

@@ -1,4 +1,4 @@
-package config
+package config_test
 
 import (
 	"os"
@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	. "larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
 )
 
@@ -182,15 +183,15 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(minimal))
 	f.Add([]byte(minimal + "[orders]\nwindow = '1h'\n[timing]\ncall = '10m'\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		d, err := parse(pharmacy.Definition, "/srv/unidose", text)
+		d, err := Parse(pharmacy.Definition, "/srv/unidose", text)
 		if err != nil {
 			return
 		}
-		saved, err := d.render()
+		saved, err := Render(d)
 		if err != nil {
 			t.Fatal(err)
 		}
-		again, err := parse(pharmacy.Definition, d.Dir, saved)
+		again, err := Parse(pharmacy.Definition, d.Dir, saved)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -10,7 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // The settings of a Cell, unless a test edits them.
@@ -80,14 +80,14 @@ func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*w
 	c := &Cell{t: t, name: name, Disk: Disk{}, Now: time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)}
 	c.Engine = c.restore()
 	c.commit(&wire.Entry{Settings: settings, Placement: founding, TickMs: c.Now.UnixMilli()})
-	for _, system := range engine.Systems(pharmacy.Rules) {
+	for _, system := range engine.Systems(pharmacytest.Rules) {
 		c.Open(system, Ordered|Settle)
 	}
 	return c
 }
 
 func (c *Cell) restore() *engine.Engine {
-	restored, err := engine.Restore(c.name, pharmacy.Rules, c.Disk, c.saved)
+	restored, err := engine.Restore(c.name, pharmacytest.Rules, c.Disk, c.saved)
 	if err != nil {
 		c.t.Fatal(err)
 	}

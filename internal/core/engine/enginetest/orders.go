@@ -7,6 +7,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // Hospital is the one whose orders the methods that take an id look for.
@@ -23,7 +24,7 @@ func (c *Cell) Order(id, patient, drug string) pharmacy.Order {
 // Offer asks for an order to be admitted.
 func (c *Cell) Offer(order pharmacy.Order) engine.Receipt {
 	c.t.Helper()
-	admit, err := order.Admit()
+	admit, err := pharmacytest.Admit(order)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -50,9 +51,9 @@ func (c *Cell) Dispense(order pharmacy.Order) {
 }
 
 // Lookup returns the record of an order that must exist.
-func (c *Cell) Lookup(id string) *pharmacy.Record {
+func (c *Cell) Lookup(id string) *pharmacytest.Record {
 	c.t.Helper()
-	record, err := pharmacy.DecodeRecord(c.Record(Hospital, id))
+	record, err := pharmacytest.DecodeRecord(c.Record(Hospital, id))
 	if err != nil {
 		c.t.Fatalf("order %s: %v", id, err)
 	}
@@ -70,11 +71,7 @@ func (c *Cell) Want(id, state string) {
 
 // Doses returns a patient's as of the position, or nil if the read would have to wait.
 func (c *Cell) Doses(patient string, position uint64) *pharmacy.Doses {
-	chart := pharmacy.ReadChart(c.Engine, Hospital, patient, position)
-	if chart == nil {
-		return nil
-	}
-	doses, err := chart.Doses()
+	doses, err := pharmacytest.ReadDoses(c.Engine, Hospital, patient, position)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -18,7 +18,8 @@ export function orderPage({ signal, path }) {
   const [state, body] = [h('span', { id: 'state', role: 'status' }), h('div')];
   const final = new AbortController();
   poll(AbortSignal.any([signal, final.signal]), async () => {
-    const { status, body: order } = await ask(`data/orders/${path.map(encodeURIComponent).join('/')}`);
+    const { status, body: answer } = await ask(`data/orders/${path.map(encodeURIComponent).join('/')}`);
+    const order = { ...answer, ...answer.record };
     redraw(state, status === 200 && badge(...states[order.state]));
     redraw(body, status === 200 ? details(order) : h('p', { class: 'note warn' }, absence(status, order)));
     if (status === 200 && order.state !== 'pending' && order.state !== 'in_doubt') final.abort();

@@ -1,21 +1,24 @@
-package pharmacy
+package record
 
 import (
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// Timeline is when an order's calls were made and answered, by the clocks of the
-// leaders of the time. It says nothing of the patient, the drug or the replies.
+// Timeline is when a task's calls were made and answered, by the clocks of the
+// leaders of the time. It says nothing of the request or the replies.
 type Timeline struct {
 	AdmittedAt time.Time `json:"admitted_at"`
 	// Steps has the calls that were or may yet be made, in the order of the rules.
 	Steps []Step `json:"steps"`
 }
 
-// Step is an order's latest attempt at one call.
+// Step is a task's latest attempt at one call.
 type Step struct {
+	// Call is the name that the application gave the call.
+	Call   string `json:"call"`
 	System string `json:"system"`
 	Stage  string `json:"stage"`
 	// Voids counts the earlier attempts, each of them proven never to have happened.
@@ -39,20 +42,16 @@ var stages = map[wire.Call_Stage]string{
 	wire.Call_PLANNED: Planned, wire.Call_NEEDED: Waiting, wire.Call_BOUND: Sent, wire.Call_ANSWERED: Answered,
 }
 
-// DecodeTimeline reads the same bytes as DecodeRecord.
-func DecodeTimeline(encoded []byte) (Timeline, error) {
-	var task wire.Task
-	if err := task.UnmarshalVTUnsafe(encoded); err != nil {
-		return Timeline{}, err
-	}
-	timeline := Timeline{AdmittedAt: time.UnixMicro(task.StampUs).UTC(), Steps: []Step{}}
-	for i, call := range task.Calls[:min(len(task.Calls), len(app.Calls))] {
+// Timeline returns the task's.
+func (r *Record) Timeline() Timeline {
+	timeline := Timeline{AdmittedAt: time.UnixMicro(r.StampUs).UTC(), Steps: []Step{}}
+	for i, call := range r.Calls {
 		if call.Stage == wire.Call_DROPPED {
 			continue
 		}
 		// A new leader's clock may be behind the last one's.
 		sent := max(0, call.BoundAfterUs)
-		step := Step{System: app.Calls[i].Name(), Stage: stages[call.Stage], Voids: call.Voids, SentAfterUS: sent}
+		step := Step{Call: r.callName(i), System: engine.SystemOf(r.callName(i)), Stage: stages[call.Stage], Voids: call.Voids, SentAfterUS: sent}
 		if call.Stage == wire.Call_ANSWERED {
 			step.AnsweredAfterUS = max(sent, call.AnsweredAfterUs)
 		} else if call.Binding.GetInDoubt() {
@@ -60,5 +59,5 @@ func DecodeTimeline(encoded []byte) (Timeline, error) {
 		}
 		timeline.Steps = append(timeline.Steps, step)
 	}
-	return timeline, nil
+	return timeline
 }

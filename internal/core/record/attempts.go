@@ -1,4 +1,4 @@
-package pharmacy
+package record
 
 import (
 	"slices"
@@ -27,19 +27,23 @@ const Void = "void"
 // skips a great many numbers.
 const maxListedVoids = 64
 
-// Attempts lists an order's attempts at one system.
-func Attempts(task *wire.Task, system string) (attempts []Attempt) {
-	index, known := engine.FindCall(Rules, system)
-	if !known || index >= len(task.Calls) {
-		return nil
+// Attempts lists the task's attempts at each of its calls to one system.
+func (r *Record) Attempts(system string) (attempts []Attempt) {
+	for i, call := range r.Calls {
+		if name := r.callName(i); engine.SystemOf(name) == system {
+			attempts = append(attempts, attemptsAt(&r.Task, name, call)...)
+		}
 	}
-	call := task.Calls[index]
+	return attempts
+}
+
+func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attempt) {
 	for number := call.Voids - min(call.Voids, maxListedVoids); number < call.Voids; number++ {
-		attempts = append(attempts, Attempt{Call: engine.AttemptID(task, system, number+1), Stage: Void})
+		attempts = append(attempts, Attempt{Call: engine.AttemptID(task, name, number+1), Stage: Void})
 	}
 	for _, settled := range task.Settled {
 		void := Attempt{Call: settled.Call, Stage: Void}
-		if _, _, called := engine.ParseCall(settled.Call); called == system && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
+		if engine.CallName(settled.Call) == name && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
 			attempts = append(attempts, void)
 		}
 	}
@@ -47,7 +51,7 @@ func Attempts(task *wire.Task, system string) (attempts []Attempt) {
 		return attempts
 	}
 	latest := Attempt{
-		Call: engine.AttemptID(task, system, call.Voids+1), Stage: stages[call.Stage],
+		Call: engine.AttemptID(task, name, call.Voids+1), Stage: stages[call.Stage],
 		Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
 	}
 	if call.Stage == wire.Call_ANSWERED {

@@ -1,13 +1,18 @@
-package api
+package doors
 
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"larchfield.example/unidose/internal/front/api"
+	"larchfield.example/unidose/internal/front/host"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
 )
 
@@ -44,6 +49,19 @@ func referenceOrder(body []byte) (order pharmacy.Order, ok bool) {
 }
 
 const fields = `"patient":"p1","cabinet":"c1","drug":"d0003","quantity":2,"ordered_at":"2027-01-04T08:30:00Z"`
+
+// newDoor returns the JSON door with no replica behind it, and a token that allows everything.
+func newDoor(t *testing.T) (door http.Handler, token string) {
+	dir := t.TempDir()
+	initErr := access.Init(dir)
+	token, tokenErr := access.Token(dir)
+	keeper, loadErr := access.Load(dir)
+	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, nil, keeper)
+	if err := errors.Join(initErr, tokenErr, loadErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return api.New("a", nil, h), token
+}
 
 // The door has no replica behind it, so a request that got past it would panic.
 func TestWhateverIsNotAFieldOfAnOrderIsRefusedByName(t *testing.T) {
@@ -88,13 +106,11 @@ func FuzzDecodeOrder(f *testing.F) {
 	}
 	f.Add([]byte("[{" + fields + "}]"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		admissible := func(order pharmacy.Order) bool {
-			_, err := order.Admit()
-			return err == nil
-		}
-		got, err := decodeOrder("h1", "o1", body)
+		request, err := pharmacy.App.Parse("h1", "o1", body)
+		got := request.Order("h1", "o1")
 		want, ok := referenceOrder(body)
-		admitted, wanted := err == nil && admissible(got), ok && admissible(want)
+		_, refusal := want.Request()
+		admitted, wanted := err == nil, ok && refusal == nil
 		if admitted != wanted || admitted && got != want {
 			t.Fatalf("%q is read as %+v (%v), and by encoding/json as %+v (%v)", body, got, err, want, ok)
 		}

@@ -1,0 +1,82 @@
+// Package record shows what the engine keeps of a task, in an application's own words:
+// its record, its timeline, its attempts at calls and its incidents.
+package record
+
+import (
+	"fmt"
+	"time"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// The states of a task that has not ended.
+const (
+	Pending = "pending"
+	InDoubt = "in_doubt"
+)
+
+// Record is a task and what has become of it so far.
+type Record struct {
+	wire.Task
+	// Created is no part of the record. It is set in the answer to the one request that
+	// admitted the task.
+	Created bool
+
+	app *app.Definition
+}
+
+// Resolution is a person's word on a call that was in doubt.
+type Resolution struct {
+	Call      string    `json:"call"`
+	Performed bool      `json:"performed"`
+	By        string    `json:"by"`
+	Why       string    `json:"why"`
+	At        time.Time `json:"at"`
+}
+
+// Decode returns a record that points into the bytes.
+func Decode(definition *app.Definition, encoded []byte) (*Record, error) {
+	calls := len(definition.Rules.Calls())
+	r := &Record{app: definition}
+	r.Calls = make([]*wire.Call, 0, calls)
+	if err := r.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, err
+	}
+	// It has fewer if the application has gained a call since.
+	if len(r.Calls) == 0 && r.Id == "" || len(r.Calls) > calls {
+		return nil, fmt.Errorf("a record has %d calls", len(r.Calls))
+	}
+	return r, nil
+}
+
+// State returns Pending, InDoubt or the task's result.
+func (r *Record) State() string {
+	if r.EndedMs != 0 {
+		return r.Result
+	}
+	for _, call := range r.Calls {
+		if call.Binding.GetInDoubt() {
+			return InDoubt
+		}
+	}
+	return Pending
+}
+
+// AdmittedAt returns the cell's time when it admitted the task.
+func (r *Record) AdmittedAt() time.Time { return time.UnixMilli(r.AdmittedMs).UTC() }
+
+// Subject returns whom or what the task is about, or "".
+func (r *Record) Subject() string { return r.app.Subject(r.Request) }
+
+// Resolved lists what people have said of the task's calls.
+func (r *Record) Resolved() (all []Resolution) {
+	for _, kept := range r.Resolutions {
+		all = append(all, Resolution{
+			Call: kept.Reply.GetCall(), Performed: len(kept.Reply.GetBody()) > 0, By: kept.By, Why: kept.Why, At: time.UnixMilli(kept.AtMs).UTC(),
+		})
+	}
+	return all
+}
+
+func (r *Record) callName(index int) string { return r.app.Rules.Calls()[index].Name }

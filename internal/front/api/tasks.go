@@ -1,0 +1,57 @@
+package api
+
+import (
+	"net/http"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/front/httpdoor"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	tenant, id := a.service.PathOf(r)
+	if err := a.service.Allow(grant, access.Ordering, tenant); err != nil {
+		return err
+	}
+	if r.URL.RawQuery != "" {
+		return a.errQuery
+	}
+	body, err := a.readJSON(w, r)
+	if err != nil {
+		return err
+	}
+	request, err := a.service.App.Parse(tenant, id, body)
+	if err != nil {
+		return err
+	}
+	task, err := a.service.Submit(r.Context(), grant, tenant, id, request, httpdoor.PreferredWait(r))
+	if err != nil {
+		return err
+	}
+	switch task.State() {
+	case engine.Failed:
+		return &problem{Status: http.StatusFailedDependency, Detail: a.service.Worded(service.ErrFailed).Error() + ": " + task.Reason, task: task}
+	case record.Pending, record.InDoubt:
+		return writeRecord(w, http.StatusAccepted, task)
+	}
+	return writeRecord(w, http.StatusOK, task)
+}
+
+func (a *api) getTask(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	tenant, id := a.service.PathOf(r)
+	task, err := a.service.Get(r.Context(), grant, tenant, id)
+	if err != nil {
+		return err
+	}
+	return writeRecord(w, http.StatusOK, task)
+}
+
+func writeRecord(w http.ResponseWriter, status int, task *record.Record) error {
+	body, err := task.MarshalJSON()
+	if err == nil {
+		httpdoor.Write(w, status, "application/json", body)
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package service
+
+import (
+	"cmp"
+	"errors"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+// These are for errors.Is. What a method returns may say the same in the application's
+// words. It may also return an *app.FieldError, an *ElsewhereError, a *HaltedError, a
+// *DeclinedError, or access.ErrUnauthorized for a token that has just ended.
+var (
+	ErrForbidden   = errors.New("this token does not allow that")
+	ErrNotFound    = errors.New("there is no such {task}")
+	ErrTaken       = errors.New("{task}_id is taken by a different {task}")
+	ErrTooOld      = errors.New("its date is too long ago for a new {task}")
+	ErrTooNew      = errors.New("its date is too far ahead")
+	ErrNotDue      = errors.New("the {task} is not due yet; send it when it is")
+	ErrExpired     = errors.New("the time for this {task} has passed")
+	ErrNotInDoubt  = errors.New("that call is not in doubt")
+	ErrNoIncident  = errors.New("that call has no incident in this cell")
+	ErrOutOfStep   = errors.New("the move is not at the stage for that")
+	ErrOverloaded  = errors.New("the cell, or this {tenant}'s or this lane's share of it, is full; send it again")
+	ErrUnavailable = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
+	// ErrFailed is only a phrase for doors. A task that has failed has a record like any other.
+	ErrFailed = errors.New("the {task} failed, and changed nothing")
+)
+
+// A wordedError is one of those above, as the application says it.
+type wordedError struct {
+	kind error
+	text string
+}
+
+func (e *wordedError) Error() string { return e.text }
+
+func (e *wordedError) Unwrap() error { return e.kind }
+
+// wordErrors does its work once, since a cell that is overloaded has no time for it.
+func wordErrors(definition *app.Definition) map[error]error {
+	worded := map[error]error{}
+	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrNotDue, ErrExpired, ErrOverloaded, ErrFailed} {
+		worded[kind] = &wordedError{kind, cmp.Or(definition.Phrases[kind], definition.Say(kind.Error()))}
+	}
+	return worded
+}
+
+// Worded returns one of this package's errors as the application says it.
+func (s Service) Worded(kind error) error { return cmp.Or(s.worded[kind], kind) }
+
+// HaltedError is an ErrUnavailable that no other replica of the cell can help with.
+type HaltedError struct{ Why string }
+
+func (e *HaltedError) Error() string {
+	if e.Why == engine.CallingRoll {
+		return "the cell has just started, and is halted (" + e.Why + ") for a few seconds at most; send it again"
+	}
+	return "the cell is halted (" + e.Why + ") and needs its operator; send it again later"
+}
+
+func (e *HaltedError) Unwrap() error { return ErrUnavailable }
+
+func (s Service) badField(field, problem string) error {
+	return &app.FieldError{Field: field, Problem: s.App.Say(problem)}
+}
+
+var refusals = map[engine.Refusal]error{
+	engine.Barred:     access.ErrUnauthorized,
+	engine.Taken:      ErrTaken,
+	engine.TooOld:     ErrTooOld,
+	engine.TooNew:     ErrTooNew,
+	engine.NotDue:     ErrNotDue,
+	engine.Expired:    ErrExpired,
+	engine.Overloaded: ErrOverloaded,
+	engine.NotInDoubt: ErrNotInDoubt,
+	engine.NoIncident: ErrNoIncident,
+	engine.Moving:     ErrUnavailable,
+	engine.OutOfStep:  ErrOutOfStep,
+}
+
+func (s Service) refusal(answer replica.Answer) error {
+	switch {
+	case answer.Unavailable:
+		return ErrUnavailable
+	case answer.Refusal == engine.Accepted:
+		return nil
+	case answer.Refusal == engine.Malformed:
+		return s.badField("reply", "lacks a field that the {task} needs")
+	case answer.Refusal == engine.Elsewhere:
+		return &ElsewhereError{Cell: answer.Cell, tenantWord: s.App.Words.Tenant}
+	case answer.Refusal == engine.Moving && answer.Cell != "":
+		return &ArrivingError{answer.Cell}
+	case answer.Refusal == engine.Halted:
+		return &HaltedError{answer.Why}
+	case answer.Refusal == engine.Declined:
+		return &DeclinedError{answer.Why}
+	}
+	return s.Worded(refusals[answer.Refusal])
+}

@@ -1,0 +1,71 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+// Reading is a stored value, and where in its tenant's serial order it was read.
+type Reading struct {
+	Cell            string
+	Position, Moves uint64
+	// Value is empty if there is none. That of a history is its recent entries.
+	Value []byte
+}
+
+// Read returns a stored value, once the tasks ahead are done with it. The trail shows it
+// as a read of what, whose subject is the key.
+func (s Service) Read(ctx context.Context, grant access.Grant, what, tenant string, claim engine.Claim, wait time.Duration) (found Reading, err error) {
+	if err := s.Allow(grant, access.Reading, tenant); err != nil {
+		return found, err
+	}
+	var reading engine.Reading
+	err = s.read(ctx, grant, tenant, wait, func(e *engine.Engine, position uint64) (ready bool) {
+		if reading, ready = e.Read(tenant, claim, position); ready {
+			found = Reading{Cell: e.Cell(), Position: position, Moves: e.Moves(tenant)}
+		}
+		return ready
+	})
+	if err == nil {
+		err = s.noteRead(ctx, eventOf(grant, what, tenant, claim.Key[:min(len(claim.Key), app.MaxNameLength)], ""))
+	}
+	if err != nil {
+		return Reading{}, err
+	}
+	found.Value, err = reading.Value()
+	return found, err
+}
+
+// RecordsOf returns the records of the tasks that added a history's entries. It must
+// follow the Read that showed them, which has checked the grant and told the trail.
+func (s Service) RecordsOf(ctx context.Context, grant access.Grant, tenant string, ids []string) ([]*record.Record, error) {
+	encoded, records := make([][]byte, len(ids)), make([]*record.Record, len(ids))
+	running := func(e *engine.Engine) {
+		for i, id := range ids {
+			encoded[i] = e.RunningRecord(tenant, id)
+		}
+	}
+	err := s.scan(ctx, grant, tenant, running, func(view *engine.View) (err error) {
+		for i, id := range ids {
+			if encoded[i] == nil {
+				encoded[i] = view.Record(tenant, id)
+			}
+			if encoded[i] == nil {
+				return ErrUnavailable // It has just outlived its retention.
+			}
+			if records[i], err = record.Decode(s.App, encoded[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return records, nil
+}

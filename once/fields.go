@@ -1,0 +1,165 @@
+package once
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"larchfield.example/unidose/once/strictjson"
+)
+
+// A jsonField is a field of a struct, as encoding/json sees it.
+type jsonField struct {
+	name     string
+	kind     reflect.Type
+	optional bool
+	// quoted says that it is tagged "string", so only encoding/json can judge its value.
+	quoted bool
+}
+
+func fieldsOf(object reflect.Type) (fields []jsonField) {
+	for field := range object.Fields() {
+		tag := strings.Split(field.Tag.Get("json"), ",")
+		inner := field.Type
+		if inner.Kind() == reflect.Pointer {
+			inner = inner.Elem()
+		}
+		switch {
+		case field.Anonymous && tag[0] == "" && inner.Kind() == reflect.Struct:
+			fields = append(fields, fieldsOf(inner)...)
+			continue
+		case !field.IsExported() || field.Tag.Get("json") == "-":
+			continue
+		case tag[0] == "":
+			tag[0] = field.Name
+		}
+		optional := field.Type.Kind() == reflect.Pointer || slices.Contains(tag[1:], "omitempty") || slices.Contains(tag[1:], "omitzero")
+		fields = append(fields, jsonField{tag[0], field.Type, optional, slices.Contains(tag[1:], "string")})
+	}
+	return fields
+}
+
+// maxEchoedName is how much of an unknown field's name an error repeats.
+const maxEchoedName = 64
+
+// parseStrictly is the default parser. encoding/json alone would drop a field that it does
+// not know, such as "dry_run", pick one of two amounts, and take a missing one for zero.
+// Each of those is a guess at what the client meant. The body may repeat what its path says.
+func parseStrictly(body []byte, inPath map[string]string, request any) error {
+	if strictjson.Check(body) != nil || bytes.TrimSpace(body)[0] != '{' {
+		return &FieldError{Field: "body", Problem: "must be one JSON object"}
+	}
+	if err := checkValue("", bytes.TrimSpace(body), reflect.TypeOf(request).Elem(), inPath); err != nil {
+		return err
+	}
+	if json.Unmarshal(body, request) != nil {
+		return &FieldError{Field: "body", Problem: "has a value of the wrong type"}
+	}
+	return nil
+}
+
+// checkValue holds valid JSON against the type that it is meant for. path names the value.
+func checkValue(path string, value []byte, kind reflect.Type, inPath map[string]string) error {
+	if string(value) == "null" {
+		if slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface}, kind.Kind()) {
+			return nil
+		}
+		return badField(path, "must not be null")
+	}
+	for kind.Kind() == reflect.Pointer {
+		kind = kind.Elem()
+	}
+	is := func(kinds ...reflect.Kind) bool { return slices.Contains(kinds, kind.Kind()) }
+	switch target := reflect.New(kind).Interface(); {
+	case decodesItself(target):
+	case value[0] == '{' && is(reflect.Struct, reflect.Map, reflect.Interface):
+		return checkObject(path, value, kind, inPath)
+	case value[0] == '[' && is(reflect.Slice, reflect.Array, reflect.Interface):
+		return checkList(path, value, kind)
+	}
+	if json.Unmarshal(value, reflect.New(kind).Interface()) != nil {
+		return badField(path, "has the wrong type, or is out of range")
+	}
+	return nil
+}
+
+func decodesItself(target any) bool {
+	_, fromJSON := target.(json.Unmarshaler)
+	_, fromText := target.(encoding.TextUnmarshaler)
+	return fromJSON || fromText
+}
+
+func checkList(path string, list []byte, kind reflect.Type) error {
+	var items []json.RawMessage
+	if json.Unmarshal(list, &items) != nil || kind.Kind() == reflect.Array && len(items) != kind.Len() {
+		return badField(path, "has the wrong length")
+	}
+	for i, item := range items {
+		if err := checkValue(path+"["+strconv.Itoa(i)+"]", item, elementOf(kind), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func elementOf(container reflect.Type) reflect.Type {
+	if container.Kind() == reflect.Interface {
+		return container
+	}
+	return container.Elem()
+}
+
+func checkObject(path string, object []byte, kind reflect.Type, inPath map[string]string) error {
+	if path != "" {
+		path += "."
+	}
+	var fields []jsonField
+	if kind.Kind() == reflect.Struct {
+		fields = fieldsOf(kind)
+	}
+	seen := map[string]bool{}
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	for _, _ = decoder.Token(); decoder.More(); { // The object is valid, so reading it can't fail.
+		key, _ := decoder.Token()
+		name, _ := key.(string)
+		var value json.RawMessage
+		err := decoder.Decode(&value)
+		i := slices.IndexFunc(fields, func(field jsonField) bool { return field.name == name })
+		switch expected, isInPath := inPath[name]; {
+		case err != nil:
+		case seen[name]:
+			err = badField(path+name, "is given twice")
+		case kind.Kind() != reflect.Struct:
+			err = checkValue(path+name, value, elementOf(kind), nil)
+		case i >= 0 && fields[i].quoted && string(value) != "null":
+		case i >= 0:
+			err = checkValue(path+name, value, fields[i].kind, nil)
+		case !isInPath:
+			err = badField(path+name, "is not a known field")
+		default:
+			if text, _ := strictjson.Text(value); string(text) != expected {
+				err = badField(name, "differs from the one in the path")
+			}
+		}
+		if seen[name] = true; err != nil {
+			return err
+		}
+	}
+	for _, field := range fields {
+		if !field.optional && !seen[field.name] {
+			return badField(path+field.name, "is required")
+		}
+	}
+	return nil
+}
+
+func badField(path, problem string) error {
+	if path == "" {
+		path = "body"
+	}
+	return &FieldError{Field: path[:min(len(path), maxEchoedName)], Problem: problem}
+}

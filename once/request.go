@@ -1,0 +1,116 @@
+package once
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/record"
+)
+
+// This file takes a request from a client's JSON to its stored form, and back.
+
+var errPanicked = &FieldError{Field: "body", Problem: "could not be read: the application has a fault, which its operator can see"}
+
+// parser returns the Definition's Parse.
+func (a *App[R]) parser(words app.Words) func(tenant, id string, body []byte) ([]byte, error) {
+	parse := a.Parse
+	if parse == nil {
+		parse = func(tenant, id string, body []byte) (request R, err error) {
+			err = parseStrictly(body, map[string]string{words.Tenant: tenant, words.Task + "_id": id}, &request)
+			return request, err
+		}
+	}
+	return func(tenant, id string, body []byte) (stored []byte, err error) {
+		defer refusePanic("Parse", &err)
+		request, err := parse(tenant, id, body)
+		if err != nil {
+			return nil, asFieldError(err)
+		}
+		return a.store(&request)
+	}
+}
+
+// store refuses what Check does, so that it never reaches the log.
+func (a *App[R]) store(request *R) (stored []byte, err error) {
+	defer refusePanic("Check", &err)
+	if a.Check != nil {
+		if err := a.Check(*request); err != nil {
+			return nil, asFieldError(err)
+		}
+	}
+	if stored, err = encode(request); err != nil {
+		return nil, &FieldError{Field: "body", Problem: "can't be stored in 32 KiB"}
+	}
+	return stored, nil
+}
+
+func asFieldError(err error) error {
+	if bad, ok := errors.AsType[*FieldError](err); ok {
+		return bad
+	}
+	return &FieldError{Field: "body", Problem: "is refused: " + err.Error()}
+}
+
+// refusePanic must be deferred. The refusal is final, since a resend would panic again.
+func refusePanic(where string, err *error) {
+	if panicked := recover(); panicked != nil {
+		logPanic(where, panicked)
+		*err = errPanicked
+	}
+}
+
+func (a *App[R]) show(object, stored []byte) (_ []byte, err error) {
+	defer contain("Show", &err)
+	var request R
+	if err := decode(stored, &request); err != nil {
+		return nil, err
+	}
+	if a.Show != nil {
+		return a.Show(object, request), nil
+	}
+	shown, err := json.Marshal(&request)
+	switch {
+	case err != nil || shown[0] != '{':
+		return nil, errors.Join(err, errors.New("a request is not a JSON object"))
+	case len(shown) == len("{}"):
+		return object, nil
+	}
+	return append(append(object, shown[1:len(shown)-1]...), ','), nil
+}
+
+func (a *App[R]) subject(stored []byte) string {
+	defer contain("Plan", nil)
+	var request R
+	var plan Plan
+	if plan.reset(a.Calls); a.Plan != nil && decode(stored, &request) == nil {
+		a.Plan(&plan, request)
+	}
+	return plan.plan.Subject
+}
+
+// recordFields returns the names in a record, other than its notes. It panics if the
+// request would give a record one name twice. Names that differ only in case count as one,
+// since many clients would read them so.
+func (a *App[R]) recordFields(words app.Words) []string {
+	names := append([]string{words.Tenant, words.Task + "_id"}, record.Fields...)
+	if a.Show != nil {
+		return names
+	}
+	request := reflect.TypeFor[R]()
+	if request.Kind() != reflect.Struct {
+		panic(fmt.Sprintf("once: a request must be a struct, which %v is not", request))
+	}
+	for _, field := range fieldsOf(request) {
+		name := strings.ToLower(field.name)
+		if slices.Contains(names, name) {
+			panic("once: a request can't have a field named " + field.name + ", because its record has one")
+		}
+		names = append(names, name)
+	}
+	return names
+}

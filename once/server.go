@@ -1,0 +1,147 @@
+package once
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/front/host"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+// Server is one running replica, as an application's own doors see it. A door is a way in
+// for clients. Every application has the JSON door, and [App.Doors] can add others, which
+// translate some protocol into [Server.Submit], [Server.Get] and reads of the state.
+//
+// Each of those checks the client's [Grant], and tells the trail of who did what, so a door
+// can forget neither. They are safe for concurrent use.
+type Server[R any] struct {
+	app  *App[R]
+	host *host.Host
+}
+
+// Grant is what one client's token allows. Its field Name names the holder. Only the
+// library makes one, when a token is shown, and the zero Grant allows nothing.
+type Grant = access.Grant
+
+// DefaultWait is how long a client waits for a task unless it says otherwise.
+const DefaultWait = service.DefaultWait
+
+// The states of a task, besides [App.Done]. It has not ended in the first two. A task that
+// has Failed never has made, and never will make, any call but a [ReadOnly] one.
+const (
+	Pending  = record.Pending
+	InDoubt  = record.InDoubt
+	Rejected = engine.Rejected
+	Failed   = engine.Failed
+)
+
+// Record is a task and what has become of it so far.
+type Record[R any] struct {
+	Tenant, ID string
+	Request    R
+	// Cell ran the task, at that Position in its serial order. Moves counts the moves of
+	// the tenant between cells before that.
+	Cell            string
+	Position, Moves uint64
+	AdmittedAt      time.Time
+	// PlacedBy is the name in the first sender's grant.
+	PlacedBy string
+	State    string
+	// Reason is why the task was rejected or has failed, and Fault what the rules did wrong.
+	Reason, Fault string
+	// Created says that this very Submit admitted the task.
+	Created bool
+
+	kept  *record.Record
+	calls []AnyCall
+}
+
+// Reply returns the call's reply as the outside system gave it, or nil if there is none.
+func (r *Record[R]) Reply(call AnyCall) json.RawMessage {
+	for i, kept := range r.kept.Calls {
+		if r.calls[i] == call {
+			return kept.Reply
+		}
+	}
+	return nil
+}
+
+// MarshalJSON returns the record as the JSON door shows it, with its notes and resolutions.
+func (r *Record[R]) MarshalJSON() ([]byte, error) { return r.kept.MarshalJSON() }
+
+// Submit admits a request and waits for its task to end. After wait it returns the record
+// as it stands. To submit the same request again, to any replica, is always safe, and is
+// how to go on waiting. After [ErrOverloaded] or [ErrUnavailable] the request may or may
+// not have been admitted. After any other error, this call admitted nothing.
+func (s *Server[R]) Submit(ctx context.Context, grant Grant, tenant, id string, request R, wait time.Duration) (*Record[R], error) {
+	if err := s.MaySubmit(grant, tenant); err != nil {
+		return nil, err
+	}
+	stored, err := s.app.store(&request)
+	if err != nil {
+		return nil, err
+	}
+	return s.typed(s.host.Service.Submit(ctx, grant, tenant, id, stored, wait))
+}
+
+// Get returns a task's record, in any state, or [ErrNotFound]. It is never stale.
+func (s *Server[R]) Get(ctx context.Context, grant Grant, tenant, id string) (*Record[R], error) {
+	return s.typed(s.host.Service.Get(ctx, grant, tenant, id))
+}
+
+func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
+	if err != nil {
+		return nil, err
+	}
+	r := &Record[R]{
+		Tenant: kept.Tenant, ID: kept.Id, Cell: kept.Cell, Position: kept.Position, Moves: kept.Moves, AdmittedAt: kept.AdmittedAt(),
+		PlacedBy: kept.PlacedBy, State: kept.State(), Reason: kept.Reason, Fault: kept.Fault, Created: kept.Created,
+		kept: kept, calls: s.app.Calls,
+	}
+	if err := decode(kept.Request, &r.Request); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// MaySubmit returns the error with which Submit would refuse the grant, or nil. It lets a
+// door refuse a client before it reads what that client sent.
+func (s *Server[R]) MaySubmit(grant Grant, tenant string) error {
+	return s.host.Service.Allow(grant, access.Ordering, tenant)
+}
+
+// MayRead is MaySubmit for Get and for reads of the state.
+func (s *Server[R]) MayRead(grant Grant, tenant string) error {
+	return s.host.Service.Allow(grant, access.Reading, tenant)
+}
+
+// About is as much as a door knows of what a refused request concerned. It may be anything
+// that a stranger sent.
+type About struct{ Tenant, Subject, ID string }
+
+// NoteRefusal puts a request in the trail if err is [ErrUnauthorized] or [ErrForbidden].
+// A [TCPDoor] must call it. For HTTP the library does. what names the kind of request, and
+// must be no text of the client's.
+func (s *Server[R]) NoteRefusal(err error, grant Grant, what string, about About) {
+	s.host.Service.NoteRefusal(err, grant, what, about.Tenant, about.Subject, about.ID)
+}
+
+// CheckName returns a [*FieldError] for the field unless the value is fit to be the id of a
+// tenant or a task: 1 to 64 of A-Z a-z 0-9 . _ - and not dots alone.
+func CheckName(field, value string) error { return app.CheckName(field, value) }
+
+func (a *App[R]) openDoors(replica any) error {
+	server := &Server[R]{a, replica.(*host.Host)}
+	for _, table := range a.Readable {
+		server.expose(table)
+	}
+	if a.Doors == nil {
+		return nil
+	}
+	return a.Doors(server)
+}

@@ -1,0 +1,97 @@
+package pharmacy
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/once"
+)
+
+// An order is read and shown by hand at the JSON door. That is several times quicker than
+// the library's default, which uses reflection, and every order pays for it.
+
+// maxEchoedName is how much of an unknown field's name an error repeats.
+const maxEchoedName = 64
+
+var errNotObject = &once.FieldError{Field: "body", Problem: "must be one JSON object"}
+
+// parse takes the fields one by one, so that an error can name its field.
+func parse(hospital, orderID string, body []byte) (order, error) {
+	o := Order{Hospital: hospital, OrderID: orderID}
+	if !json.Valid(body) || !bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
+		return order{}, errNotObject
+	}
+	seen := make([][]byte, 0, 8)
+	var name []byte
+	for t := json.NewTokenizer(body); t.Next(); {
+		if t.Depth != 1 || t.Delim != 0 && t.Delim != '{' && t.Delim != '[' {
+			continue
+		}
+		if !t.IsKey {
+			if problem := o.setField(name, t); problem != "" {
+				return order{}, &once.FieldError{Field: string(name[:min(len(name), maxEchoedName)]), Problem: problem}
+			}
+			continue
+		}
+		// Which of two quantities was meant is not ours to guess.
+		if name = t.String(); slices.ContainsFunc(seen, func(earlier []byte) bool { return bytes.Equal(earlier, name) }) {
+			return order{}, &once.FieldError{Field: string(name), Problem: "is given twice"}
+		}
+		seen = append(seen, name)
+	}
+	return o.Request()
+}
+
+func (o *Order) setField(name []byte, t *json.Tokenizer) (problem string) {
+	var text *string
+	switch string(name) {
+	case "quantity":
+		// Whatever is not a whole number becomes one that Request refuses.
+		o.Quantity, _ = strconv.ParseInt(string(t.Value), 10, 64)
+		return ""
+	case "hospital":
+		return mustRepeat(o.Hospital, t)
+	case "order_id":
+		return mustRepeat(o.OrderID, t)
+	case "patient":
+		text = &o.Patient
+	case "cabinet":
+		text = &o.Cabinet
+	case "drug":
+		text = &o.Drug
+	case "ordered_at":
+		text = &o.OrderedAt
+	default:
+		// It might say "unit": "mg" or "hold": true, and the dose would leave all the same.
+		return "is not a field of an order"
+	}
+	if t.Delim != 0 || !t.Value.String() {
+		return "must be a string"
+	}
+	*text = string(t.String())
+	return ""
+}
+
+func mustRepeat(inPath string, t *json.Tokenizer) (problem string) {
+	if !t.Value.String() || string(t.String()) != inPath {
+		return "differs from the one in the path"
+	}
+	return ""
+}
+
+// show escapes every text, since a request that came with a move has passed no door here.
+func show(to []byte, o order) []byte {
+	shown := object(to).anyText("patient", o.patient).anyText("cabinet", o.cabinet).anyText("drug", o.drug).
+		number("quantity", o.quantity).anyText("ordered_at", o.orderedAt)
+	if o.origin.Namespace != "" {
+		shown = shown.anyText("namespace", o.origin.Namespace)
+	}
+	return shown
+}
+
+func (o object) anyText(name, value string) object {
+	return append(json.AppendEscape(o.field(name), value, json.EscapeHTML), ',')
+}

@@ -1,0 +1,85 @@
+package pharmacy
+
+import (
+	"context"
+	"time"
+
+	"larchfield.example/unidose/once"
+)
+
+// Service is a running replica, in the pharmacy's terms. Its doors go through it.
+type Service struct{ *once.Server[Request] }
+
+// Record is what a door needs to know of an order and what became of it.
+type Record struct {
+	Order
+	State, Reason string
+	// Created is set in the answer to the one request that admitted the order.
+	Created bool
+
+	cabinetReply []byte
+}
+
+// Released reports whether the cabinet has released the dose, even if the order has not ended.
+func (r *Record) Released() bool { return saysReleased(r.cabinetReply) }
+
+func recordOf(r *once.Record[order], err error) (*Record, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, r.Created, r.Reply(cabinet)}, nil
+}
+
+// Place admits an order, unless it was admitted before, and waits for it to end. After
+// wait it returns the record as it stands.
+func (s Service) Place(ctx context.Context, grant once.Grant, o Order, wait time.Duration) (*Record, error) {
+	request, err := o.Request()
+	if err != nil {
+		return nil, err
+	}
+	return recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
+}
+
+// Get returns an order's record, in any state.
+func (s Service) Get(ctx context.Context, grant once.Grant, hospital, orderID string) (*Record, error) {
+	return recordOf(s.Server.Get(ctx, grant, hospital, orderID))
+}
+
+// Doses returns a patient's recent doses, in position order, once the orders ahead have been heard.
+func (s Service) Doses(ctx context.Context, grant once.Grant, hospital, patient string, wait time.Duration) (*Doses, error) {
+	query, err := s.chartOf(grant, hospital, patient, wait)
+	if err != nil {
+		return nil, err
+	}
+	reading, err := chart.Read(ctx, s.Server, grant, query)
+	if err != nil {
+		return nil, err
+	}
+	answer := &Doses{reading.Cell, reading.Position, reading.Moves, make([]Dose, len(reading.Value))}
+	for i, entry := range reading.Value {
+		answer.Doses[i] = Dose{entry.ID, entry.Tag, entry.Value.quantity, entry.Value.orderedAt, entry.AdmittedAt}
+	}
+	return answer, nil
+}
+
+// DoseRecords returns the record of each of a patient's recent doses.
+func (s Service) DoseRecords(ctx context.Context, grant once.Grant, hospital, patient string) (records []*Record, err error) {
+	query, err := s.chartOf(grant, hospital, patient, once.DefaultWait)
+	if err != nil {
+		return nil, err
+	}
+	found, err := once.RecordsIn(ctx, s.Server, grant, chart, query)
+	for _, r := range found {
+		record, _ := recordOf(r, nil)
+		records = append(records, record)
+	}
+	return records, err
+}
+
+func (s Service) chartOf(grant once.Grant, hospital, patient string, wait time.Duration) (once.Query, error) {
+	query := once.Query{Tenant: hospital, Key: patient, What: "doses", Wait: wait}
+	if err := s.MayRead(grant, hospital); err != nil {
+		return query, err
+	}
+	return query, once.CheckName("patient", patient)
+}
