@@ -6,7 +6,16 @@ import (
 	"maps"
 	"slices"
 	"testing"
+
+	"github.com/spf13/cobra"
+
+	lab "larchfield.example/unidose/internal/lab/commands"
+	"larchfield.example/unidose/once/oncecli"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/commands"
 )
+
+func newRootCommand() *cobra.Command { return oncecli.Root(doors.App(), commands.Add, lab.Add) }
 
 func TestNodesPrintsTheContractsFields(t *testing.T) {
 	dir := t.TempDir()

@@ -20,11 +20,11 @@ func (p *Program) newActsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "acts DIR",
 		Short:   "List the commands that people have given to each cell, with who, when and why",
-		Example: "  unidose acts run",
+		Example: "  {name} acts run",
 		Args:    cobra.ExactArgs(1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print a JSON array, with all that each act holds")
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
+	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "CELL\tAT\tBY\tACT\tWHY")
 		whole := []map[string]any{}
@@ -40,7 +40,7 @@ func (p *Program) newActsCommand() *cobra.Command {
 			}
 		}
 		if *asJSON {
-			return PrintIndented(cmd.OutOrStdout(), whole)
+			return printIndented(cmd.OutOrStdout(), whole)
 		}
 		return table.Flush()
 	})

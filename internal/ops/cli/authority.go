@@ -17,16 +17,16 @@ import (
 func (p *Program) newAuthorityCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "authority",
-		Short: "Replace the certificate authority, while orders flow",
+		Short: "Replace the certificate authority, while {task}s flow",
 		Long: `The authority is replaced in three steps: add, switch and drop. After each one, hand
 out the bundles if the nodes are on separate machines. Nothing restarts.
 
 Switch and drop first make sure that every replica and shim has the files of the
 step before. They cannot see clients, so give those the new keys/ca.pem yourself,
 between add and switch.`,
-		Example: `  unidose authority add run
-  unidose authority switch run
-  unidose authority drop run`,
+		Example: `  {name} authority add run
+  {name} authority switch run
+  {name} authority drop run`,
 	}
 	cmd.AddCommand(
 		rotationStep{
@@ -61,7 +61,7 @@ type rotationStep struct {
 
 func (step rotationStep) command(p *Program) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: step.name + " DIR", Short: step.short, Example: "  unidose authority " + step.name + " run", Args: cobra.ExactArgs(1),
+		Use: step.name + " DIR", Short: step.short, Example: "  {name} authority " + step.name + " run", Args: cobra.ExactArgs(1),
 	}
 	awaitNodes := step.offerAwaiting(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

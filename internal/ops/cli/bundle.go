@@ -17,7 +17,7 @@ func (p *Program) newBundleCommand() *cobra.Command {
 		Long: `Write DIR/bundles/HOST afresh for each host that "init --hosts" laid out. A bundle
 holds the configuration and that host's own keys, and neither the authority's key
 nor a client's token.`,
-		Example: "  unidose bundle run && rsync -a run/bundles/db1/ db1:/etc/unidose/",
+		Example: "  {name} bundle run && rsync -a run/bundles/db1/ db1:/etc/{name}/",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := config.Load(p.App, args[0])

@@ -33,15 +33,17 @@ type Program struct {
 	App *app.Definition
 	// Summary is the first line of the help.
 	Summary string
+	// Own are the application's own commands.
+	Own []*cobra.Command
+	// Help replaces the help of the library's commands, by their names.
+	Help map[string]Help
 	// Weights, if set, adds flags to init. What it returns gives the share of the tasks
 	// that each known tenant is expected to send.
 	Weights func(*pflag.FlagSet) func() (map[string]float64, error)
 }
 
-// Root returns the whole command line, with the application's own commands in it.
-//
-// All of its help is written in the words that [app.Definition.Say] replaces.
-func (p *Program) Root(own ...*cobra.Command) *cobra.Command {
+// Root returns the whole command line.
+func (p *Program) Root() *cobra.Command {
 	root := &cobra.Command{
 		Use:   p.App.Name,
 		Short: p.Summary,
@@ -57,14 +59,14 @@ func (p *Program) Root(own ...*cobra.Command) *cobra.Command {
 	group(GroupRun, "Run it:",
 		p.newUpCommand(), p.newNodesCommand(), p.newReplicaCommand(), p.newShimCommand(), p.newStatusCommand())
 	group(GroupUse, "Use it, and see who did what:",
-		p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())
+		p.newSubmitCommand(), p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())
 	group(GroupRecover, "Settle doubts, and recover from faults:",
 		p.newDoubtsCommand(), p.newResolveCommand(), p.newReconcileCommand(), p.newIncidentsCommand(),
 		p.newVouchCommand(), p.newUnfenceCommand(), p.newConfirmTimeCommand())
 	group(GroupSecure, "Manage tokens and keys:",
 		p.newTokenCommand(), p.newKeysCommand(), p.newRevokeCommand(), p.newAuthorityCommand())
 	group(GroupTest, "Test and measure it:", p.newStandinCommand())
-	root.AddCommand(own...)
+	root.AddCommand(p.Own...)
 	p.offerCompletion(root)
 	p.reword(root)
 	return root
@@ -76,16 +78,6 @@ func InGroup(id string, commands ...*cobra.Command) []*cobra.Command {
 		cmd.GroupID = id
 	}
 	return commands
-}
-
-func (p *Program) reword(cmd *cobra.Command) {
-	for _, text := range []*string{&cmd.Use, &cmd.Short, &cmd.Long, &cmd.Example} {
-		*text = p.App.Say(*text)
-	}
-	cmd.Flags().VisitAll(func(flag *pflag.Flag) { flag.Usage = p.App.Say(flag.Usage) })
-	for _, child := range cmd.Commands() {
-		p.reword(child)
-	}
 }
 
 // Main runs the command that the process was started with, and exits if it fails.

@@ -16,7 +16,7 @@ func (p *Program) offerCompletion(root *cobra.Command) {
 	root.InitDefaultCompletionCmd()
 	for _, cmd := range root.Commands() {
 		if cmd.Name() == "completion" {
-			cmd.Example = "  source <(unidose completion bash)"
+			cmd.Example = "  source <({name} completion bash)"
 		}
 	}
 	p.teach(root)

@@ -25,16 +25,16 @@ State the time by a clock that does not depend on the replicas' time servers. A 
 takes it if it is within an hour of its own time, or within five minutes of three of its
 clocks, and records who said so and why.
 
-A later time ages doses and records only by as long as the cell was off. An earlier time
-fails the orders in flight that have released nothing, and brings back nothing that has expired.`,
-		Example: `  unidose confirm-time run --time 2027-01-04T08:30:00Z --why "back on after the move"`,
+A later time ages histories and records only by as long as the cell was off. An earlier time
+fails the {task}s in flight that have changed nothing outside, and brings back nothing that has expired.`,
+		Example: `  {name} confirm-time run --time 2027-01-04T08:30:00Z --why "back on after the move"`,
 		Args:    cobra.ExactArgs(1),
 	}
 	stated := cmd.Flags().Time("time", time.Time{}, []string{time.RFC3339}, "the time now, such as 2027-01-04T08:30:00Z (required)")
 	cobra.CheckErr(cmd.MarkFlagRequired("time"))
 	only := cmd.Flags().String("cell", "", "tell only this cell")
 	why := requireWhy(cmd)
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
+	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		cells, started := deployment.Cells, time.Now()
 		if *only != "" {
 			cell, err := deployment.Cell(*only)

@@ -16,13 +16,13 @@ func (p *Program) newDoubtsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doubts DIR",
 		Short: "List the calls that may or may not have been performed",
-		Example: `  unidose doubts run
-  unidose doubts run --system cabinet --json > doubts.json`,
+		Example: `  {name} doubts run
+  {name} doubts run --system {system} --json > doubts.json`,
 		Args: cobra.ExactArgs(1),
 	}
 	system := cmd.Flags().String("system", "", "list only this outside system's calls")
 	asJSON := cmd.Flags().Bool("json", false, "print a JSON array, which reconcile --void-absent takes")
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
+	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		if _, err := deployment.System(*system); err != nil && *system != "" {
 			return err
 		}
@@ -33,7 +33,7 @@ func (p *Program) newDoubtsCommand() *cobra.Command {
 		if !*asJSON {
 			return printDoubts(cmd.OutOrStdout(), doubts, p.App.Recovery.DoubtColumns)
 		}
-		return PrintIndented(cmd.OutOrStdout(), append([]onceclient.Doubt{}, doubts...))
+		return printIndented(cmd.OutOrStdout(), append([]onceclient.Doubt{}, doubts...))
 	})
 	return cmd
 }

@@ -17,15 +17,15 @@ import (
 func (p *Program) newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export DIR [--cell CELL] [--after SLOT]",
-		Short: "Print the orders that have ended in a cell, for an archive",
-		Long: `Print the final record of each order that has ended in a cell, one JSON object a
+		Short: "Print the {task}s that have ended in a cell, for an archive",
+		Long: `Print the final record of each {task} that has ended in a cell, one JSON object a
 line, in the order that they ended. Each has a "slot": to go on where an export
-stopped, give its last slot to --after. An order is exported by the one cell that
-ran it, wherever its hospital has moved since.
+stopped, give its last slot to --after. A {task} is exported by the one cell that
+ran it, wherever its {tenant} has moved since.
 
-The exit status is 1 if orders after that slot have already passed retention.`,
-		Example: `  unidose export run > archive.jsonl
-  unidose export run --cell a --after "$(tail -1 archive.jsonl | jq .slot)" >> archive.jsonl`,
+The exit status is 1 if {task}s after that slot have already passed retention.`,
+		Example: `  {name} export run > archive.jsonl
+  {name} export run --cell a --after "$(tail -1 archive.jsonl | jq .slot)" >> archive.jsonl`,
 		Args: cobra.ExactArgs(1),
 	}
 	name := cmd.Flags().String("cell", "", "the cell (default: the only one)")

@@ -17,14 +17,14 @@ func (p *Program) newGrowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "grow DIR",
 		Short: "Add a cell to a deployment, which may be running",
-		Long: `Add a cell to DIR/unidose.toml, and issue its keys. Running shims and replicas take
-it up as soon as their copy of that file has it. The cell owns no hospital until
+		Long: `Add a cell to DIR/{name}.toml, and issue its keys. Running shims and replicas take
+it up as soon as their copy of that file has it. The cell owns no {tenant} until
 one is moved to it. Comments that you added to the file are not kept.`,
-		Example: `  unidose grow run
-  unidose up run --cell b &
-  unidose move run h017 b
+		Example: `  {name} grow run
+  {name} up run --cell b &
+  {name} move run {tenant-id} b
 
-  unidose grow run --hosts new-hosts.toml --beside a`,
+  {name} grow run --hosts new-hosts.toml --beside a`,
 		Args: cobra.ExactArgs(1),
 	}
 	p.operateOnTokens(cmd, func(ctx context.Context, stores operator.TokenStores) error {
@@ -42,15 +42,15 @@ one is moved to it. Comments that you added to the file are not kept.`,
 		if merged, err := stores.Merge(ctx); err != nil || merged.Unfiled != nil {
 			return errors.Join(err, merged.Unfiled)
 		} else if merged.Missed != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Run `unidose token sync` once every cell is up. These were not asked for their tokens:\n%v\n", merged.Missed)
+			fmt.Fprintf(cmd.ErrOrStderr(), p.App.Say("Run `{name} token sync` once every cell is up. These were not asked for their tokens:\n%v\n"), merged.Missed)
 		}
 		cell, err := layout.Grow(d, growth)
 		if err != nil {
 			return err
 		}
-		next := fmt.Sprintf("unidose up %s --cell %s", args[0], cell.Name)
+		next := fmt.Sprintf(p.App.Say("{name} up %s --cell %s"), args[0], cell.Name)
 		if hostsFile != "" {
-			next = fmt.Sprintf("copy every host's bundle to it afresh, and on the new cell's hosts: unidose up BUNDLE --host NAME --cell %s", cell.Name)
+			next = fmt.Sprintf(p.App.Say("copy every host's bundle to it afresh, and on the new cell's hosts: {name} up BUNDLE --host NAME --cell %s"), cell.Name)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Added cell %s. To run it, %s\n", cell.Name, next)
 		return err

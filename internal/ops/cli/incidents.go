@@ -18,14 +18,14 @@ func (p *Program) newIncidentsCommand() *cobra.Command {
 		Use:   "incidents DIR [--close CALL --why TEXT]",
 		Short: "List or close incidents: proof that a system did other than a record says",
 		Long: `List the open incidents. An incident is proof that an outside system did something
-other than an order's record says, such as a reply to a call that a pharmacist had
-settled as never performed. The record never changes, but an extra dose counts toward
-the patient's limit.
+other than a {task}'s record says, such as a reply to a call that a person had
+settled as never performed. The record never changes, but the rules may count what was
+really done from then on.
 
 With --close, close one call's incidents instead. The cell keeps why, when, and the
-name of your token. The dose goes on counting.`,
-		Example: `  unidose incidents run
-  unidose incidents run --close a:812:h017:o-123:cabinet:1 --why "the second dose is back in the bin"`,
+name of your token. Whatever the incident added goes on counting.`,
+		Example: `  {name} incidents run
+  {name} incidents run --close {call} --why "the second one has been undone"`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
@@ -34,7 +34,7 @@ name of your token. The dose goes on counting.`,
 	call := flags.String("close", "", "close the incidents of this `CALL`")
 	why := flags.String("why", "", "what was done about it")
 	cmd.MarkFlagsRequiredTogether("close", "why")
-	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
+	p.operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
 		if flags.Changed("close") {
 			return replicas.CloseIncidents(ctx, *call, *why)
 		}
@@ -43,7 +43,7 @@ name of your token. The dose goes on counting.`,
 			return err
 		}
 		if *asJSON {
-			return PrintIndented(cmd.OutOrStdout(), append([]onceclient.Incident{}, incidents...))
+			return printIndented(cmd.OutOrStdout(), append([]onceclient.Incident{}, incidents...))
 		}
 		return printIncidents(cmd.OutOrStdout(), incidents, p.App.Recovery.IncidentColumns)
 	})

@@ -27,10 +27,10 @@ stand-in. One that is not on loopback needs ,tls after its address, or else
 
 With --hosts it lays the nodes out over those machines, and writes for each a
 bundle that holds only its own keys: see docs/cells.md.`,
-		Example: `  unidose init run
-  unidose init run --hosts hosts.toml --data /var/lib/unidose --hospitals 6100
-  unidose init run --base-port 9000 --outside cabinet=10.0.0.7:4100,ordered,settle,tls
-  unidose init run --outside billing=billing.example:443,http,tls --standin-protocol mllp`,
+		Example: `  {name} init run
+  {name} init run --hosts hosts.toml --data /var/lib/{name}
+  {name} init run --base-port 9000 --outside {system}=10.0.0.7:4100,ordered,settle,tls
+  {name} init run --outside {system}={system}.example:443,http,tls --standin-protocol mllp`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if options.Cells < 1 || options.BasePort < 1 {
@@ -54,9 +54,15 @@ bundle that holds only its own keys: see docs/cells.md.`,
 			if err != nil {
 				return err
 			}
-			next := "unidose up " + args[0]
+			for _, system := range d.Systems {
+				if system.Standin != nil && p.App.Standins[system.Name] == nil {
+					fmt.Fprintf(cmd.ErrOrStderr(), "%s has no stand-in for %s, so %s can't start. Give the real system's address in the file, or with --outside.\n",
+						p.App.Name, system.Name, system.Standin.Name)
+				}
+			}
+			next := p.App.Name + " up " + args[0]
 			if hosts != "" {
-				next = fmt.Sprintf("copy %s to each host, and there: unidose up BUNDLE --host HOST", layout.BundleDir(args[0], "HOST"))
+				next = fmt.Sprintf("copy %s to each host, and there: %s up BUNDLE --host HOST", layout.BundleDir(args[0], "HOST"), p.App.Name)
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %d nodes. To run them: %s\n", d.File(), len(d.Nodes("")), next)
 			return err

@@ -14,17 +14,17 @@ func (p *Program) newKeysCommand() *cobra.Command {
 		Use:   "keys DIR [NODE...]",
 		Short: "Renew the nodes' certificates, which running nodes take up",
 		Long: `Keys gives the named nodes, or every node, a new key and a certificate for the
-hosts now in DIR/unidose.toml, and brings the bundles up to date. A certificate
+hosts now in DIR/{name}.toml, and brings the bundles up to date. A certificate
 lasts 45 days, so run this every day from a timer. No node need be running.
 
 A node uses its new file in keys/nodes within two seconds, for new connections,
 with no restart. Clients notice nothing. DIR/keys/issued.log records who ran it.
 
 The earlier keys stay good until they expire, unless --revoke is given. That waits
-for the nodes to have the new files, and then does what "unidose revoke" does. On
-separate machines, hand out the bundles and then run "unidose revoke" yourself.`,
-		Example: `  unidose keys run
-  unidose keys run shim-cabinet --revoke --why "its key was in a support ticket"`,
+for the nodes to have the new files, and then does what "{name} revoke" does. On
+separate machines, hand out the bundles and then run "{name} revoke" yourself.`,
+		Example: `  {name} keys run
+  {name} keys run shim-{node} --revoke --why "its key was in a support ticket"`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	revokeToo := cmd.Flags().Bool("revoke", false, "also revoke the keys that these replace")

@@ -17,15 +17,15 @@ import (
 
 func (p *Program) newMoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "move DIR HOSPITAL CELL",
-		Short: "Move a hospital, with its records and doses, to another cell",
-		Long: `Move a hospital to another cell while it keeps ordering. Its records are copied
-first. Then its new orders are held for as long as those in flight take to end.
+		Use:   "move DIR {TENANT} CELL",
+		Short: "Move a {tenant}, with its records and state, to another cell",
+		Long: `Move a {tenant} to another cell while it keeps working. Its records are copied
+first. Then its new {task}s are held for as long as those in flight take to end.
 
 If a move is interrupted, run it again to finish it, or with --undo to leave the
-hospital where it was. A hospital with a call in doubt does not move.`,
-		Example: `  unidose move run h017 b
-  unidose move run h017 b --undo`,
+{tenant} where it was. A {tenant} with a call in doubt does not move.`,
+		Example: `  {name} move run {tenant-id} b
+  {name} move run {tenant-id} b --undo`,
 		Args: cobra.ExactArgs(3),
 	}
 	undo := cmd.Flags().Bool("undo", false, "end an unfinished move to CELL")
@@ -46,7 +46,7 @@ hospital where it was. A hospital with a call in doubt does not move.`,
 		if *undo {
 			return m.Undo(ctx, cmd.Flags().Arg(2))
 		}
-		// The hospital's senders must find their tokens in the new cell, and its revocations.
+		// The tenant's senders must find their tokens in the new cell, and its revocations.
 		stores := operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: tokenPatience}
 		tokens, err := stores.Merge(ctx)
 		if err := errors.Join(err, tokens.Disputed); err != nil {
@@ -57,7 +57,7 @@ hospital where it was. A hospital with a call in doubt does not move.`,
 		}
 		// The move may have waited for a cell that was missed.
 		if tokens, err = stores.Merge(ctx); tokens.Missed != nil {
-			out.Printf("run `unidose token sync` once every cell is back (%v)", tokens.Missed)
+			out.Printf(p.App.Say("run `{name} token sync` once every cell is back (%v)"), tokens.Missed)
 		}
 		return err
 	})

@@ -22,8 +22,8 @@ func (p *Program) newNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "nodes DIR",
 		Short: "List a deployment's nodes and the command that runs each",
-		Example: `  unidose nodes run
-  unidose nodes run --json | jq -r .token`,
+		Example: `  {name} nodes run
+  {name} nodes run --json | jq -r .token`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := config.Load(p.App, args[0])
@@ -49,7 +49,7 @@ func printNodesJSON(w io.Writer, dir string, nodes []config.Node) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A host's bundle has none.
 		return err
 	}
-	return PrintIndented(w, struct {
+	return printIndented(w, struct {
 		CA    string        `json:"ca"`
 		Token string        `json:"token,omitempty"`
 		Nodes []config.Node `json:"nodes"`

@@ -20,8 +20,8 @@ import (
 // An operation is a command's work on the deployment named by its first argument.
 type operation func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error
 
-// Operate makes cmd run the operation, with the flags that all operations share.
-func (p *Program) Operate(cmd *cobra.Command, run operation) {
+// operate makes cmd run the operation, with the flags that all operations share.
+func (p *Program) operate(cmd *cobra.Command, run operation) {
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -29,7 +29,15 @@ func (p *Program) Operate(cmd *cobra.Command, run operation) {
 	})
 }
 
-// operateAtLength is Operate for work of any length, whose patience is for each request.
+// Connect makes cmd run work with a client of the deployment that its first argument
+// names. It gives cmd the flags --token-file and --patience.
+func (p *Program) Connect(cmd *cobra.Command, work func(context.Context, *onceclient.Client) error) {
+	p.operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
+		return work(ctx, replicas)
+	})
+}
+
+// operateAtLength is operate for work of any length, whose patience is for each request.
 func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deployment, *onceclient.Client, time.Duration) error) {
 	readToken := offerTokenFile(cmd)
 	patience := cmd.Flags().Duration("patience", time.Minute, "how long to keep trying")

@@ -5,8 +5,8 @@ import (
 	"io"
 )
 
-// PrintIndented prints JSON that a person may read too.
-func PrintIndented(w io.Writer, value any) error {
+// printIndented prints JSON that a person may read too.
+func printIndented(w io.Writer, value any) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)

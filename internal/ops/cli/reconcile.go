@@ -28,11 +28,11 @@ then the system was restarted, then the log was read. In any other order, a call
 could still arrive and be performed twice. A log that lacks calls which were answered
 before it was read is refused. But one that was cut after the last such call looks
 whole, so check your copy against the original.`,
-		Example: `  unidose reconcile run --system cabinet --log cabinet.jsonl
+		Example: `  {name} reconcile run --system {system} --log {system}.jsonl
 
-  unidose doubts run --system cabinet --json > doubts.json
-  # Now restart the cabinet controller, and then fetch its log.
-  unidose reconcile run --system cabinet --log cabinet.jsonl --void-absent doubts.json`,
+  {name} doubts run --system {system} --json > doubts.json
+  # Now restart that system, and then fetch its log.
+  {name} reconcile run --system {system} --log {system}.jsonl --void-absent doubts.json`,
 		Args: cobra.ExactArgs(1),
 	}
 	system := cmd.Flags().String("system", "", "the outside system (required)")

@@ -19,7 +19,7 @@ func (p *Program) newReplicaCommand() *cobra.Command {
 		Short: "Run one replica",
 		Long: `Run one replica. The same command starts it the first time, after a crash, and with
 a disk that is empty, old or damaged: it catches up from its peers by itself.`,
-		Example: "  unidose replica run a1",
+		Example: "  {name} replica run a1",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			deployment, err := config.Load(p.App, args[0])

@@ -18,14 +18,14 @@ func (p *Program) newResolveCommand() *cobra.Command {
 	var finding operator.Finding
 	cmd := &cobra.Command{
 		Use:   "resolve DIR --call ID (--performed | --never-performed) --why TEXT",
-		Short: "Settle one call in doubt on a pharmacist's word",
-		Long: `Settle one call in doubt on a pharmacist's word. The order's record keeps why,
-when, and the name of the token, so give each pharmacist a token of their own.
+		Short: "Settle one call in doubt on a person's word",
+		Long: `Settle one call in doubt on a person's word. The {task}'s record keeps why,
+when, and the name of the token, so give each person a token of their own.
 
 A call that was never performed is made again. Say so only if it can no longer
 arrive either: the system has been restarted since the call was listed in doubt.`,
-		Example: `  unidose resolve run --call a:812:h017:o-123:cabinet:1 --performed --remaining 96 --why "counted the bin"
-  unidose resolve run --call a:812:h017:o-123:cabinet:1 --never-performed --token-file mine --why "restarted, bin is full"`,
+		Example: `  {name} resolve run --call {call} --performed --reply '{"ok": true}' --why "it is in their log"
+  {name} resolve run --call {call} --never-performed --token-file mine --why "restarted, and not in its log"`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
@@ -36,7 +36,7 @@ arrive either: the system has been restarted since the call was listed in doubt.
 	offerReply(cmd, p.App.Recovery.Details, &finding)
 	cobra.CheckErr(cmd.MarkFlagRequired("call"))
 	cobra.CheckErr(cmd.MarkFlagRequired("why"))
-	p.Operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
+	p.operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
 		if finding.Performed == *never {
 			return errors.New("give either --performed or --never-performed")
 		}

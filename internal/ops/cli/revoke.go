@@ -18,7 +18,7 @@ func (p *Program) newRevokeCommand() *cobra.Command {
 		Use:   "revoke DIR {NODE... | --all} --why REASON",
 		Short: "Revoke every key of a node but its current one",
 		Long: `Revoke ends every key that the named nodes have had, except the one now in
-DIR/keys/nodes. If that one may be stolen too, first run "unidose keys DIR NODE".
+DIR/keys/nodes. If that one may be stolen too, first run "{name} keys DIR NODE".
 It needs the authority's key and an admin's token, and not the stolen file.
 
 Every cell records the revocation in its log. Replicas and shims then cut the open
@@ -27,8 +27,8 @@ DIR/keys/revoked.json and the bundles, for new machines and for these commands.
 
 It refuses if the nodes that would be left running are too few: under three
 replicas of a cell, or no shim of a system.`,
-		Example: `  unidose revoke run a3 --why "its old disk was not erased"
-  unidose revoke run --all --why "last month's backups were exposed"`,
+		Example: `  {name} revoke run a3 --why "its old disk was not erased"
+  {name} revoke run --all --why "last month's backups were exposed"`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	all := cmd.Flags().Bool("all", false, "revoke the earlier keys of every node")

@@ -21,25 +21,25 @@ import (
 func (p *Program) newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "settings DIR [--apply --why TEXT]",
-		Short: "Compare the settings that each cell goes by with unidose.toml, or change them",
-		Long: `A cell takes the settings that change results from unidose.toml once, when it first
+		Short: "Compare the settings that each cell goes by with {name}.toml, or change them",
+		Long: `A cell takes the settings that change results from {name}.toml once, when it first
 starts. After that, editing the file or restarting a replica changes nothing.
 
 Without --apply, this lists each cell's settings under the file's, and exits with 1 if
 any differ. With --apply, each cell adopts the file's, and records who asked and why.
 The deadline and the call's time are shown with the slack that a cell adds to them.`,
-		Example: `  unidose settings run
-  unidose settings run --apply --why "the new cabinets are slower"`,
+		Example: `  {name} settings run
+  {name} settings run --apply --why "{system} has become slower"`,
 		Args: cobra.ExactArgs(1),
 	}
 	apply := cmd.Flags().Bool("apply", false, "make every cell go by the file's settings")
 	why := cmd.Flags().String("why", "", "the reason, which each cell records with your token's name")
 	cmd.MarkFlagsRequiredTogether("apply", "why")
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
+	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		wanted := replicad.Settings(deployment)
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "SOURCE\tORDERING\tWINDOW\tAHEAD\tDEADLINE\tRETENTION\tMAX IN FLIGHT\tCALL")
-		printSettings(table, "unidose.toml", wanted)
+		printSettings(table, p.App.Say("{name}.toml"), wanted)
 		var errs []error
 		for _, cell := range deployment.Cells {
 			found, err := operator.Settings(ctx, replicas, &cell)

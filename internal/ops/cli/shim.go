@@ -13,7 +13,7 @@ func (p *Program) newShimCommand() *cobra.Command {
 		Short: "Run the shim in front of an outside system",
 		Long: `Run the shim in front of an outside system. If another shim has the system, this
 one stands by. On SIGTERM it hands over, and waits for the replies that it is owed.`,
-		Example: "  unidose shim run shim-cabinet",
+		Example: "  {name} shim run shim-{node}",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			deployment, err := config.Load(p.App, args[0])

@@ -18,8 +18,8 @@ func (p *Program) newStandinCommand() *cobra.Command {
 		Use:   "standin DIR NAME",
 		Short: "Run a simulated outside system",
 		Long: `Run a simulated outside system. It logs every action that it performs, and never
-drops a duplicate. Its protocol, abilities, latency and stock are set in unidose.toml.`,
-		Example: "  unidose standin run standin-cabinet",
+drops a duplicate. Its protocol, abilities and latency are set in {name}.toml.`,
+		Example: "  {name} standin run standin-{node}",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			deployment, err := config.Load(p.App, args[0])

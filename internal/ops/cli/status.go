@@ -18,12 +18,12 @@ const unreachable = "unreachable"
 func (p *Program) newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status DIR",
-		Short: "Show each replica's role and its orders in flight and in doubt",
+		Short: "Show each replica's role and its {task}s in flight and in doubt",
 		Long: `Status asks every replica for its own view. It exits with 1 unless every cell
 has exactly one leader, and none is halted.`,
-		Example: `  unidose status run
-  unidose status run --json | jq -r '.[] | select(.role == "leader").name'
-  unidose status /etc/unidose --token-file mine`,
+		Example: `  {name} status run
+  {name} status run --json | jq -r '.[] | select(.role == "leader").name'
+  {name} status /etc/{name} --token-file mine`,
 		Args: cobra.ExactArgs(1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print a JSON array of the replicas' answers")
@@ -41,7 +41,7 @@ has exactly one leader, and none is halted.`,
 		if err != nil {
 			return err
 		}
-		show := printStatusTable
+		show := p.printStatusTable
 		if *asJSON {
 			show = printStatusJSON
 		}
@@ -68,10 +68,10 @@ func printStatusJSON(w io.Writer, reports []survey.Report) error {
 			answers[i] = map[string]string{"name": r.Node.Name, "cell": r.Node.Cell, "role": unreachable, "error": r.Err.Error()}
 		}
 	}
-	return PrintIndented(w, answers)
+	return printIndented(w, answers)
 }
 
-func printStatusTable(w io.Writer, reports []survey.Report) error {
+func (p *Program) printStatusTable(w io.Writer, reports []survey.Report) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tCELL\tZONE\tROLE\tIN FLIGHT\tIN DOUBT")
 	for _, r := range reports {
@@ -89,7 +89,7 @@ func printStatusTable(w io.Writer, reports []survey.Report) error {
 	for _, r := range reports {
 		if r.Status.Fence != nil && !shown[r.Node.Cell] {
 			shown[r.Node.Cell] = true
-			printFence(w, r.Node.Cell, r.Status.Fence)
+			p.printFence(w, r.Node.Cell, r.Status.Fence)
 		}
 	}
 	return nil

@@ -30,18 +30,18 @@ func (p *Program) newTokenCommand() *cobra.Command {
 		Use:   "token",
 		Short: "Issue, list and revoke client tokens",
 		Long: `Each cell keeps the tokens' digests in its log. These commands tell every cell, with
-a token that has the role admin at every hospital, and keep a copy in DIR/tokens.toml.
+a token that has the role admin at every {tenant}, and keep a copy in DIR/tokens.toml.
 
 A cell that is down is named, and the others are told all the same. It learns of the
 change from the next issue, revoke or sync, or from the tokens.toml of any of its
 replicas. That file is also the way back when no admin token is left.`,
-		Example: "  unidose token issue run ehr-h017 --hospital h017 --role ordering,reading",
+		Example: "  {name} token issue run app-{tenant-id} --{tenant} {tenant-id} --role {submitter},reading",
 	}
 	command.AddCommand(p.newTokenIssueCommand(), p.newTokenListCommand(), p.newTokenRevokeCommand(), p.newTokenSyncCommand())
 	return command
 }
 
-// operateOnTokens is Operate for work that can be done in the file alone, with no token.
+// operateOnTokens is operate for work that can be done in the file alone, with no token.
 func (p *Program) operateOnTokens(cmd *cobra.Command, run func(context.Context, operator.TokenStores) error) {
 	readToken := offerTokenFile(cmd)
 	patience := cmd.Flags().Duration("patience", tokenPatience, "how long to wait for a cell")
@@ -67,7 +67,7 @@ func (p *Program) operateOnTokens(cmd *cobra.Command, run func(context.Context, 
 var errUntold = errors.New("tokens.toml is up to date, but not every cell is")
 
 // mergeTokens returns once the changes are in force, or with errUntold.
-func mergeTokens(ctx context.Context, notes io.Writer, stores operator.TokenStores, changes ...*wire.Token) error {
+func (p *Program) mergeTokens(ctx context.Context, notes io.Writer, stores operator.TokenStores, changes ...*wire.Token) error {
 	merged, err := stores.Merge(ctx, changes...)
 	if merged.Disputed != nil {
 		fmt.Fprintln(notes, merged.Disputed)
@@ -80,7 +80,7 @@ func mergeTokens(ctx context.Context, notes io.Writer, stores operator.TokenStor
 	case merged.Missed == nil:
 		return nil // An operator may be given a folder that is only to be read.
 	case !onOneMachine(stores.Deployment):
-		return fmt.Errorf("%w. Run `unidose token sync` when these answer, or copy that file to one of their replicas:\n%w", errUntold, merged.Missed)
+		return fmt.Errorf(p.App.Say("%w. Run `{name} token sync` when these answer, or copy that file to one of their replicas:\n%w"), errUntold, merged.Missed)
 	}
 	fmt.Fprintf(notes, "These will go by tokens.toml, which their replicas share:\n%v\n", merged.Missed)
 	time.Sleep(access.TakesEffect)
@@ -100,24 +100,24 @@ func onOneMachine(deployment *config.Deployment) bool {
 
 func (p *Program) newTokenIssueCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "issue DIR NAME --hospital ID... --role ROLE...",
+		Use:   "issue DIR NAME --{tenant} ID... --role ROLE...",
 		Short: "Make a token and print it, this once",
-		Example: `  unidose token issue run ehr-h017 --hospital h017 --role ordering,reading
-  unidose token issue run asha --hospital '*' --role pharmacist,reading --expires 720h
-  unidose token issue run cpoe-h017 --hospital h017 --role ordering --certificate > cpoe.pem`,
+		Example: `  {name} token issue run app-{tenant-id} --{tenant} {tenant-id} --role {submitter},reading
+  {name} token issue run asha --{tenant} '*' --role {resolver},reading --expires 720h
+  {name} token issue run gateway-{tenant-id} --{tenant} {tenant-id} --role {submitter} --certificate > gateway.pem`,
 		Args: cobra.ExactArgs(2),
 	}
 	flags := command.Flags()
-	hospitals := flags.StringSlice("hospital", nil, "the `ID`s of the hospitals that it is good for, or * for all")
-	roleNames := flags.StringSlice("role", nil, "its `ROLE`s: ordering, reading, pharmacist or admin; none implies another")
+	tenants := flags.StringSlice(p.App.Words.Tenant, nil, "the `ID`s of the {tenant}s that it is good for, or * for all")
+	roleNames := flags.StringSlice("role", nil, "its `ROLE`s: {submitter}, reading, {resolver} or admin; none implies another")
 	lifetime := flags.Duration("expires", 0, "how long until it expires (default: never)")
-	newCertificate := flags.Bool("certificate", false, "for an HL7 sender: print a client certificate and its key in place of a token")
-	certificateFile := flags.String("certificate-file", "", "for an HL7 sender: accept its own client certificate, from this PEM `FILE`")
-	cobra.CheckErr(command.MarkFlagRequired("hospital"))
+	newCertificate := flags.Bool("certificate", false, "for a door that takes certificates: print a client certificate and its key in place of a token")
+	certificateFile := flags.String("certificate-file", "", "for a door that takes certificates: accept its own client certificate, from this PEM `FILE`")
+	cobra.CheckErr(command.MarkFlagRequired(p.App.Words.Tenant))
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 	command.MarkFlagsMutuallyExclusive("certificate", "certificate-file")
 	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
-		token, secret, err := makeToken(flags.Arg(1), *hospitals, *roleNames, *lifetime)
+		token, secret, err := p.makeToken(flags.Arg(1), *tenants, *roleNames, *lifetime)
 		if err == nil && (*newCertificate || *certificateFile != "") {
 			secret, err = useCertificate(token, *certificateFile)
 		}
@@ -125,7 +125,7 @@ func (p *Program) newTokenIssueCommand() *cobra.Command {
 			return err
 		}
 		// The secret is shown only once, so a cell that was missed must not cost it.
-		if err := mergeTokens(ctx, command.ErrOrStderr(), stores, token); errors.Is(err, errUntold) {
+		if err := p.mergeTokens(ctx, command.ErrOrStderr(), stores, token); errors.Is(err, errUntold) {
 			fmt.Fprintln(command.ErrOrStderr(), err)
 		} else if err != nil {
 			return err
@@ -136,9 +136,9 @@ func (p *Program) newTokenIssueCommand() *cobra.Command {
 	return command
 }
 
-func makeToken(name string, hospitals, roleNames []string, lifetime time.Duration) (token *wire.Token, secret string, err error) {
-	for _, hospital := range hospitals {
-		if err := app.CheckName("--hospital", hospital); err != nil && hospital != access.AllHospitals {
+func (p *Program) makeToken(name string, tenants, roleNames []string, lifetime time.Duration) (token *wire.Token, secret string, err error) {
+	for _, tenant := range tenants {
+		if err := app.CheckName("--"+p.App.Words.Tenant, tenant); err != nil && tenant != access.AllHospitals {
 			return nil, "", err
 		}
 	}
@@ -149,7 +149,7 @@ func makeToken(name string, hospitals, roleNames []string, lifetime time.Duratio
 	for _, name := range roleNames {
 		roles = append(roles, access.Role(name))
 	}
-	token, secret = access.NewToken(name, hospitals, roles)
+	token, secret = access.NewToken(name, tenants, roles)
 	if lifetime > 0 {
 		token.ExpiresMs = time.Now().Add(lifetime).UnixMilli()
 	}
@@ -180,7 +180,7 @@ func (p *Program) newTokenListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "list DIR",
 		Short:   "List every token, with who issued and revoked it",
-		Example: "  unidose token list run --json",
+		Example: "  {name} token list run --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
@@ -197,7 +197,7 @@ func (p *Program) newTokenListCommand() *cobra.Command {
 			return json.NewEncoder(command.OutOrStdout()).Encode(entries)
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tHOSPITALS\tROLES\tISSUED\tREVOKED\tEXPIRES")
+		fmt.Fprintln(table, p.App.Say("NAME\t{TENANT}S\tROLES\tISSUED\tREVOKED\tEXPIRES"))
 		for _, e := range entries {
 			roles, expires := strings.Trim(fmt.Sprint(e.Roles), "[]"), "-"
 			if !e.Expires.IsZero() {
@@ -222,11 +222,11 @@ func (p *Program) newTokenRevokeCommand() *cobra.Command {
 		Use:     "revoke DIR NAME",
 		Short:   "End a token or a client certificate for good",
 		Long:    "Revoke exits with 1 if some cell may still accept the token. It is safe to repeat.",
-		Example: "  unidose token revoke run ehr-h017",
+		Example: "  {name} token revoke run app-{tenant-id}",
 		Args:    cobra.ExactArgs(2),
 	}
 	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
-		return mergeTokens(ctx, command.ErrOrStderr(), stores, access.Revocation(command.Flags().Arg(1)))
+		return p.mergeTokens(ctx, command.ErrOrStderr(), stores, access.Revocation(command.Flags().Arg(1)))
 	})
 	return command
 }
@@ -235,11 +235,11 @@ func (p *Program) newTokenSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "sync DIR",
 		Short:   "Give every cell, and tokens.toml, the tokens and revocations that it has missed",
-		Example: "  unidose token sync run",
+		Example: "  {name} token sync run",
 		Args:    cobra.ExactArgs(1),
 	}
 	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
-		return mergeTokens(ctx, command.ErrOrStderr(), stores)
+		return p.mergeTokens(ctx, command.ErrOrStderr(), stores)
 	})
 	return command
 }

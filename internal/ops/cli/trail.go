@@ -20,37 +20,37 @@ import (
 
 func (p *Program) newTrailCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "trail DIR --hospital H --patient P",
-		Short: "Show who placed, read or changed a patient's orders, and who was refused",
-		Long: `Trail asks every cell, and needs the role admin at the hospital. Reading the trail is
-itself in the trail. With no patient it shows the hospital's reads, changes and refusals,
-and with no hospital those of the whole deployment.
+		Use:   "trail DIR --{tenant} ID --{subject} ID",
+		Short: "Show who sent, read or changed a {subject}'s {task}s, and who was refused",
+		Long: `Trail asks every cell, and needs the role admin at the {tenant}. Reading the trail is
+itself in the trail. With no {subject} it shows the {tenant}'s reads, changes and refusals,
+and with no {tenant} those of the whole deployment.
 
 If a cell does not answer, trail prints what the others hold and exits with 1.`,
-		Example: `  unidose trail run --hospital h017 --patient p4711
-  unidose trail run --json | jq '.[] | select(.by == "ehr-h017")'`,
+		Example: `  {name} trail run --{tenant} {tenant-id} --{subject} {subject-id}
+  {name} trail run --json | jq '.[] | select(.by == "app-{tenant-id}")'`,
 		Args: cobra.ExactArgs(1),
 	}
-	hospital := cmd.Flags().String("hospital", "", "the hospital's `ID`")
-	patient := cmd.Flags().String("patient", "", "the patient's `ID`")
+	tenant := cmd.Flags().String(p.App.Words.Tenant, "", "the {tenant}'s `ID`")
+	subject := cmd.Flags().String(p.App.Words.Subject, "", "the {subject}'s `ID`")
 	asJSON := cmd.Flags().Bool("json", false, "print a JSON array")
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
-		entries, err := operator.Trail(ctx, deployment, replicas, patience, *hospital, *patient)
+		entries, err := operator.Trail(ctx, deployment, replicas, patience, *tenant, *subject)
 		if len(entries) == 0 { // A cell that answers has at least this very read.
 			return err
 		}
 		if *asJSON {
 			worded, wordingErr := p.App.Marshal(entries)
-			return errors.Join(wordingErr, PrintIndented(cmd.OutOrStdout(), json.RawMessage(worded)), err)
+			return errors.Join(wordingErr, printIndented(cmd.OutOrStdout(), json.RawMessage(worded)), err)
 		}
-		return errors.Join(printTrail(cmd.OutOrStdout(), entries), err)
+		return errors.Join(p.printTrail(cmd.OutOrStdout(), entries), err)
 	})
 	return cmd
 }
 
-func printTrail(w io.Writer, entries []trail.Entry) error {
+func (p *Program) printTrail(w io.Writer, entries []trail.Entry) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "AT\tBY\tACTION\tWHAT\tHOSPITAL\tPATIENT\tORDER\tDOOR\tADDRESS\tCELL")
+	fmt.Fprintln(table, p.App.Say("AT\tBY\tACTION\tWHAT\t{TENANT}\t{SUBJECT}\t{TASK}\tDOOR\tADDRESS\tCELL"))
 	for _, e := range entries {
 		action, what := e.Action, e.What
 		if e.Status != 0 {

@@ -19,9 +19,9 @@ func (p *Program) newUpCommand() *cobra.Command {
 		Short: "Run every node of a deployment on this machine",
 		Long: `Up runs each node as its own process, with its output in DIR/logs/NAME.log,
 until it is interrupted. A node that ends is reported and not restarted, and the
-others keep running. "unidose nodes DIR" shows the command that brings it back.`,
-		Example: `  unidose up run
-  unidose up /etc/unidose --host db1`,
+others keep running. "{name} nodes DIR" shows the command that brings it back.`,
+		Example: `  {name} up run
+  {name} up /etc/{name} --host db1`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := config.Load(p.App, args[0])
@@ -61,7 +61,7 @@ func up(ctx context.Context, d *config.Deployment, only func(config.Node) bool, 
 	}
 	// WaitServing fails on a crash or an interrupt, which are both told below.
 	if len(c.Nodes()) < len(d.Nodes("")) {
-		out.Printf("logs are in %s; `unidose status` shows when the cells serve", c.LogFile("NAME"))
+		out.Printf(d.App.Say("logs are in %s; `{name} status` shows when the cells serve"), c.LogFile("NAME"))
 	} else if c.WaitServing(ctx) == nil {
 		out.Printf("serving; logs are in %s; Ctrl-C stops every node", c.LogFile("NAME"))
 	}

@@ -18,15 +18,15 @@ func (p *Program) newVouchCommand() *cobra.Command {
 		Use:   "vouch DIR NAME...",
 		Short: "Attest that replicas' disks are current, so that a cell can restart without all five",
 		Long: `Attest that these replicas' disks are current: not emptied, restored or swapped
-since they last ran. Vouching for an old disk can lose acknowledged orders.
+since they last ran. Vouching for an old disk can lose acknowledged {task}s.
 A replica refuses if it knows better: its disk was set aside as damaged, was blank,
 or is older than its marker, and it has not caught up since.
 
 A running replica is told at once. For a stopped one, run this on its machine.`,
-		Example: "  unidose vouch run a1 a2 a3",
+		Example: "  {name} vouch run a1 a2 a3",
 		Args:    cobra.MinimumNArgs(2),
 	}
-	p.Operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
+	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		names := cmd.Flags().Args()[1:]
 		for _, name := range names {
 			if _, _, err := deployment.Replica(name); err != nil {

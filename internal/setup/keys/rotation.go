@@ -10,7 +10,7 @@ import (
 // has that one issue. Drop ends the trust in the first. At no time does a node show
 // a certificate that another does not accept, so no connection fails.
 
-var errNoRotation = errors.New("there is only one authority: run `unidose authority add` first")
+var errNoRotation = errors.New("there is only one authority: run the command `authority add` first")
 
 // Add makes a second authority, which is trusted but does not yet issue.
 func (a *Authority) Add() error {
@@ -60,7 +60,7 @@ func (a *Authority) Drop() error {
 	if _, issues, err := a.Newer(); err != nil {
 		return err
 	} else if !issues {
-		return errors.New("the older authority still issues: run `unidose authority switch` first")
+		return errors.New("the older authority still issues: run the command `authority switch` first")
 	}
 	a.signers = a.signers[:1]
 	if err := writeRoots(a.dir, a.signers[0].Leaf); err != nil {

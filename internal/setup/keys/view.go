@@ -33,14 +33,14 @@ func readView(dir, name string, known revoked) (*View, error) {
 	file := NodeFile(dir, name)
 	certificate, err := tls.LoadX509KeyPair(file, file)
 	if err != nil {
-		return nil, fmt.Errorf("loading the key of %s, which `unidose keys` makes: %w", name, err)
+		return nil, fmt.Errorf("loading the key of %s, which the command `keys` makes: %w", name, err)
 	}
 	if owner := certificate.Leaf.Subject.CommonName; owner != name {
 		return nil, fmt.Errorf("%s belongs to %s, not to %s", file, owner, name)
 	}
 	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: trust.roots.pool()})
 	if err != nil {
-		return nil, fmt.Errorf("%s, which `unidose keys` renews: %w", file, err)
+		return nil, fmt.Errorf("%s, which the command `keys` renews: %w", file, err)
 	}
 	return &View{trust, []tls.Certificate{certificate}, chains[0][len(chains[0])-1]}, nil
 }

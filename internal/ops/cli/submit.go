@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/once/onceclient"
+)
+
+func (p *Program) newSubmitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "submit DIR --{tenant} ID [JSON]",
+		Short: "Send one {task} as JSON, and print its final record",
+		Long: `Send one {task} and print its final record. The request is a JSON object, given as an
+argument or on standard input. The exit status is 0 if the {task} succeeded or was
+rejected, and 1 if it failed or its fate is unknown.`,
+		Example: "  {name} submit run --{tenant} {tenant-id} --id {task-id} < request.json",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	flags := cmd.Flags()
+	tenant := flags.String(p.App.Words.Tenant, "", "the {tenant}'s `ID` (required)")
+	id := flags.String("id", "", "the {task}'s `ID` (default: a random one)")
+	cobra.CheckErr(cmd.MarkFlagRequired(p.App.Words.Tenant))
+	p.Connect(cmd, func(ctx context.Context, replicas *onceclient.Client) (err error) {
+		request := json.RawMessage(flags.Arg(1))
+		if flags.NArg() == 1 {
+			if request, err = io.ReadAll(cmd.InOrStdin()); err != nil {
+				return err
+			}
+		}
+		if !json.Valid(request) {
+			return errors.New("the request is not JSON")
+		}
+		*id = cmp.Or(*id, rand.Text())
+		record, err := p.Submit(ctx, cmd.OutOrStdout(), replicas, Submission{*tenant, *id, request, "--id " + *id})
+		if err == nil && record.State == onceclient.Failed {
+			return fmt.Errorf(p.App.Say("the {task} failed (%s), and changed nothing"), record.Reason)
+		}
+		return err
+	})
+	return cmd
+}
+
+// Submission is a request that a command sends.
+type Submission struct {
+	Tenant, ID string
+	// Request is sent as JSON.
+	Request any
+	// Repeat has the flags with which the command would send the very same request again.
+	Repeat string
+}
+
+// Submit sends a request until its task is final, and prints the record. If the task's
+// fate is unknown, the error tells the user how to find out safely.
+func (p *Program) Submit(ctx context.Context, out io.Writer, replicas *onceclient.Client, s Submission) (onceclient.Record, error) {
+	record, err := onceclient.SubmitAs(ctx, replicas, s.Tenant, s.ID, s.Request, func(r *onceclient.Record) onceclient.State { return r.State })
+	if err == nil {
+		return record, printIndented(out, record)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf(p.App.Say("no final answer within --patience; see `{name} status` and `{name} doubts`: %w"), err)
+	}
+	if _, refused := errors.AsType[*onceclient.Problem](err); !refused {
+		err = fmt.Errorf(p.App.Say("%w\nThe {task} may have been admitted. To find out safely, repeat it with %s"), err, s.Repeat)
+	}
+	return record, err
+}
