@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // A scope says which hospitals a token needs for a route.
@@ -43,17 +44,17 @@ type rule struct {
 const orderRoute = "/v1/hospitals/{hospital}/orders/{order_id}"
 
 var rules = map[string]rule{
-	"PUT " + orderRoute:                                     {thatHospital, access.Ordering, true},
+	"PUT " + orderRoute:                                     {thatHospital, access.Submitting, true},
 	"GET " + orderRoute:                                     {thatHospital, access.Reading, true},
-	"POST " + orderRoute + "/resolutions":                   {thatHospital, access.Pharmacist, false},
+	"POST " + orderRoute + "/resolutions":                   {thatHospital, access.Resolving, false},
 	"GET /v1/hospitals/{hospital}/patients/{patient}/doses": {thatHospital, access.Reading, true},
 
-	"POST " + orderRoute + "/evidence": {thatHospital, access.Pharmacist, false},
-	"POST /v1/incidents/closures":      {thatHospital, access.Pharmacist, false},
+	"POST " + orderRoute + "/evidence": {thatHospital, access.Resolving, false},
+	"POST /v1/incidents/closures":      {thatHospital, access.Resolving, false},
 
-	"GET /v1/incidents":                {anyHospital, access.Pharmacist, true},
-	"GET /v1/attempts":                 {anyHospital, access.Pharmacist, true},
-	"GET /v1/doubts":                   {anyHospital, access.Pharmacist, true},
+	"GET /v1/incidents":                {anyHospital, access.Resolving, true},
+	"GET /v1/attempts":                 {anyHospital, access.Resolving, true},
+	"GET /v1/doubts":                   {anyHospital, access.Resolving, true},
 	"GET /v1/export":                   {anyHospital, access.Reading, true},
 	"GET /v1/placement":                {scope: anyToken},
 	"GET /v1/status":                   {scope: anyToken},
@@ -70,7 +71,7 @@ var rules = map[string]rule{
 
 	"GET /fhir/metadata":                           {scope: public},
 	"GET /fhir/{hospital}/metadata":                {scope: public},
-	"POST /fhir/{hospital}/MedicationRequest":      {thatHospital, access.Ordering, true},
+	"POST /fhir/{hospital}/MedicationRequest":      {thatHospital, access.Submitting, true},
 	"GET /fhir/{hospital}/MedicationRequest":       {thatHospital, access.Reading, true},
 	"GET /fhir/{hospital}/MedicationRequest/{id}":  {thatHospital, access.Reading, true},
 	"GET /fhir/{hospital}/MedicationDispense":      {thatHospital, access.Reading, true},
@@ -127,7 +128,7 @@ func trustIssuer(t *testing.T, d *config.Deployment, hospital string) (sign func
 	return func(role access.Role, life time.Duration) string {
 		token, err := jwt.Signed(signer).Claims(map[string]any{
 			"iss": name, "aud": "unidose", "sub": "asha", "exp": time.Now().Add(life).Unix(),
-			"roles": []access.Role{role}, "hospitals": []string{"h900", "h901", "*"},
+			"roles": []string{role.Name(d.App)}, "hospitals": []string{"h900", "h901", "*"},
 		}).Serialize()
 		must(t, err)
 		return token
@@ -135,17 +136,17 @@ func trustIssuer(t *testing.T, d *config.Deployment, hospital string) (sign func
 }
 
 func issueEveryKindOfToken(t *testing.T, d *config.Deployment) []holder {
-	revoked, err := access.Issue(d.Dir, "revoked", []string{"*"}, access.AllRoles())
+	revoked, err := access.Issue(d.App, d.Dir, "revoked", []string{"*"}, access.AllRoles())
 	must(t, err)
-	_, err = access.Record(d.Dir, nil, access.Revocation("revoked"))
+	_, err = access.Record(d.App, d.Dir, nil, access.Revocation("revoked"))
 	must(t, err)
 	holders := []holder{{what: "no token"}, {what: "a guess", token: "guess"}, {what: "a revoked token", token: revoked}}
 	for _, hospital := range []string{"h900", "h901", "*"} {
 		sign := trustIssuer(t, d, hospital)
 		holders = append(holders, holder{what: "an expired JWT", token: sign(access.Reading, -time.Hour)})
 		for _, role := range access.AllRoles() {
-			what := string(role) + " at " + hospital
-			token, err := access.Issue(d.Dir, what, []string{hospital}, []access.Role{role})
+			what := role.Name(pharmacy.Definition) + " at " + hospital
+			token, err := access.Issue(d.App, d.Dir, what, []string{hospital}, []access.Role{role})
 			must(t, err)
 			holders = append(holders, holder{what, token, hospital, role}, holder{"a JWT for " + what, sign(role, time.Hour), hospital, role})
 		}
@@ -205,7 +206,7 @@ func TestEachTokenIsRefusedWhereverItDoesNotBelong(t *testing.T) {
 	for route, rule := range rules {
 		for _, h := range holders {
 			refusal, order := rule.refusal(h, "h900"), dispensed
-			if refusal != 0 && rule.role == access.Ordering {
+			if refusal != 0 && rule.role == access.Submitting {
 				order = intruder
 			}
 			method, path, body := requestAbout(route, order)

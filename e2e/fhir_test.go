@@ -119,7 +119,7 @@ func (c *cell) fhirSender(name, token string, acknowledged *atomic.Int64, stop *
 
 func TestUndatedFHIROrdersDispenseOnceWhileLeadersDieUnderLoad(t *testing.T) {
 	var token string
-	c := startCell(t, func(d *config.Deployment) { token = trustIssuer(t, d, "h900")(access.Ordering, time.Hour) })
+	c := startCell(t, func(d *config.Deployment) { token = trustIssuer(t, d, "h900")(access.Submitting, time.Hour) })
 	traffic := c.play()
 	var (
 		senders      sync.WaitGroup

@@ -45,7 +45,7 @@ func TestNoFloodKeepsAnHonestClientOut(t *testing.T) {
 	var hostile string
 	c := startCell(t, func(d *config.Deployment) {
 		var err error
-		hostile, err = access.Issue(d.Dir, "hostile", []string{"h901"}, []access.Role{access.Ordering, access.Reading})
+		hostile, err = access.Issue(d.App, d.Dir, "hostile", []string{"h901"}, []access.Role{access.Submitting, access.Reading})
 		must(t, err)
 	})
 	trust, err := keys.Trusting(c.deployment.Dir)

@@ -92,7 +92,7 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	var powerless string
 	c := startCell(t, func(d *config.Deployment) {
 		var err error
-		powerless, err = access.Issue(d.Dir, "powerless", []string{"h901"}, []access.Role{access.Admin})
+		powerless, err = access.Issue(d.App, d.Dir, "powerless", []string{"h901"}, []access.Role{access.Admin})
 		must(t, err)
 	})
 	d, order := c.description(), newOrder("o1", "p1", "d0003", 2)

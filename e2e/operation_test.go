@@ -107,12 +107,12 @@ func TestTheConsoleShowsAnOrderOnlyToItsHospitalsReaders(t *testing.T) {
 	tokens := map[string]string{"stranger": "unidose_unknown"}
 	c := startCell(t, func(d *config.Deployment) {
 		issue := func(name, hospital string, roles ...access.Role) {
-			token, err := access.Issue(d.Dir, name, []string{hospital}, roles)
+			token, err := access.Issue(d.App, d.Dir, name, []string{hospital}, roles)
 			must(t, err)
 			tokens[name] = token
 		}
 		issue("reader", "h900", access.Reading)
-		issue("other-roles", "h900", access.Ordering, access.Pharmacist, access.Admin)
+		issue("other-roles", "h900", access.Submitting, access.Resolving, access.Admin)
 		issue("other-hospital", "h901", access.AllRoles()...)
 	})
 	c.caller.place("a1", newOrder("o-1", "p1", "d0003", 1))

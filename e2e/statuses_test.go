@@ -79,7 +79,7 @@ func TestBadInputGetsItsStatusNamesTheFieldAndAdmitsNothing(t *testing.T) {
 		var foreignToken string
 		c := startCell(t, func(d *config.Deployment) {
 			var err error
-			foreignToken, err = access.Issue(d.Dir, "elsewhere", []string{"h901"}, access.AllRoles())
+			foreignToken, err = access.Issue(d.App, d.Dir, "elsewhere", []string{"h901"}, access.AllRoles())
 			must(t, err)
 		})
 		caller, good := c.newCaller(protocol), newOrder("o1", "p1", "d0003", 2)

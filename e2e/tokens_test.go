@@ -80,7 +80,7 @@ func TestOneCommandIssuesOrRevokesAtReplicasThatNeverSeeItsFile(t *testing.T) {
 	var old string
 	c := startCell(t, func(d *config.Deployment) {
 		var err error
-		old, err = access.Issue(d.Dir, "old", []string{"*"}, access.AllRoles())
+		old, err = access.Issue(d.App, d.Dir, "old", []string{"*"}, access.AllRoles())
 		must(t, err)
 	})
 	laptop := c.laptop()
@@ -154,7 +154,7 @@ func TestACellWithNoMajorityKnowsItsOperatorButNotARevokedOne(t *testing.T) {
 	var thief string
 	c := startCell(t, func(d *config.Deployment) {
 		var err error
-		thief, err = access.Issue(d.Dir, "thief", []string{"*"}, access.AllRoles())
+		thief, err = access.Issue(d.App, d.Dir, "thief", []string{"*"}, access.AllRoles())
 		must(t, err)
 	})
 	c.kill("a3")

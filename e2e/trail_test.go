@@ -35,10 +35,10 @@ func TestTheTrailSaysWhoDidWhatAtEveryDoorAndAfterAMove(t *testing.T) {
 	tokens := map[string]string{"": "guess"}
 	c := startCell(t, func(d *config.Deployment) {
 		for name, role := range map[string]access.Role{
-			"ehr": access.Ordering, "app": access.Ordering, "cpoe": access.Ordering, "nurse": access.Reading, "asha": access.Pharmacist,
+			"ehr": access.Submitting, "app": access.Submitting, "cpoe": access.Submitting, "nurse": access.Reading, "asha": access.Resolving,
 		} {
 			var err error
-			tokens[name], err = access.Issue(d.Dir, name, []string{"h900"}, []access.Role{role})
+			tokens[name], err = access.Issue(d.App, d.Dir, name, []string{"h900"}, []access.Role{role})
 			must(t, err)
 		}
 	})

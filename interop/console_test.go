@@ -25,7 +25,7 @@ func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
 		must(t, err)
 		cabinet.Settle, cabinet.Standin.LostReplyShare = false, 1
 		d.Tasks.Deadline.Duration = 2 * patience
-		token, err = access.Issue(d.Dir, "asha", []string{"h017"}, []access.Role{access.Pharmacist, access.Reading})
+		token, err = access.Issue(d.App, d.Dir, "asha", []string{"h017"}, []access.Role{access.Resolving, access.Reading})
 		must(t, err)
 	})
 
@@ -63,7 +63,7 @@ func TestAPharmacistClosesAnIncidentInChromium(t *testing.T) {
 		cabinet, err = d.System("cabinet")
 		must(t, err)
 		cabinet.Settle = false
-		token, err = access.Issue(d.Dir, "asha", []string{"h017"}, []access.Role{access.Pharmacist, access.Reading})
+		token, err = access.Issue(d.App, d.Dir, "asha", []string{"h017"}, []access.Role{access.Resolving, access.Reading})
 		must(t, err)
 	})
 	asha, err := operator.Connect(s.deployment, token, 1)

@@ -122,7 +122,7 @@ func TestMLLPSendResendsAcrossALeaderKill(t *testing.T) {
 	var token string
 	s := startCell(t, func(d *config.Deployment) {
 		var err error
-		token, err = access.Issue(d.Dir, "cpoe", []string{"h1"}, []access.Role{access.Ordering})
+		token, err = access.Issue(d.App, d.Dir, "cpoe", []string{"h1"}, []access.Role{access.Submitting})
 		must(t, err)
 	})
 

@@ -112,7 +112,7 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 // MaySubmit returns the error with which Submit would refuse the grant, or nil. It lets a
 // door refuse a client before it reads what that client sent.
 func (s *Server[R]) MaySubmit(grant Grant, tenant string) error {
-	return s.host.Service.Allow(grant, access.Ordering, tenant)
+	return s.host.Service.Allow(grant, access.Submitting, tenant)
 }
 
 // MayRead is MaySubmit for Get and for reads of the state.

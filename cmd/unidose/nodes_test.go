@@ -11,8 +11,8 @@ import (
 
 	lab "larchfield.example/unidose/internal/lab/commands"
 	"larchfield.example/unidose/once/oncecli"
-	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/commands"
+	"larchfield.example/unidose/pharmacy/doors"
 )
 
 func newRootCommand() *cobra.Command { return oncecli.Root(doors.App(), commands.Add, lab.Add) }

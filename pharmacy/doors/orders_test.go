@@ -53,9 +53,9 @@ const fields = `"patient":"p1","cabinet":"c1","drug":"d0003","quantity":2,"order
 // newDoor returns the JSON door with no replica behind it, and a token that allows everything.
 func newDoor(t *testing.T) (door http.Handler, token string) {
 	dir := t.TempDir()
-	initErr := access.Init(dir)
+	initErr := access.Init(pharmacy.Definition, dir)
 	token, tokenErr := access.Token(dir)
-	keeper, loadErr := access.Load(dir)
+	keeper, loadErr := access.Load(pharmacy.Definition, dir)
 	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, nil, keeper)
 	if err := errors.Join(initErr, tokenErr, loadErr, err); err != nil {
 		t.Fatal(err)

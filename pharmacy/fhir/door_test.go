@@ -39,11 +39,11 @@ func (refuser) Deployment() *config.Deployment {
 
 func TestRefusalsTellTheClientWhatToDoNext(t *testing.T) {
 	dir := t.TempDir()
-	if err := access.Init(dir); err != nil {
+	if err := access.Init(pharmacy.Definition, dir); err != nil {
 		t.Fatal(err)
 	}
 	token, _ := access.Token(dir)
-	keeper, _ := access.Load(dir)
+	keeper, _ := access.Load(pharmacy.Definition, dir)
 	for method, path := range map[string]string{"POST": "/fhir/h1/MedicationRequest", "GET": "/fhir/h1/MedicationDispense?patient=p1"} {
 		for _, want := range []struct {
 			node          refuser

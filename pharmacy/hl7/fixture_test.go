@@ -68,20 +68,20 @@ func newFixture(t testing.TB, sites ...settings.Site) *fixture {
 
 func newConfiguredFixture(t testing.TB, tables *settings.Tables) *fixture {
 	f, dir := &fixture{fakeDesk: &fakeDesk{}, tokens: map[string]string{}}, t.TempDir()
-	must(t, access.Init(dir))
+	must(t, access.Init(pharmacy.Definition, dir))
 	issue := func(name, hospital string, role access.Role) {
-		token, err := access.Issue(dir, name, []string{hospital}, []access.Role{role})
+		token, err := access.Issue(pharmacy.Definition, dir, name, []string{hospital}, []access.Role{role})
 		must(t, err)
 		f.tokens[name] = token
 	}
 	for _, role := range access.AllRoles() {
-		issue(string(role), "h1", role)
+		issue(role.Name(pharmacy.Definition), "h1", role)
 	}
-	issue("h2", "h2", access.Ordering)
-	issue("revoked", "h1", access.Ordering)
-	_, err := access.Record(dir, nil, access.Revocation("revoked"))
+	issue("h2", "h2", access.Submitting)
+	issue("revoked", "h1", access.Submitting)
+	_, err := access.Record(pharmacy.Definition, dir, nil, access.Revocation("revoked"))
 	must(t, err)
-	keeper, err := access.Load(dir)
+	keeper, err := access.Load(pharmacy.Definition, dir)
 	must(t, err)
 	f.keeper = keeper
 	f.Door, err = New(f.fakeDesk, tables)
@@ -143,5 +143,5 @@ func summary(t *testing.T, ack []byte) string {
 func (*fakeDesk) NoteRefusal(error, once.Grant, string, once.About) {}
 
 func (*fakeDesk) MaySubmit(grant once.Grant, hospital string) error {
-	return library.Allow(grant, access.Ordering, hospital)
+	return library.Allow(grant, access.Submitting, hospital)
 }

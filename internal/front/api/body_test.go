@@ -18,14 +18,14 @@ import (
 // newDoor returns a door with no replica behind it, and a token that allows everything.
 func newDoor(t *testing.T) (door http.Handler, token string) {
 	dir := t.TempDir()
-	if err := access.Init(dir); err != nil {
+	if err := access.Init(pharmacy.Definition, dir); err != nil {
 		t.Fatal(err)
 	}
 	token, err := access.Token(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	keeper, err := access.Load(dir)
+	keeper, err := access.Load(pharmacy.Definition, dir)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,7 @@ import (
 
 func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	tenant, id := a.service.PathOf(r)
-	if err := a.service.Allow(grant, access.Ordering, tenant); err != nil {
+	if err := a.service.Allow(grant, access.Submitting, tenant); err != nil {
 		return err
 	}
 	if r.URL.RawQuery != "" {

@@ -100,7 +100,7 @@ func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
 		*health.Report
 		User       string `json:"user"`
 		MayResolve bool   `json:"may_resolve"`
-	}{v, grant.Name, grant.Has(access.Pharmacist)}, err
+	}{v, grant.Name, grant.Has(access.Resolving)}, err
 }
 
 func (c console) task(r *http.Request, grant access.Grant) (any, error) {

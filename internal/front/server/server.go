@@ -34,7 +34,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err != nil {
 		return err
 	}
-	keeper, err := access.Load(deployment.Dir, deployment.Issuers...)
+	keeper, err := access.Load(deployment.App, deployment.Dir, deployment.Issuers...)
 	if err != nil {
 		return err
 	}

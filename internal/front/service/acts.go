@@ -35,7 +35,7 @@ func (s Service) Act(ctx context.Context, grant access.Grant, act *wire.Act) err
 		return err
 	}
 	for _, token := range act.GetMergeTokens().GetTokens() {
-		if err := access.Validate(token); err != nil {
+		if err := access.Validate(s.App, token); err != nil {
 			return &app.FieldError{Field: "mergeTokens", Problem: "has a bad " + err.Error()}
 		}
 	}

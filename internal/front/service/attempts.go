@@ -25,7 +25,7 @@ type Attempts struct {
 // Attempts returns those of the grant's tenants' orders that ended after that slot.
 // The page after slot 0 also has those of the tasks in flight.
 func (s Service) Attempts(ctx context.Context, grant access.Grant, system string, after uint64) (*Attempts, error) {
-	if !grant.Has(access.Pharmacist) {
+	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
 	page := &Attempts{Attempts: []record.Attempt{}}

@@ -31,7 +31,7 @@ type Doubt struct {
 // Doubts lists this cell's calls in doubt at the grant's tenants, oldest first.
 // With a system named, it lists only that system's.
 func (s Service) Doubts(ctx context.Context, grant access.Grant, system string) ([]json.RawMessage, error) {
-	if !grant.Has(access.Pharmacist) {
+	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
 	var all []engine.Doubt
@@ -79,7 +79,7 @@ type Resolution struct {
 
 // Resolve puts a resolution into the log, in the name of the grant.
 func (s Service) Resolve(ctx context.Context, grant access.Grant, tenant, id string, r Resolution) error {
-	if err := s.Allow(grant, access.Pharmacist, tenant); err != nil {
+	if err := s.Allow(grant, access.Resolving, tenant); err != nil {
 		return err
 	}
 	switch {

@@ -16,7 +16,7 @@ import (
 // Incidents lists this cell's open incidents at the grant's tenants, oldest first, and
 // if asked the closed ones too. It works while the cell is halted.
 func (s Service) Incidents(ctx context.Context, grant access.Grant, closedToo bool) ([]json.RawMessage, error) {
-	if !grant.Has(access.Pharmacist) {
+	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
 	var cell string
@@ -57,7 +57,7 @@ func (s Service) CloseIncidents(ctx context.Context, grant access.Grant, c Closu
 	if system == "" {
 		return s.badField("call", "is not the id of a call")
 	}
-	if err := s.Allow(grant, access.Pharmacist, tenant); err != nil {
+	if err := s.Allow(grant, access.Resolving, tenant); err != nil {
 		return err
 	}
 	if err := s.checkWhy(c.Why); err != nil {
@@ -81,7 +81,7 @@ const maxEvidenceReplyBytes = 4 << 10
 // SubmitEvidence puts evidence into the log, in the name of the grant. The cell raises an
 // incident if that contradicts what it believes.
 func (s Service) SubmitEvidence(ctx context.Context, grant access.Grant, tenant, id string, e Evidence) error {
-	if err := s.Allow(grant, access.Pharmacist, tenant); err != nil {
+	if err := s.Allow(grant, access.Resolving, tenant); err != nil {
 		return err
 	}
 	if !isCallOf(e.Call, tenant, id) {

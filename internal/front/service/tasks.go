@@ -17,7 +17,7 @@ import (
 // Submit admits a request, in its stored form, unless it was admitted before, and waits
 // for its task to end. After wait it returns the record as it stands.
 func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id string, request []byte, wait time.Duration) (*record.Record, error) {
-	if err := cmp.Or(s.Allow(grant, access.Ordering, tenant), app.CheckName(s.idField, id)); err != nil {
+	if err := cmp.Or(s.Allow(grant, access.Submitting, tenant), app.CheckName(s.idField, id)); err != nil {
 		return nil, err
 	}
 	admit := &wire.Admit{Tenant: tenant, Id: id, Request: request, By: grant.Name}

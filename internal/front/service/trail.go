@@ -43,7 +43,7 @@ func noteSlots[T any](ctx context.Context, s Service, grant access.Grant, what s
 		return nil
 	}
 	for _, item := range shown {
-		if !grant.Covers(access.AllHospitals) && !slices.Contains(slots.Tenants, tenant(item)) {
+		if !grant.Covers(access.AllTenants) && !slices.Contains(slots.Tenants, tenant(item)) {
 			slots.Tenants = append(slots.Tenants, tenant(item))
 		}
 	}

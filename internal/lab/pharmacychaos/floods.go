@@ -36,10 +36,10 @@ type hostileTokens struct{ reading, ordering string }
 
 func (r *run) issueHostileTokens() (err error) {
 	issue := func(role access.Role) (string, error) {
-		return access.Issue(r.Deployment.Dir, "hostile-"+string(role), []string{hostileHospital}, []access.Role{role})
+		return access.Issue(r.Deployment.App, r.Deployment.Dir, "hostile-"+string(role), []string{hostileHospital}, []access.Role{role})
 	}
 	if r.hostile.reading, err = issue(access.Reading); err == nil {
-		r.hostile.ordering, err = issue(access.Ordering)
+		r.hostile.ordering, err = issue(access.Submitting)
 	}
 	return err
 }

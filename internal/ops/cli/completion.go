@@ -26,7 +26,7 @@ func (p *Program) flagValues() map[string][]string {
 	return map[string][]string{
 		"system":   p.App.Systems(),
 		"ordering": {config.OrderingLanes, config.OrderingTotal},
-		"role":     {string(access.Ordering), string(access.Reading), string(access.Pharmacist), string(access.Admin)},
+		"role":     access.RoleNames(p.App, access.AllRoles()),
 	}
 }
 
@@ -58,7 +58,7 @@ func (p *Program) completeArgument(cmd *cobra.Command, args []string, _ string) 
 	case name == "move" && len(args) == 2:
 		names = p.cellNames(args)
 	case name == "revoke" && len(args) == 1:
-		tokens, _ := access.List(args[0]) // With no list there is nothing to offer.
+		tokens, _ := access.List(p.App, args[0]) // With no list there is nothing to offer.
 		for _, token := range tokens.GetTokens() {
 			names = append(names, token.Name)
 		}

@@ -138,18 +138,18 @@ func (p *Program) newTokenIssueCommand() *cobra.Command {
 
 func (p *Program) makeToken(name string, tenants, roleNames []string, lifetime time.Duration) (token *wire.Token, secret string, err error) {
 	for _, tenant := range tenants {
-		if err := app.CheckName("--"+p.App.Words.Tenant, tenant); err != nil && tenant != access.AllHospitals {
+		if err := app.CheckName("--"+p.App.Words.Tenant, tenant); err != nil && tenant != access.AllTenants {
 			return nil, "", err
 		}
 	}
 	if lifetime < 0 {
 		return nil, "", errors.New("--expires must not be negative")
 	}
-	var roles []access.Role
-	for _, name := range roleNames {
-		roles = append(roles, access.Role(name))
+	roles, err := access.ParseRoles(p.App, roleNames)
+	if err != nil {
+		return nil, "", err
 	}
-	token, secret = access.NewToken(name, tenants, roles)
+	token, secret = access.NewToken(p.App, name, tenants, roles)
 	if lifetime > 0 {
 		token.ExpiresMs = time.Now().Add(lifetime).UnixMilli()
 	}
@@ -194,16 +194,16 @@ func (p *Program) newTokenListCommand() *cobra.Command {
 		}
 		entries := access.Entries(merged.Tokens)
 		if *asJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(entries)
+			return json.NewEncoder(command.OutOrStdout()).Encode(access.Worded(p.App, entries))
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, p.App.Say("NAME\t{TENANT}S\tROLES\tISSUED\tREVOKED\tEXPIRES"))
 		for _, e := range entries {
-			roles, expires := strings.Trim(fmt.Sprint(e.Roles), "[]"), "-"
+			roles, expires := strings.Join(e.Roles, " "), "-"
 			if !e.Expires.IsZero() {
 				expires = e.Expires.Format(time.RFC3339)
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", e.Name, strings.Join(e.Hospitals, " "), roles, describeAct(&e.Issued), describeAct(e.Revoked), expires)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", e.Name, strings.Join(e.Tenants, " "), roles, describeAct(&e.Issued), describeAct(e.Revoked), expires)
 		}
 		return table.Flush()
 	})

@@ -45,7 +45,7 @@ type Merged struct {
 
 // List returns the tokens of all the stores, and changes none.
 func (s TokenStores) List(ctx context.Context) (Merged, error) {
-	filed, err := access.List(s.Deployment.Dir)
+	filed, err := access.List(s.Deployment.App, s.Deployment.Dir)
 	if err != nil {
 		return Merged{}, err
 	}
@@ -60,7 +60,7 @@ func (s TokenStores) List(ctx context.Context) (Merged, error) {
 // Merge makes the changes, each a new token or a revocation, and gives every store all
 // that the others hold. So it also mends whatever an earlier command missed.
 func (s TokenStores) Merge(ctx context.Context, changes ...*wire.Token) (Merged, error) {
-	filed, err := access.List(s.Deployment.Dir)
+	filed, err := access.List(s.Deployment.App, s.Deployment.Dir)
 	if err != nil {
 		return Merged{}, err
 	}
@@ -68,7 +68,7 @@ func (s TokenStores) Merge(ctx context.Context, changes ...*wire.Token) (Merged,
 	for _, change := range changes {
 		if change.Revoked != nil {
 			urgent = append(urgent, change)
-		} else if err := access.CheckIssue(filed, change); err != nil {
+		} else if err := access.CheckIssue(s.Deployment.App, filed, change); err != nil {
 			return Merged{}, err
 		}
 	}
@@ -84,7 +84,7 @@ func (s TokenStores) Merge(ctx context.Context, changes ...*wire.Token) (Merged,
 		return err
 	})
 	for _, tokens := range held {
-		if err := access.CheckChanges(union(append([]*wire.Tokens{tokens, filed}, held...)), changes); err != nil {
+		if err := access.CheckChanges(s.Deployment.App, union(append([]*wire.Tokens{tokens, filed}, held...)), changes); err != nil {
 			return Merged{}, err
 		}
 	}
@@ -93,7 +93,7 @@ func (s TokenStores) Merge(ctx context.Context, changes ...*wire.Token) (Merged,
 		_, err := s.tell(ctx, cell, held[i], all.Tokens)
 		return err
 	})
-	_, unfiled := access.Record(s.Deployment.Dir, union(held), changes...)
+	_, unfiled := access.Record(s.Deployment.App, s.Deployment.Dir, union(held), changes...)
 	merged := Merged{Tokens: all, Missed: errors.Join(missed...), Unfiled: unfiled}
 	if names := disputed(append(held, filed)); names != nil {
 		merged.Disputed = fmt.Errorf("each of %q was issued twice, so some cell refuses its holder: revoke it, and issue a token with a new name", names)

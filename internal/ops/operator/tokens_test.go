@@ -6,11 +6,12 @@ import (
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func TestANameThatStandsForTwoSecretsIsDisputedUntilItIsRevoked(t *testing.T) {
 	issue := func(name string) *wire.Token {
-		token, _ := access.NewToken(name, []string{"h1"}, []access.Role{access.Ordering})
+		token, _ := access.NewToken(pharmacy.Definition, name, []string{"h1"}, []access.Role{access.Submitting})
 		return token
 	}
 	shared := new(wire.Tokens).With(issue("operator"))

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -21,11 +22,11 @@ func succeed(t testing.TB, err error) {
 
 func TestFirstTokenAllowsEverythingAndReplicasHoldOnlyItsDigest(t *testing.T) {
 	dir := t.TempDir()
-	succeed(t, Init(dir))
+	succeed(t, Init(hospitals, dir))
 	token, err := Token(dir)
 	succeed(t, err)
 	succeed(t, os.Remove(tokenFile(dir)))
-	keeper, err := Load(dir)
+	keeper, err := Load(hospitals, dir)
 	succeed(t, err)
 
 	grant, err := keeper.Check(token)
@@ -46,17 +47,17 @@ func TestFirstTokenAllowsEverythingAndReplicasHoldOnlyItsDigest(t *testing.T) {
 
 func TestIssuedTokenAllowsOnlyWhatItNames(t *testing.T) {
 	dir := t.TempDir()
-	succeed(t, Init(dir))
-	token, err := Issue(dir, "ward", []string{"h1", "h2"}, []Role{Reading})
+	succeed(t, Init(hospitals, dir))
+	token, err := Issue(hospitals, dir, "ward", []string{"h1", "h2"}, []Role{Reading})
 	succeed(t, err)
-	if _, err := Issue(dir, "ward", []string{"h3"}, []Role{Admin}); err == nil {
+	if _, err := Issue(hospitals, dir, "ward", []string{"h3"}, []Role{Admin}); err == nil {
 		t.Error("a name was used twice")
 	}
-	keeper, err := Load(dir)
+	keeper, err := Load(hospitals, dir)
 	succeed(t, err)
 
 	grant, _ := keeper.Check(token)
-	if grant.Name != "ward" || !grant.Covers("h2") || grant.Covers("h3") || !grant.Has(Reading) || grant.Has(Ordering) {
+	if grant.Name != "ward" || !grant.Covers("h2") || grant.Covers("h3") || !grant.Has(Reading) || grant.Has(Submitting) {
 		t.Errorf("got %+v, want reading at h1 and h2", grant)
 	}
 	first, _ := Token(dir)
@@ -76,7 +77,7 @@ func TestBadEntriesAreRefusedByName(t *testing.T) {
 		"empty token":                  strings.Replace(goodEntry, hexDigest("t"), hexDigest(""), 1),
 		"already in use":               goodEntry + strings.Replace(goodEntry, "'n'", "'m'", 1),
 	} {
-		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := parse(hospitals, []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got the error %v, want one that says %q", err, want)
 		}
 	}
@@ -85,7 +86,7 @@ func TestBadEntriesAreRefusedByName(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(goodEntry))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		tokens, err := parse(text)
+		tokens, err := parse(hospitals, text)
 		for _, e := range Entries(&wire.Tokens{Tokens: tokens}) {
 			if err == nil && (len(e.SHA256) != 64 || e.SHA256 == hexDigest("")) {
 				t.Errorf("accepted %+v", e)
@@ -96,12 +97,12 @@ func FuzzParse(f *testing.F) {
 
 func TestRunningKeeperFollowsIssueAndRevoke(t *testing.T) {
 	dir := t.TempDir()
-	succeed(t, Init(dir))
-	keeper := must(Load(dir))
+	succeed(t, Init(hospitals, dir))
+	keeper := must(Load(hospitals, dir))
 	go keeper.Watch(t.Context())
 
 	t.Setenv("SUDO_USER", "asha")
-	token := must(Issue(dir, "ward", []string{"h1"}, []Role{Reading}))
+	token := must(Issue(hospitals, dir, "ward", []string{"h1"}, []Role{Reading}))
 	eventually(t, "the new token is accepted", func() bool { return accepts(keeper, token) })
 	t.Setenv("SUDO_USER", "ben")
 	succeed(t, revoke(dir, "ward"))
@@ -110,35 +111,35 @@ func TestRunningKeeperFollowsIssueAndRevoke(t *testing.T) {
 		return err == ErrUnauthorized
 	})
 
-	if ward := Entries(must(List(dir)))[1]; !strings.HasPrefix(ward.Issued.By, "asha@") || !strings.HasPrefix(ward.Revoked.By, "ben@") {
+	if ward := Entries(must(List(hospitals, dir)))[1]; !strings.HasPrefix(ward.Issued.By, "asha@") || !strings.HasPrefix(ward.Revoked.By, "ben@") {
 		t.Errorf("got %+v and %+v, want who issued and who revoked", ward.Issued, ward.Revoked)
 	}
-	if _, err := Issue(dir, "ward", []string{"h1"}, []Role{Reading}); err == nil {
+	if _, err := Issue(hospitals, dir, "ward", []string{"h1"}, []Role{Reading}); err == nil {
 		t.Error("a revoked token's name was used again")
 	}
 }
 
 func TestChangesMadeSideBySideAreAllKept(t *testing.T) {
 	dir := t.TempDir()
-	succeed(t, Init(dir))
+	succeed(t, Init(hospitals, dir))
 	var changes errgroup.Group
 	changes.Go(func() error { return revoke(dir, "operator") })
 	for i := range 8 {
 		changes.Go(func() error {
-			_, err := Issue(dir, fmt.Sprint("ward", i), []string{"h1"}, []Role{Reading})
+			_, err := Issue(hospitals, dir, fmt.Sprint("ward", i), []string{"h1"}, []Role{Reading})
 			return err
 		})
 	}
 	succeed(t, changes.Wait())
-	if entries := Entries(must(List(dir))); len(entries) != 9 || entries[0].Revoked == nil {
+	if entries := Entries(must(List(hospitals, dir))); len(entries) != 9 || entries[0].Revoked == nil {
 		t.Errorf("got %+v, want eight more tokens, and the first revoked", entries)
 	}
 }
 
 func TestBrokenFileLeavesTheLastGoodOneInForce(t *testing.T) {
 	dir := t.TempDir()
-	succeed(t, Init(dir))
-	keeper := must(Load(dir))
+	succeed(t, Init(hospitals, dir))
+	keeper := must(Load(hospitals, dir))
 	succeed(t, os.WriteFile(DigestsFile(dir), []byte("[[tok"), 0o600))
 	if keeper.reload() == nil || !accepts(keeper, must(Token(dir))) {
 		t.Error("want an error, and the first token still accepted")
@@ -151,7 +152,7 @@ func accepts(keeper *Keeper, token string) bool {
 }
 
 func revoke(dir, name string) error {
-	_, err := Record(dir, nil, Revocation(name))
+	_, err := Record(hospitals, dir, nil, Revocation(name))
 	return err
 }
 
@@ -172,3 +173,6 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+// hospitals is an application with words of its own for a tenant and for two roles.
+var hospitals = &app.Definition{Name: "unidose", Words: app.Words{Tenant: "hospital", Submitter: "ordering", Resolver: "pharmacist"}}

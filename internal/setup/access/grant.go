@@ -1,12 +1,14 @@
 // Package access decides what a client's token allows. A token is a secret of ours or
-// an HL7 sender's certificate, of which a cell's log holds only a SHA-256 digest, or a
-// JWT from a hospital's identity provider. Nothing that a replica stores can be shown
+// a sender's certificate, of which a cell's log holds only a SHA-256 digest, or a
+// JWT from a tenant's identity provider. Nothing that a replica stores can be shown
 // as a token.
 package access
 
 import (
 	"fmt"
 	"slices"
+
+	"larchfield.example/unidose/internal/core/app"
 )
 
 // Role is a kind of request that a token may make.
@@ -14,21 +16,55 @@ type Role string
 
 // The roles. None implies another.
 const (
-	// Ordering places orders.
-	Ordering Role = "ordering"
-	// Reading reads records and doses.
+	// Submitting sends tasks.
+	Submitting Role = "submitting"
+	// Reading reads records and state.
 	Reading Role = "reading"
-	// Pharmacist settles calls in doubt.
-	Pharmacist Role = "pharmacist"
+	// Resolving settles calls in doubt.
+	Resolving Role = "resolving"
 	// Admin operates the deployment.
 	Admin Role = "admin"
 )
 
 // AllRoles returns every role.
-func AllRoles() []Role { return []Role{Ordering, Reading, Pharmacist, Admin} }
+func AllRoles() []Role { return []Role{Submitting, Reading, Resolving, Admin} }
 
-// AllHospitals, in a list of hospitals, stands for every one.
-const AllHospitals = "*"
+// Name returns the role in the application's words, which is how it is written everywhere
+// outside this process: in tokens, in files and on the command line.
+func (r Role) Name(a *app.Definition) string {
+	switch r {
+	case Submitting:
+		return a.Words.Submitter
+	case Resolving:
+		return a.Words.Resolver
+	}
+	return string(r)
+}
+
+// RoleNames returns the name of each role.
+func RoleNames(a *app.Definition, roles []Role) (names []string) {
+	for _, role := range roles {
+		names = append(names, role.Name(a))
+	}
+	return names
+}
+
+// ParseRoles returns the roles that have those names. If a name is not a role's, it returns
+// the others and an error.
+func ParseRoles(a *app.Definition, names []string) (roles []Role, err error) {
+	known := RoleNames(a, AllRoles())
+	for _, name := range names {
+		if i := slices.Index(known, name); i >= 0 {
+			roles = append(roles, AllRoles()[i])
+		} else {
+			err = fmt.Errorf("roles: %q is not one of %v", name, known)
+		}
+	}
+	return roles, err
+}
+
+// AllTenants, in a list of tenants, stands for every one.
+const AllTenants = "*"
 
 // Grant is what one token allows. The zero Grant allows nothing.
 type Grant struct {
@@ -37,27 +73,18 @@ type Grant struct {
 	// Door and Address say where the token was shown. The door fills them in, for the trail.
 	Door, Address string
 
-	hospitals []string
-	roles     []Role
+	tenants []string
+	roles   []Role
 }
 
-// Covers reports whether the token is good for the hospital.
-func (g Grant) Covers(hospital string) bool {
-	return slices.Contains(g.hospitals, AllHospitals) || slices.Contains(g.hospitals, hospital)
+// Covers reports whether the token is good for the tenant.
+func (g Grant) Covers(tenant string) bool {
+	return slices.Contains(g.tenants, AllTenants) || slices.Contains(g.tenants, tenant)
 }
 
 // Has reports whether the token has the role.
 func (g Grant) Has(role Role) bool { return slices.Contains(g.roles, role) }
 
 // Operates reports whether the token may act on a whole cell. That touches every
-// hospital, so the admin of only some may not.
-func (g Grant) Operates() bool { return g.Has(Admin) && g.Covers(AllHospitals) }
-
-func checkRoles(roles []Role) error {
-	for _, role := range roles {
-		if !slices.Contains(AllRoles(), role) {
-			return fmt.Errorf("roles: %q is not one of %v", role, AllRoles())
-		}
-	}
-	return nil
-}
+// tenant, so the admin of only some may not.
+func (g Grant) Operates() bool { return g.Has(Admin) && g.Covers(AllTenants) }

@@ -11,6 +11,7 @@ import (
 	"github.com/go-jose/go-jose/v4/jwt"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -34,7 +35,7 @@ type jwtChecker struct {
 
 type issuer struct {
 	config.Issuer
-	roles []Role
+	roles []Role // one for each name in Roles
 	keys  *keySource
 }
 
@@ -46,26 +47,23 @@ type knownJWT struct {
 	keys    *keySet
 }
 
-func newJWTChecker(dir string, issuers []config.Issuer) (*jwtChecker, error) {
+func newJWTChecker(a *app.Definition, dir string, issuers []config.Issuer) (*jwtChecker, error) {
 	known, err := lru.New[digest, *knownJWT](maxKnownJWTs)
 	if err != nil {
 		return nil, err
 	}
 	c := &jwtChecker{issuers: map[string]*issuer{}, known: known}
 	for _, settings := range issuers {
-		if c.issuers[settings.Issuer], err = newIssuer(dir, settings); err != nil {
+		if c.issuers[settings.Issuer], err = newIssuer(a, dir, settings); err != nil {
 			return nil, fmt.Errorf("issuer %s: %w", settings.Name, err)
 		}
 	}
 	return c, nil
 }
 
-func newIssuer(dir string, settings config.Issuer) (i *issuer, err error) {
+func newIssuer(a *app.Definition, dir string, settings config.Issuer) (i *issuer, err error) {
 	i = &issuer{Issuer: settings}
-	for _, role := range settings.Roles {
-		i.roles = append(i.roles, Role(role))
-	}
-	if err := checkRoles(i.roles); err != nil {
+	if i.roles, err = ParseRoles(a, settings.Roles); err != nil {
 		return nil, err
 	}
 	i.keys, err = newKeySource(dir, settings)
@@ -119,17 +117,17 @@ func (c *jwtChecker) verify(token string, now time.Time) *knownJWT {
 // that names nobody gets nothing, since its acts could not be recorded.
 func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
 	subject, _ := claims[cmp.Or(i.NameClaim, "sub")].(string)
-	grant = Grant{Name: i.Name + ":" + subject, hospitals: i.Tenants}
-	for _, role := range words(claims[cmp.Or(i.RolesClaim, "roles")]) {
-		if slices.Contains(i.roles, Role(role)) {
-			grant.roles = append(grant.roles, Role(role))
+	grant = Grant{Name: i.Name + ":" + subject, tenants: i.Tenants}
+	for _, name := range words(claims[cmp.Or(i.RolesClaim, "roles")]) {
+		if at := slices.Index(i.Roles, name); at >= 0 {
+			grant.roles = append(grant.roles, i.roles[at])
 		}
 	}
 	if i.TenantsClaim == "" {
 		return grant, subject != ""
 	}
-	if claimed := words(claims[i.TenantsClaim]); !slices.Contains(claimed, AllHospitals) {
-		grant.hospitals = slices.DeleteFunc(claimed, func(hospital string) bool { return !grant.Covers(hospital) })
+	if claimed := words(claims[i.TenantsClaim]); !slices.Contains(claimed, AllTenants) {
+		grant.tenants = slices.DeleteFunc(claimed, func(tenant string) bool { return !grant.Covers(tenant) })
 	}
 	return grant, subject != ""
 }

@@ -62,10 +62,10 @@ func issuerOf(name string, hospitals ...string) config.Issuer {
 func twoIssuers(t testing.TB) (keeper *Keeper, north, south provider) {
 	dir := t.TempDir()
 	north, south = newProvider(), newProvider()
-	succeed(t, Init(dir))
+	succeed(t, Init(hospitals, dir))
 	succeed(t, os.WriteFile(filepath.Join(dir, "north.json"), north.jwks(), 0o600))
 	succeed(t, os.WriteFile(filepath.Join(dir, "south.json"), south.jwks(), 0o600))
-	return must(Load(dir, issuerOf("north", "h1", "h2"), issuerOf("south", "h3"))), north, south
+	return must(Load(hospitals, dir, issuerOf("north", "h1", "h2"), issuerOf("south", "h3"))), north, south
 }
 
 func TestJWTGetsNoMoreThanItsIssuerMayGive(t *testing.T) {
@@ -80,14 +80,14 @@ func TestJWTGetsNoMoreThanItsIssuerMayGive(t *testing.T) {
 	} {
 		grant, _ := keeper.Check(north.sign(changes))
 		got := grant.Name
-		for _, hospital := range []string{"h1", "h2", "h3", AllHospitals} {
+		for _, hospital := range []string{"h1", "h2", "h3", AllTenants} {
 			if grant.Covers(hospital) {
 				got += " " + hospital
 			}
 		}
 		for _, role := range AllRoles() {
 			if grant.Has(role) {
-				got += " " + string(role)
+				got += " " + role.Name(hospitals)
 			}
 		}
 		if got != want {
@@ -139,9 +139,9 @@ func TestKeysAtAURLAreFollowedThroughAnOutageAndAChange(t *testing.T) {
 	defer server.Close()
 	dir, issuer := t.TempDir(), issuerOf("north", "h1")
 	issuer.JWKSFile, issuer.JWKSURL, issuer.CAFile = "", server.URL, "idp.pem"
-	succeed(t, Init(dir))
+	succeed(t, Init(hospitals, dir))
 	succeed(t, os.WriteFile(filepath.Join(dir, "idp.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-	keeper := must(Load(dir, issuer))
+	keeper := must(Load(hospitals, dir, issuer))
 	go keeper.Watch(t.Context())
 
 	old, next := newProvider(), newProvider()

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -46,6 +47,7 @@ func digestOf(token string) digest {
 // It goes by the log's tokens merged with those of tokens.toml. The file is how a
 // cell gets its first token, and how a replica with no log still knows its operator.
 type Keeper struct {
+	app  *app.Definition
 	dir  string
 	log  Log
 	jwts *jwtChecker
@@ -78,12 +80,12 @@ type holder struct {
 // Load reads the tokens of the deployment in dir, and those of the issuers' keys
 // that are in files. Keys at a URL are left to Watch, so that a provider that is
 // down cannot keep a replica from starting.
-func Load(dir string, issuers ...config.Issuer) (*Keeper, error) {
-	jwts, err := newJWTChecker(dir, issuers)
+func Load(a *app.Definition, dir string, issuers ...config.Issuer) (*Keeper, error) {
+	jwts, err := newJWTChecker(a, dir, issuers)
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{dir: dir, jwts: jwts, log: noLog{}}
+	k := &Keeper{app: a, dir: dir, jwts: jwts, log: noLog{}}
 	if err := k.reload(); err != nil {
 		return nil, err
 	}
@@ -163,8 +165,8 @@ func (k *Keeper) holders() map[credential]holder {
 	}
 	x := &index{k.log.Tokens(), k.file.Load(), map[credential]holder{}}
 	for _, token := range x.log.With(x.file.tokens...).Tokens {
-		if Validate(token) == nil {
-			x.holders[credential{digest(token.Sha256), token.Certificate}] = holder{token, grantOf(token)}
+		if Validate(k.app, token) == nil {
+			x.holders[credential{digest(token.Sha256), token.Certificate}] = holder{token, grantOf(k.app, token)}
 		}
 	}
 	k.index.Store(x)

@@ -33,7 +33,7 @@ func (l *fakeLog) Offer(_ context.Context, news *wire.Tokens) error {
 }
 
 func follow(t *testing.T, dir string, log *fakeLog) *Keeper {
-	keeper, err := Load(dir)
+	keeper, err := Load(hospitals, dir)
 	succeed(t, err)
 	keeper.Follow(log)
 	return keeper
@@ -47,7 +47,7 @@ func wantCheck(t *testing.T, keeper *Keeper, secret string, want error) {
 }
 
 func TestAReplicaThatIsBehindRefusesNoGoodTokenForGood(t *testing.T) {
-	token, secret := NewToken("ward", []string{"h1"}, []Role{Reading})
+	token, secret := NewToken(hospitals, "ward", []string{"h1"}, []Role{Reading})
 	log := &fakeLog{committed: new(wire.Tokens).With(token)}
 	keeper := follow(t, t.TempDir(), log)
 
@@ -66,9 +66,9 @@ func TestAReplicaThatIsBehindRefusesNoGoodTokenForGood(t *testing.T) {
 
 func TestAnOldFileBringsNoRevokedTokenBackAndANewOneReachesTheLog(t *testing.T) {
 	dir := t.TempDir()
-	succeed(t, Init(dir))
-	log := &fakeLog{committed: must(List(dir)).With(Revocation("operator")), nowMS: 1}
-	rescue := must(Issue(dir, "rescue", []string{AllHospitals}, []Role{Admin}))
+	succeed(t, Init(hospitals, dir))
+	log := &fakeLog{committed: must(List(hospitals, dir)).With(Revocation("operator")), nowMS: 1}
+	rescue := must(Issue(hospitals, dir, "rescue", []string{AllTenants}, []Role{Admin}))
 	keeper := follow(t, dir, log)
 
 	succeed(t, keeper.offer(t.Context()))
@@ -81,9 +81,9 @@ func TestAnOldFileBringsNoRevokedTokenBackAndANewOneReachesTheLog(t *testing.T) 
 
 func TestATokenExpiresByTheCellsTimeAndNotByOneMachinesClock(t *testing.T) {
 	dir := t.TempDir()
-	token, secret := NewToken("locum", []string{"h1"}, []Role{Reading})
+	token, secret := NewToken(hospitals, "locum", []string{"h1"}, []Role{Reading})
 	token.ExpiresMs = time.Now().Add(-time.Hour).UnixMilli()
-	must(Record(dir, nil, token))
+	must(Record(hospitals, dir, nil, token))
 	log := &fakeLog{}
 	keeper := follow(t, dir, log)
 
@@ -95,10 +95,10 @@ func TestATokenExpiresByTheCellsTimeAndNotByOneMachinesClock(t *testing.T) {
 
 func TestACertificateIsNoBearerToken(t *testing.T) {
 	dir, text := t.TempDir(), must(NewCertificate("cpoe"))
-	token, _ := NewToken("cpoe", []string{"h1"}, []Role{Ordering})
+	token, _ := NewToken(hospitals, "cpoe", []string{"h1"}, []Role{Submitting})
 	succeed(t, BindCertificate(token, text))
-	must(Record(dir, nil, token))
-	keeper := must(Load(dir))
+	must(Record(hospitals, dir, nil, token))
+	keeper := must(Load(hospitals, dir))
 
 	certificate, _ := pem.Decode(text)
 	if grant, err := keeper.CheckCertificate(certificate.Bytes); err != nil || grant.Name != "cpoe" {
@@ -109,9 +109,9 @@ func TestACertificateIsNoBearerToken(t *testing.T) {
 
 func TestAFiledTokenWhoseNameTheLogHasGivenAwayIsComplainedOf(t *testing.T) {
 	dir := t.TempDir()
-	earlier, _ := NewToken("rescue", []string{AllHospitals}, []Role{Admin})
+	earlier, _ := NewToken(hospitals, "rescue", []string{AllTenants}, []Role{Admin})
 	known := new(wire.Tokens).With(earlier, Revocation("rescue"))
-	again := must(Issue(dir, "rescue", []string{AllHospitals}, []Role{Admin}))
+	again := must(Issue(hospitals, dir, "rescue", []string{AllTenants}, []Role{Admin}))
 	keeper := follow(t, dir, &fakeLog{applied: known, committed: known, nowMS: 1})
 
 	wantCheck(t, keeper, again, ErrUnauthorized)

@@ -10,13 +10,14 @@ import (
 	"path/filepath"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 const (
 	// secretPrefix begins every token that we make.
 	secretPrefix = "unidose_"
-	// maxNameBytes bounds what every record of the token's orders holds.
+	// maxNameBytes bounds what every record of the token's tasks holds.
 	maxNameBytes = 128
 )
 
@@ -24,11 +25,11 @@ func tokenFile(dir string) string { return filepath.Join(dir, "token") }
 
 // Init makes the first token of the deployment in dir, which allows everything,
 // and keeps it where Token finds it. Any earlier tokens are forgotten.
-func Init(dir string) error {
-	if err := os.WriteFile(DigestsFile(dir), []byte(fileHeader), 0o600); err != nil {
+func Init(a *app.Definition, dir string) error {
+	if err := os.WriteFile(DigestsFile(dir), []byte(a.Say(fileHeader)), 0o600); err != nil {
 		return err
 	}
-	token, err := Issue(dir, "operator", []string{AllHospitals}, AllRoles())
+	token, err := Issue(a, dir, "operator", []string{AllTenants}, AllRoles())
 	if err != nil {
 		return err
 	}
@@ -43,19 +44,19 @@ func Token(dir string) (string, error) {
 
 // Issue makes a token and records it in dir's tokens.toml alone. Its secret is
 // returned and kept nowhere.
-func Issue(dir, name string, hospitals []string, roles []Role) (secret string, err error) {
-	token, secret := NewToken(name, hospitals, roles)
-	if _, err := Record(dir, nil, token); err != nil {
+func Issue(a *app.Definition, dir, name string, tenants []string, roles []Role) (secret string, err error) {
+	token, secret := NewToken(a, name, tenants, roles)
+	if _, err := Record(a, dir, nil, token); err != nil {
 		return "", err
 	}
 	return secret, nil
 }
 
 // NewToken returns what a cell keeps of a new token, and the secret that its holder keeps.
-func NewToken(name string, hospitals []string, roles []Role) (token *wire.Token, secret string) {
+func NewToken(a *app.Definition, name string, tenants []string, roles []Role) (token *wire.Token, secret string) {
 	secret = secretPrefix + rand.Text()
 	sum := digestOf(secret)
-	return Entry{Name: name, Hospitals: hospitals, Roles: roles, Issued: ActNow()}.token(sum[:]), secret
+	return Entry{Name: name, Tenants: tenants, Roles: RoleNames(a, roles), Issued: ActNow()}.token(sum[:]), secret
 }
 
 // Revocation returns the change that ends the named token for good.
@@ -64,7 +65,7 @@ func Revocation(name string) *wire.Token {
 }
 
 // Validate returns an error unless the token is one that a cell may keep.
-func Validate(token *wire.Token) (err error) {
+func Validate(a *app.Definition, token *wire.Token) (err error) {
 	empty := digestOf("")
 	switch {
 	case token.Name == "" || len(token.Name) > maxNameBytes:
@@ -76,11 +77,11 @@ func Validate(token *wire.Token) (err error) {
 	case bytes.Equal(token.Sha256, empty[:]):
 		err = errors.New("sha256 is that of an empty token, which would let anyone in")
 	case len(token.Hospitals) == 0:
-		err = errors.New("hospitals is empty")
+		err = errors.New(a.Say("{tenant}s is empty"))
 	case len(token.Roles) == 0:
 		err = errors.New("roles is empty")
 	default:
-		err = checkRoles(grantOf(token).roles)
+		_, err = ParseRoles(a, token.Roles)
 	}
 	if err != nil {
 		return fmt.Errorf("token %q: %w", token.Name, err)
@@ -89,17 +90,14 @@ func Validate(token *wire.Token) (err error) {
 }
 
 // CheckIssue returns an error unless the token can join the others.
-func CheckIssue(others *wire.Tokens, token *wire.Token) error {
+func CheckIssue(a *app.Definition, others *wire.Tokens, token *wire.Token) error {
 	if others.Clashes(token) {
 		return fmt.Errorf("token %q: its name or sha256 is already in use", token.Name)
 	}
-	return Validate(token)
+	return Validate(a, token)
 }
 
-func grantOf(token *wire.Token) Grant {
-	grant := Grant{Name: token.Name, hospitals: token.Hospitals}
-	for _, role := range token.Roles {
-		grant.roles = append(grant.roles, Role(role))
-	}
-	return grant
+func grantOf(a *app.Definition, token *wire.Token) Grant {
+	roles, _ := ParseRoles(a, token.Roles) // Validate refuses a token with an unknown one.
+	return Grant{Name: token.Name, tenants: token.Hospitals, roles: roles}
 }

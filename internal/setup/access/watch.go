@@ -58,7 +58,7 @@ func (k *Keeper) reload() error {
 	if old := k.file.Load(); err != nil || old != nil && bytes.Equal(text, old.text) {
 		return err
 	}
-	tokens, err := parseFile(k.dir, text)
+	tokens, err := parseFile(k.app, k.dir, text)
 	if err == nil {
 		k.file.Store(&tokensFile{text, tokens})
 	}

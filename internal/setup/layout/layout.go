@@ -99,7 +99,7 @@ func Init(a *app.Definition, dir string, options Options) (*config.Deployment, e
 	if err := IssueKeys(d); err != nil {
 		return nil, err
 	}
-	if err := access.Init(dir); err != nil {
+	if err := access.Init(a, dir); err != nil {
 		return nil, err
 	}
 	// The file comes last, so that an interrupted Init can be run again.
