@@ -23,7 +23,7 @@ mtype state[CALLS] = unbound;
 byte attempt[CALLS], epoch_of[CALLS], number_of[CALLS];
 byte epoch;                   /* the last one */
 bool open;
-byte owner[SESSIONS + 1];     /* each epoch's token, which is its session */
+byte nonce[SESSIONS + 1];     /* of each epoch, which here is its session */
 byte numbers[SESSIONS + 1];   /* how many calls each epoch has bound */
 byte votes[(SESSIONS + 1) * IDS];
 byte settles;                 /* ids for which one was asked */
@@ -64,15 +64,15 @@ inline close_epoch() {
   i = 0
 }
 
-/* Close{epoch, owner, forwarded} reaches the log. */
+/* Close{epoch, nonce, forwarded} reaches the log. */
 inline apply_close(s) {
   if
   :: claimed[s] == epoch + 1 ->  /* it overtook its Open */
-     close_epoch(); epoch++; owner[epoch] = s
+     close_epoch(); epoch++; nonce[epoch] = s
 #ifdef CLOSE_BY_ANYONE
   :: claimed[s] <= epoch ->
 #else
-  :: claimed[s] <= epoch && owner[claimed[s]] == s ->
+  :: claimed[s] <= epoch && nonce[claimed[s]] == s ->
 #endif
      for (i : 0 .. CALLS - 1) {
        if
@@ -103,10 +103,10 @@ inline arrive(s, n) {
   i = 0
 }
 
-#ifdef NO_TOKEN
+#ifdef NO_NONCE
 #define OWNS(s) true
 #else
-#define OWNS(s) (owner[claimed[s]] == s)
+#define OWNS(s) (nonce[claimed[s]] == s)
 #endif
 
 #ifdef UNORDERED
@@ -124,7 +124,7 @@ end_unborn:
 end:
   do
   :: d_step { claimed[me] == epoch + 1 ->  /* its Open wins the compare-and-swap */
-       close_epoch(); epoch++; owner[epoch] = me; open = true }
+       close_epoch(); epoch++; nonce[epoch] = me; open = true }
   :: d_step { OWNS(me) && !closing[me] && forwarded[me] < numbers[claimed[me]] -> forwarded[me]++ }
   :: closing[me] = true
   :: d_step { closing[me] -> apply_close(me) }

@@ -12,7 +12,8 @@ import (
 
 // Definition is all that the library knows of an application.
 type Definition struct {
-	// Name is that of the binary. It also begins the name of the configuration file and of every metric.
+	// Name is that of the binary. It also begins the name of the configuration file and of
+	// every metric.
 	Name  string
 	Words Words
 	Rules engine.Rules

@@ -62,7 +62,8 @@ const (
 )
 
 const (
-	// maxStateLane is small because leaving that lane wakes all who are in it.
+	// maxStateLane bounds the lane of a stored value. It is small because a task that leaves
+	// such a lane may wake all that are behind it.
 	maxStateLane = 256
 	// maxSteppedLane is for a lane whose calls go one at a time. The last in it
 	// is still answered well within the deadline.
@@ -146,9 +147,10 @@ func (e *Engine) resend(key string, program Program) (receipt Receipt, known boo
 	return receipt, true
 }
 
-// checkDate is what makes it safe to forget a record: by then a resend is too old. The
-// second bound holds even if the window has since been widened, or the time set back.
-// A refusal is final, so the date must be wrong by the majority's time too.
+// checkDate refuses a request that is dated too long ago or too far ahead. That makes it
+// safe to forget a record, since by then any resend is too old. The latest forgotten date
+// is checked too, in case the window has since been widened or the time set back. A
+// refusal is final, so the date must also be wrong by the majority of the clocks.
 func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
 	settings := e.state.Settings
 	earliestMS, latestMS := e.timeRange()

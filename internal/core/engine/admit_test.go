@@ -29,7 +29,7 @@ func TestAResendJoinsItsOrderAndADifferentOrderIsRefused(t *testing.T) {
 	c.WantSent("cabinet", "o1")
 }
 
-// flood offers orders for one bin until one is refused, and returns how many got in.
+// flood offers tasks for one lane until one is refused, and returns how many got in.
 func flood(t *testing.T, c *et.Cell) (admitted int) {
 	for ; admitted < 1000; admitted++ {
 		if c.Offer(c.Order(fmt.Sprint("o", admitted), fmt.Sprint("p", admitted), "aspirin")).Refusal == engine.Overloaded {

@@ -5,10 +5,10 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// Expect starts to bring the tasks that replies are for into the processor's cache,
-// and changes nothing. Each has lain idle for a whole call, and to follow its pointers
-// one by one is slow. So each pass asks, for all the tasks at once, for what the pass
-// before has made known.
+// Expect starts to bring into the processor's cache the tasks that the replies among
+// these commands are for. It changes nothing. Each task has lain idle for a whole call,
+// so following its pointers one by one would miss the cache at every step. Instead it
+// fetches all the tasks, then all that they point to, and so on.
 func (e *Engine) Expect(commands []*wire.Command) {
 	tasks := e.fetching[:0]
 	for _, command := range commands {

@@ -11,8 +11,8 @@ import (
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
-// A backlog is a cell of 24 orders, so a window of 6 calls, whose billing system
-// is open and has not answered yet.
+// A backlog is a cell of 24 tasks, so 6 calls may be out. Its third system is open
+// and has not answered yet.
 type backlog struct {
 	*engine.Engine
 	t      *testing.T
@@ -38,7 +38,7 @@ func (b *backlog) answer(system, reply string) {
 	}
 }
 
-// order takes one more order as far as billing lets it go.
+// order takes one more task as far as the hung system lets it go.
 func (b *backlog) order() *pharmacytest.Record {
 	b.orders++
 	hospital := "h" + strconv.Itoa(b.orders)

@@ -64,11 +64,11 @@ func (c *call) takeBadReply(bad *wire.BadReply) {
 
 // mayLeaveLane reports whether later calls may go on without this one's reply.
 //
-// A call in doubt holds its lane because it might still be performed, after a later
-// one. That can't happen to a call that is known to be done. But if its task has a
-// call still to make in another lane, as a controlled dose has at the register, the
-// later tasks would only be stuck there, and past their point of no return. And in
-// total ordering none of them could end.
+// A call in doubt holds its lane because it might still be performed, after a later one.
+// That can't happen to a call that is known to be done. But if its task has a call still
+// to make in another lane, such as a ledger entry after a charge, the later tasks would
+// only be stuck there, and past their point of no return. And in total ordering none of
+// them could end.
 func (c *call) mayLeaveLane() bool {
 	e := c.task.engine
 	if !c.Binding.Performed || c.claim.lane == nil || e.state.Settings.GetTotal() {

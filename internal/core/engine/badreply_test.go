@@ -16,7 +16,7 @@ func badReply(c *et.Cell, system, id string, bad *wire.BadReply) {
 	c.Commit(&wire.Command{Kind: &wire.Command_BadReply{BadReply: bad}})
 }
 
-// oneOut returns a cell with a call out at the cabinet, and another order behind it in its bin.
+// oneOut returns a cell with a harmful call out, and another task behind it in its lane.
 func oneOut(t *testing.T, abilities et.Abilities, listing string) *et.Cell {
 	c := et.New(t)
 	c.Open("cabinet", abilities)

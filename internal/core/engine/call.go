@@ -186,7 +186,8 @@ func (c *call) finish(stage wire.Call_Stage) {
 	c.task.engine.leave(&c.claim)
 }
 
-// change keeps the totals true across an edit to the call or to its epoch.
+// change makes an edit, and keeps the totals true if the edit is to the call or to its
+// epoch.
 func (c *call) change(edit func()) {
 	wasUnsure := c.counted.unsure
 	c.count(-1)

@@ -6,10 +6,10 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// The cell's time decides how long a dose counts, a task waits and a record is kept.
-// If it followed the wall clocks, one jump of theirs would expire all three, for good.
-// So it moves with a monotonic clock, which the replicas hand on from leader to leader.
-// The wall clocks can do only these things:
+// The cell's time decides how long an entry of a history counts, a task waits and a
+// record is kept. If it followed the wall clocks, one jump of theirs would expire all
+// three, for good. So it moves with a monotonic clock, which the replicas hand on from
+// leader to leader. The wall clocks can do only these things:
 //
 //   - Give a new cell its first time, and measure an outage that no replica lived
 //     through. That is in gap.go.

@@ -26,7 +26,7 @@ func (e *Engine) confirmTime(statedMS int64) error {
 		return fmt.Errorf("that is over an hour from the cell's time, %s, and no three of its clocks are within five minutes of it", formatMS(nowMS))
 	}
 	if -toleranceMS <= stepMS && stepMS < 0 {
-		stepMS = 0 // The statement took a moment to get here.
+		stepMS = 0 // The operator's command took a moment to get here.
 	}
 	if stepMS < 0 && e.state.ForgottenMs > nowMS+stepMS-e.state.Settings.GetWindowMs() {
 		return errors.New("the cell has already forgotten requests that would still count at that time; it can be set back once the true time is past " +
@@ -58,8 +58,8 @@ func (e *Engine) confirmTime(statedMS int64) error {
 // correct moves the cell's time because it was wrong, and not because time has passed.
 //
 // Forward, that must let nothing expire. Say a cell has run ten hours behind since it was
-// founded. A dose from 15 hours ago would look 25 hours old once that is put right. Deadlines
-// do pass, since a task that fails early harms nobody.
+// founded. An entry of a history from 15 hours ago would look 25 hours old once that is
+// put right. Deadlines do pass, since a task that fails early harms nobody.
 //
 // Backward, it brings back nothing that has expired. What is left lasts longer, except for
 // the tasks in flight: their deadlines can no longer be told, so they count as past.
@@ -78,9 +78,10 @@ func (e *Engine) correct(byMS int64) {
 	moveAgainstClocks(k, byMS)
 }
 
-// before returns what the cell's time was, a span of real time before it was atMS.
-func (e *Engine) before(atMS, spanMS int64) int64 {
-	thenMS := atMS - spanMS
+// before returns what the cell's time was durationMS of real time before it was atMS.
+// That is not a plain subtraction if the time was corrected in between.
+func (e *Engine) before(atMS, durationMS int64) int64 {
+	thenMS := atMS - durationMS
 	for _, c := range slices.Backward(e.state.Timekeeping.Corrections) {
 		if thenMS < c.ToMs && c.ToMs <= atMS {
 			thenMS -= c.ToMs - c.FromMs

@@ -35,7 +35,7 @@ func (v *View) scan(after uint64, visit func(slot uint64, record *wire.Task, enc
 // view of this same moment must Fill. It returns nil unless this cell is the source of
 // a move of that tenant.
 func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte) *wire.Page {
-	tenant := e.outgoing(e.tenant(name).GetMove())
+	tenant := e.outgoing(e.tenancy(name).GetMove())
 	if tenant == nil || after > e.state.LastSlot {
 		return nil
 	}
@@ -116,7 +116,7 @@ func TooFarAhead(destinationMS, sourceMS int64) bool {
 // the next attempt goes on from there.
 func (e *Engine) copyPage(page *wire.Page) Refusal {
 	move := page.GetMove()
-	tenant := e.tenantOrFounding(move.GetTenant())
+	tenant := e.tenancyOrFounding(move.GetTenant())
 	copied, asOf := tenant.CopiedThrough, tenant.CopiedAsOf
 	if tenant.CopiedFrom != move.GetFrom() {
 		copied, asOf = 0, 0
@@ -176,9 +176,10 @@ func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []P
 }
 
 // adopt stores another cell's record, unless this cell has it already.
-func (e *Engine) adopt(tenant *wire.Tenant, record *wire.Task, program Program) {
+func (e *Engine) adopt(tenant *wire.Tenancy, record *wire.Task, program Program) {
 	if record.EndedMs <= e.expiredMS() {
-		// Or a tenant that kept moving would keep its records for ever.
+		// An expired record is not stored. Otherwise a tenant that kept moving would keep its
+		// records for ever.
 		tenant.ForgottenMs = max(tenant.ForgottenMs, dateMS(program))
 		e.pruneHistories(record.Tenant, program.Plan())
 		return
@@ -200,5 +201,5 @@ func (e *Engine) adopt(tenant *wire.Tenant, record *wire.Task, program Program) 
 
 // forgottenMS is the latest date of any request of the tenant whose record may be gone.
 func (e *Engine) forgottenMS(tenant string) int64 {
-	return max(e.state.ForgottenMs, e.tenant(tenant).GetForgottenMs())
+	return max(e.state.ForgottenMs, e.tenancy(tenant).GetForgottenMs())
 }

@@ -8,7 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// twoOut returns a cell with two calls for one bin out at the cabinet.
+// twoOut returns a cell with two harmful calls out in one lane.
 func twoOut(t *testing.T, abilities et.Abilities) *et.Cell {
 	c := et.New(t)
 	c.Open("cabinet", abilities)

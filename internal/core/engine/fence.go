@@ -8,8 +8,8 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A cell that has forgotten committed entries would take a resent order for a new one,
-// and dispense it again. If a witness shows that, the cell is fenced: it halts until a
+// A cell that has forgotten committed entries would take a resent request for a new one,
+// and make its calls again. If a witness shows that, the cell is fenced: it halts until a
 // person lifts the fence.
 //
 // A witness testifies through the log. It can only have heard of entries that were
@@ -26,7 +26,8 @@ const (
 	skippedEpochs    = 100
 )
 
-// writtenOffKey holds the furthest index of a lost stretch that a person has accepted the loss of.
+// Under writtenOffKey is the index up to which a person has accepted the loss of a
+// stretch.
 func writtenOffKey(nonce uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte("l-"), nonce))
 }

@@ -11,8 +11,8 @@ import (
 // clocks make the cell's time step.
 //
 // The step comes before anything more is admitted, and there is no second one. Say the
-// cell made up only part of a gap, served, and made up the rest later. The doses that it
-// had admitted in between would then age by time that passed before they were given.
+// cell made up only part of a gap, served, and made up the rest later. The tasks that it
+// had admitted in between would then age by time that passed before they began.
 
 func (e *Engine) openGap() {
 	k := e.state.Timekeeping

@@ -49,7 +49,7 @@ func (e *Engine) Moved() (homes []*wire.Home) {
 // that is itself. Any other cell that it names knows at least as much as it does,
 // so going from each to the next comes to an end.
 func (e *Engine) Owner(tenant string) string {
-	if known := e.tenant(tenant); known != nil {
+	if known := e.tenancy(tenant); known != nil {
 		return known.Home.Cell
 	}
 	if e.founding == nil {
@@ -59,7 +59,7 @@ func (e *Engine) Owner(tenant string) string {
 }
 
 // Moves counts the moves of the tenant that this cell knows of, undone ones among them.
-func (e *Engine) Moves(tenant string) uint64 { return e.tenant(tenant).GetHome().GetVersion() }
+func (e *Engine) Moves(tenant string) uint64 { return e.tenancy(tenant).GetHome().GetVersion() }
 
 // Serves returns Accepted if this cell may answer for the tenant, and otherwise
 // Halted, Elsewhere or Moving.
@@ -78,35 +78,36 @@ func (e *Engine) Serves(tenant string) Refusal {
 // ReadPosition returns the position that a read of the tenant is as of, given the
 // one at which it entered the log. The tenant may have arrived since.
 func (e *Engine) ReadPosition(tenant string, position uint64) uint64 {
-	return max(position, e.tenant(tenant).GetSincePosition())
+	return max(position, e.tenancy(tenant).GetSincePosition())
 }
 
-func (e *Engine) stage(tenant string) wire.Move_Stage { return e.tenant(tenant).GetMove().GetStage() }
+func (e *Engine) stage(tenant string) wire.Move_Stage { return e.tenancy(tenant).GetMove().GetStage() }
 
-// tenant returns nil for one that this cell knows of no move of.
-func (e *Engine) tenant(name string) *wire.Tenant {
-	if i, known := e.findTenant(name); known {
+// tenancy returns nil unless this cell knows of a move of the tenant.
+func (e *Engine) tenancy(name string) *wire.Tenancy {
+	if i, known := e.findTenancy(name); known {
 		return e.state.Tenants[i]
 	}
 	return nil
 }
 
-// tenantOrFounding returns what the cell knows, which is not kept until keep.
-func (e *Engine) tenantOrFounding(name string) *wire.Tenant {
-	if known := e.tenant(name); known != nil {
+// tenancyOrFounding makes up the tenancy of a tenant that has never moved. Such a one
+// becomes part of the state only if it is given to keep.
+func (e *Engine) tenancyOrFounding(name string) *wire.Tenancy {
+	if known := e.tenancy(name); known != nil {
 		return known
 	}
-	return &wire.Tenant{Home: &wire.Home{Tenant: name, Cell: e.Owner(name)}}
+	return &wire.Tenancy{Home: &wire.Home{Tenant: name, Cell: e.Owner(name)}}
 }
 
-func (e *Engine) keep(tenant *wire.Tenant) {
-	if i, known := e.findTenant(tenant.Home.Tenant); !known {
+func (e *Engine) keep(tenant *wire.Tenancy) {
+	if i, known := e.findTenancy(tenant.Home.Tenant); !known {
 		e.state.Tenants = slices.Insert(e.state.Tenants, i, tenant)
 	}
 }
 
-func (e *Engine) findTenant(name string) (int, bool) {
-	return slices.BinarySearchFunc(e.state.Tenants, name, func(tenant *wire.Tenant, name string) int {
+func (e *Engine) findTenancy(name string) (int, bool) {
+	return slices.BinarySearchFunc(e.state.Tenants, name, func(tenant *wire.Tenancy, name string) int {
 		return strings.Compare(tenant.Home.Tenant, name)
 	})
 }

@@ -31,8 +31,9 @@ const (
 )
 
 const (
-	// maxOpenIncidents halts the cell, which is what bounds them: no proof is dropped, but
-	// no more calls are made that could need any. It also bounds the closed ones that are kept.
+	// The cell halts at maxOpenIncidents. No proof is dropped even then, but a halted cell
+	// makes no calls, so few more can arise. The same number bounds the closed incidents that
+	// are kept.
 	maxOpenIncidents = 2048
 	haltIncidents    = "incidents"
 	// incidentSweepTicks is how often old incidents are looked for.
@@ -60,7 +61,7 @@ func (e *Engine) incidentsUnder(prefix string) []*wire.Incident {
 	return e.state.Incidents[first:end]
 }
 
-// raise does nothing if the same proof has come before.
+// raise opens an incident, unless the same proof has come before.
 func (e *Engine) raise(incident *wire.Incident) {
 	if _, known := e.findIncident(incident.Id); known {
 		return
@@ -81,7 +82,7 @@ func (e *Engine) insertIncident(incident *wire.Incident) {
 func (e *Engine) incidentsChanged(tenant string) {
 	if e.stage(tenant) == wire.Move_FROZEN {
 		// The destination may already have the last page, which lacks this change.
-		endMove(e.tenant(tenant), e.cell)
+		endMove(e.tenancy(tenant), e.cell)
 	}
 	e.setHalt(haltIncidents, e.OpenIncidents() >= maxOpenIncidents)
 }

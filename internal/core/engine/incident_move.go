@@ -17,7 +17,8 @@ func soundIncidents(page *wire.Page) bool {
 	})
 }
 
-// adoptIncidents takes the owner's word over any copy that this cell has from before.
+// adoptIncidents stores those of a page. They replace any copies that this cell has from
+// before, since the source still owns the tenant.
 func (e *Engine) adoptIncidents(incidents []*wire.Incident) {
 	for _, incident := range incidents {
 		incident.Stray = false

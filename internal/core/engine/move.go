@@ -55,8 +55,8 @@ func atStage(move *wire.Move, stage wire.Move_Stage) *wire.Move {
 
 // outgoing returns the move's tenant if this cell is its source, and it is neither
 // done nor undone.
-func (e *Engine) outgoing(move *wire.Move) *wire.Tenant {
-	if tenant := e.tenant(move.GetTenant()); sameMove(tenant.GetMove(), move) && move.From == e.cell {
+func (e *Engine) outgoing(move *wire.Move) *wire.Tenancy {
+	if tenant := e.tenancy(move.GetTenant()); sameMove(tenant.GetMove(), move) && move.From == e.cell {
 		return tenant
 	}
 	return nil
@@ -66,7 +66,7 @@ func (e *Engine) offer(move *wire.Move) Refusal {
 	if e.outgoing(move) != nil {
 		return Accepted
 	}
-	tenant := e.tenantOrFounding(move.GetTenant())
+	tenant := e.tenancyOrFounding(move.GetTenant())
 	if tenant.Home.Cell != e.cell || tenant.Move != nil || move.GetVersion() != tenant.Home.Version+1 ||
 		move.From != e.cell || move.To == e.cell || move.To == "" {
 		return OutOfStep
@@ -114,7 +114,7 @@ func (e *Engine) undo(move *wire.Move) Refusal {
 	return Accepted
 }
 
-func endMove(tenant *wire.Tenant, owner string) {
+func endMove(tenant *wire.Tenancy, owner string) {
 	tenant.Home = &wire.Home{Tenant: tenant.Move.Tenant, Cell: owner, Version: tenant.Move.Version}
 	tenant.Move, tenant.FrozenTick = nil, 0
 }
@@ -129,7 +129,7 @@ func (e *Engine) thaw() {
 }
 
 func (e *Engine) learn(home *wire.Home) Refusal {
-	tenant := e.tenantOrFounding(home.GetTenant())
+	tenant := e.tenancyOrFounding(home.GetTenant())
 	switch {
 	case home.GetVersion() <= tenant.Home.Version:
 		return Accepted
@@ -161,7 +161,7 @@ func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 // Standing returns the cell's account of a tenant, as an encoded wire.Standing.
 func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
-		Cell: e.cell, Tenant: e.tenantOrFounding(tenant), LastSlot: e.state.LastSlot,
+		Cell: e.cell, Tenant: e.tenancyOrFounding(tenant), LastSlot: e.state.LastSlot,
 		InFlight: uint64(e.share.Held(tenant)), InDoubt: e.inDoubtOf(tenant), WindowStartMs: e.WindowStartMS(e.state.NowMs),
 	}
 	for _, system := range e.systems {

@@ -11,7 +11,7 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-// twoCells returns cell a, which owns every hospital, and cell b.
+// twoCells returns cell a, which owns every tenant, and cell b.
 func twoCells(t *testing.T) (a, b *et.Cell) {
 	founding := &wire.Placement{Cells: []string{"a"}}
 	return et.NewIn(t, "a", founding), et.NewIn(t, "b", founding)
@@ -39,7 +39,7 @@ func learnFrom(c *et.Cell) *wire.MoveStep {
 	return &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: known(c).Home}}
 }
 
-func known(c *et.Cell) *wire.Tenant {
+func known(c *et.Cell) *wire.Tenancy {
 	var standing wire.Standing
 	_ = standing.UnmarshalVT(c.Standing(et.Hospital)) // It was encoded just now.
 	return standing.Tenant
@@ -52,7 +52,7 @@ func begin(t *testing.T, from, to *et.Cell) *wire.Move {
 	return m
 }
 
-// copyAll freezes the hospital, which must have nothing in flight, and copies it.
+// copyAll freezes the tenant, which must have nothing in flight, and copies it.
 func copyAll(t *testing.T, m *wire.Move, from, to *et.Cell) {
 	t.Helper()
 	step(t, from, freeze(m), engine.Accepted)

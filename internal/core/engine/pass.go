@@ -26,8 +26,8 @@ type pass struct {
 	// made has a bit for each call that the rules have made.
 	made  uint64
 	reads int
-	// changes are not stored until they are committed. The first so many came before
-	// the rules asked for that.
+	// changes are not stored until they are committed. committed counts those that came
+	// before the rules called Commit.
 	changes     []Change
 	commitAsked bool
 	committed   int

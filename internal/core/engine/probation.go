@@ -2,9 +2,9 @@ package engine
 
 import "larchfield.example/unidose/internal/core/wire"
 
-// A system that hangs still accepts connections and calls, so only its silence gives
-// it away. Until it does, tasks that need it go on making calls that can't be taken
-// back: doses leave the cabinet with no entry in the register.
+// A system that hangs still accepts connections and calls, so only its silence gives it
+// away. Until it does, tasks that need it go on making calls that can't be taken back:
+// cards are charged, say, with no entry in the ledger.
 //
 // So a system that is found to be away is put on probation. It then gets one call at
 // a time, and only one task, the probe, may pass its point of no return. A fresh reply
@@ -26,7 +26,7 @@ const (
 func (e *Engine) watch(s *system) {
 	h := s.Health
 	if h.Unheard == 0 {
-		h.Staked = 0 // It owes no reply, so none may be waited for.
+		h.Staked = 0 // It owes no reply, so no task may be held back until one comes.
 	}
 	// One call may take CallTicks. Ten in a row that each take a tenth of that, with
 	// no reply to any other call meanwhile, are as sure a sign.
@@ -43,7 +43,8 @@ func (e *Engine) putOnProbation(s *system) {
 	s.Health.Probation = true
 }
 
-// noteLoss comes just before a system is closed or put on probation.
+// noteLoss records when a system went out of reach. It must be called just before the
+// system is closed or put on probation.
 func (e *Engine) noteLoss(s *system) {
 	if s.Open && !s.Health.Probation {
 		s.Health.LostTick = e.state.Ticks
@@ -118,17 +119,19 @@ func (t *Task) stake(by *call) {
 		}
 		h := call.system.Health
 		h.Staked++
-		// A cabinet that can't settle is the exception. While it is away it releases
-		// nothing, and a new call is the only way to learn that it is back, so to wait
-		// for a probe that it has lost would stop every hospital until a person came.
+		// The exception is a task whose point of no return is a call to this very system, if the
+		// system can't settle. While it is away it performs nothing, and a new call is the only
+		// way to learn that it is back. To wait for a probe that it has lost would stop every
+		// tenant until a person came.
 		if h.Probation && (call != by || call.system.Settle) {
 			h.Probe = t.Position
 		}
 	}
 }
 
-// outOfReach is false on probation while nothing has been asked of the system: it may
-// well be back.
+// outOfReach reports whether the system has no open epoch, or owes the answer to a probe.
+// One that is on probation and has been asked nothing is within reach, since it may well
+// be back.
 func (e *Engine) outOfReach(s *system) bool { return !s.takesCalls() || e.probeIsOut(s) }
 
 // away reports whether the system has been out of reach for a while. A moment of it

@@ -17,8 +17,9 @@ func controlled(c *et.Cell, ids ...string) {
 	}
 }
 
-// registerHung returns a cell whose register left the call of "lost" unanswered, and
-// is on a new connection. The dose of "probe" is out, and two more orders wait.
+// registerHung returns a cell whose register left the call of "lost" unanswered, and is
+// on a new connection. The task "probe" is past its point of no return, and two more
+// wait.
 func registerHung(t *testing.T, abilities et.Abilities) *et.Cell {
 	c := et.New(t)
 	c.Open("register", abilities)

@@ -167,7 +167,8 @@ func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
 	}
 	if e.OpenIncidents() >= maxOpenIncidents/2 {
-		// The log will keep, and the rest of the room is for replies, which will not.
+		// An action log can be read again later, but a late reply comes only once. So the other
+		// half of the room is kept for replies.
 		return Receipt{Refusal: Declined, Why: "too many incidents are open: close some, and then bring this evidence again"}
 	}
 	a, made := e.findAttempt(evidence.Call)

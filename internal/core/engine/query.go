@@ -90,7 +90,8 @@ type Doubt struct {
 	// Behind has the ids of its tenant's tasks that wait behind it in its lane. In
 	// total ordering other tenants' wait there too, and are none of its business.
 	Behind []string
-	// Stranded says that a forgotten history may have made the call, under this id or a later attempt's.
+	// Stranded says that a forgotten history may have made the call, under this id or a later
+	// attempt's.
 	Stranded bool
 }
 

@@ -25,7 +25,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	case void && call.Stranded:
 		// That is true of this attempt, but a lost history may have made the next.
 	case void && call.Binding.Performed:
-		// The system contradicts itself, and a second attempt could be a second dose.
+		// The system contradicts itself, and a second attempt could perform the call twice.
 		call.takeBadReply(&wire.BadReply{})
 	case void:
 		// This ends no probation: a system may settle calls and yet perform none.

@@ -6,9 +6,9 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A cell that has just started may be on old or blank disks, and can't know it. Until
-// its witnesses have spoken, even a 404 might be wrong, and an order might be failed
-// that was dispensed. So it halts for a roll call.
+// A cell that has just started may be on old or blank disks, and can't know it. Until its
+// witnesses have spoken, it might deny knowing a task that it has run, or fail one whose
+// calls were performed. So it halts for a roll call.
 
 // CallingRoll is the reason of the halt. It ends by itself.
 const CallingRoll = "roll_call"

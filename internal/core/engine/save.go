@@ -46,8 +46,8 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 	}
 	e.state.Epochs, e.state.Tasks = nil, nil
 	e.table.digest = digest(e.state.Digest)
-	// Each notes what it waits for. None can go on, unless the rules have changed. They
-	// might then, say, reject an order whose dose is already on its way out.
+	// Running the tasks makes each note what it waits for. None can go on, unless the rules
+	// have changed. New rules might, say, reject a task whose call is already out.
 	e.runWoken()
 	if e.Err() == nil && e.Digest() != e.state.Digest {
 		return nil, fmt.Errorf("%w: it would take a task in flight another way", ErrDecidedDifferently)

@@ -14,9 +14,9 @@ import (
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
-// BenchmarkAnOrder is what one order costs the one goroutine that applies entries,
-// at 30,000 orders/s in entries 5 ms apart, with a disk that takes no time. Replies
-// come in no order, as they do from real systems: most of the cost is cache misses.
+// BenchmarkAnOrder is what one task costs the one goroutine that applies entries, at
+// 30,000 tasks/s in entries 5 ms apart, with a disk that takes no time. Replies come in
+// no order, as they do from real systems: most of the cost is cache misses.
 func BenchmarkAnOrder(b *testing.B) {
 	const perEntry, entriesPerCheckpoint, quickestCall, slowestCall = 150, 200, 4, 40
 	replies := map[string]string{

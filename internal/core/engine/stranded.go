@@ -3,8 +3,9 @@ package engine
 import "larchfield.example/unidose/internal/core/wire"
 
 // A task that is in flight when a fence is lifted is stranded. The lost history took it
-// further, and nobody knows how far: it may have released the dose, or told the client
-// that the order had failed. So the task may neither make its calls nor fail by itself.
+// further, and nobody knows how far: it may have made the task's calls, or told the
+// client that the task had failed. So the task may neither make its calls nor fail by
+// itself.
 //
 // Instead, each call that changes something outside goes straight into doubt, unsent,
 // under the id that the lost history would have used, and a person says what became of
@@ -33,7 +34,8 @@ func (t *Task) strand() {
 	}
 }
 
-// doubtUnsent stands in for bind.
+// doubtUnsent puts a call straight into doubt. It takes the place of bind, and casts no
+// vote.
 func (c *call) doubtUnsent() {
 	ticks := c.task.engine.state.Ticks
 	c.change(func() {

@@ -45,9 +45,9 @@ func (t *Task) Expect(index int, needed bool) {
 		call.drop()
 	default:
 		call.change(func() { call.Stage = wire.Call_NEEDED })
-		// Those who wait for one system must not fill the cell, or tasks that need
-		// none of it would be refused too. But one that is merely busy, as after a
-		// stall somewhere else, is within reach and fails nobody.
+		// Tasks that wait for one system must not fill the cell, or tasks that need none of it
+		// would be refused too. But one that is merely busy, as after a stall somewhere else, is
+		// within reach and fails nobody.
 		if t.engine.away(call.system) && call.system.needed > int(t.engine.state.Settings.MaxInFlight)/3 {
 			t.hopeless = call.system
 		}

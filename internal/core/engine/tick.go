@@ -83,7 +83,8 @@ func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
 		return pending
 	}
 	for i := range task.calls {
-		// Only a harmless call can be in doubt here. It is not worth a person's time.
+		// Only a harmless call can be in doubt here. Its task fails, since to settle such a call
+		// is not worth a person's time.
 		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.system.Settle && e.timeIsUp(call.Binding.DoubtTick)) {
 			return call.system.unavailable()
 		}

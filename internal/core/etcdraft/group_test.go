@@ -61,7 +61,8 @@ func (g *group) heartbeat() {
 	g.settle()
 }
 
-// settle delivers messages until there are none, or for long enough to show that there always will be.
+// settle delivers messages until there are none, or for long enough to show that there
+// always will be.
 func (g *group) settle() {
 	for range 50 {
 		for id := uint64(1); id <= Size; id++ {

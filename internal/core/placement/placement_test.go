@@ -25,7 +25,7 @@ func TestUnevenHospitalsAreSpreadEvenly(t *testing.T) {
 	}
 }
 
-// If this fails, an upgrade would give hospitals to cells that lack their records.
+// If this fails, an upgrade would give tenants to cells that lack their records.
 func TestTheHashNeverChanges(t *testing.T) {
 	founding, got := New(&wire.Placement{Cells: []string{"a", "b", "c"}}), ""
 	for i := range 20 {

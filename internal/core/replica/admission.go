@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// maxUnapplied bounds the requests that wait for their entry, and is enough to
-	// ride out an election. A queue that stays long is not a hiccup but more than
-	// the cell can do, and then maxStanding keeps the wait short for those let in.
+	// maxUnapplied bounds the requests that wait for their entry, and is enough to ride out
+	// an election. If the queue stays above longQueue for longer than an election, the cell
+	// has more than it can do. The bound then drops to maxStanding, which keeps the wait
+	// short for those that are let in.
 	maxUnapplied = 4096
 	maxStanding  = 512
 	longQueue    = 128
@@ -18,10 +19,11 @@ const (
 	overloadMemory = time.Second
 )
 
-// queue keeps resolutions, acts and the like apart from orders. They are how a person
-// mends a cell that has filled up, so they must not be refused for that reason. It keeps
-// reads apart too, so that no number of them can get an order refused. Reads stop
-// without the trail, so its one batch at a time must not wait behind orders either.
+// queue returns the share that a request counts against on its way into the log. There
+// are three, so that one kind of request can't get another refused. Resolutions and acts
+// are how a person mends a cell that is full, so they are counted apart from new tasks.
+// The trail's batches go with them, because reads stop without the trail. Reads have the
+// third.
 func (c *clients) queue(request *Request) *fair.Share {
 	switch command := request.Command; {
 	case command.GetResolve() != nil || command.GetAct() != nil || command.GetEvidence() != nil || command.GetClosure() != nil,

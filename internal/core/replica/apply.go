@@ -15,7 +15,7 @@ import (
 const (
 	// maxApplyBytes ends a Flush, so that catching up leaves time for heartbeats.
 	maxApplyBytes = 256 << 10
-	// maxUnwritten checkpoints wait for the disk before the engine waits too.
+	// The replica applies no entries while maxUnwritten checkpoints wait for the disk.
 	maxUnwritten = 8
 	// commandsPerRun lets tasks run while they are still in the processor's cache.
 	// Otherwise a replica would be slowest just when it has a backlog. It decides how
@@ -23,8 +23,8 @@ const (
 	commandsPerRun = 64
 )
 
-// applier feeds committed entries to the engine, and never any other. That is
-// why no call and no answer can come from state that is later undone.
+// applier feeds entries to the engine, and only once they are committed. That is why no
+// call and no answer can come from state that is later undone.
 type applier struct {
 	index   uint64
 	decoder wire.EntryDecoder
@@ -35,7 +35,8 @@ type applier struct {
 	// freshUntil passes when no tick has been applied for too long.
 	freshUntil time.Duration
 
-	// taken is the newest of the unwritten checkpoints, until its turn to be written.
+	// taken is a checkpoint that waits for this replica's turn to write it, or nil. unwritten
+	// names every checkpoint that is not yet on the disk.
 	taken     *CheckpointWrite
 	unwritten []entryID
 	// digests has those of the latest checkpoints, oldest first.

@@ -11,8 +11,8 @@ import (
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
-// The replica that made a proposal applies it an item at a time, and its peers apply
-// it whole. Only the orders that run before the epoch closes get a call.
+// The replica that made a proposal applies it an item at a time, and its peers apply it
+// whole. Only the tasks that run before the epoch closes get a call.
 func TestAllReplicasRunTheEngineAtTheSamePlacesInALongProposal(t *testing.T) {
 	c := newCell(t)
 	submit := func(command *wire.Command) { c.replicas[2].Submit(&replica.Request{Tenant: "h1", Command: command}) }

@@ -9,9 +9,9 @@ import (
 )
 
 // A build is one executable, known by its hash. Two builds may have different rules,
-// whether or not their author knew it, and the log holds only commands, not outcomes.
-// So a new build that replayed an old entry could reject an order whose dose has
-// already left the cabinet.
+// whether or not their author knew it, and the log holds only commands, not outcomes. So
+// a new build that replayed an old entry could reject a task whose call has already been
+// performed.
 //
 // To prevent that, every entry names the one build that may decide it. A replica of
 // that build applies the entry freely. Any other replica first needs the digest that
@@ -76,7 +76,8 @@ func (r *Replica) decided() *wire.Digest {
 	return &wire.Digest{Index: r.applier.index, Value: r.engine.Digest()}
 }
 
-// shareDigest spares the peers of another build the wait for the next heartbeat.
+// shareDigest sends the digest at once to peers that run another build. They can't apply
+// an entry without it, and would otherwise wait for the next heartbeat.
 func (r *Replica) shareDigest() {
 	for _, peer := range r.heard() {
 		if peer.heartbeat.Build != r.Build {
@@ -85,7 +86,8 @@ func (r *Replica) shareDigest() {
 	}
 }
 
-// running counts the replicas that run the build and are in touch with this one, itself included.
+// running counts the replicas that run the build and are in touch with this one, itself
+// included.
 func (r *Replica) running(build uint64) (replicas int) {
 	if r.Build == build {
 		replicas++

@@ -62,8 +62,9 @@ func (r *Replica) writeCheckpoint() {
 	}
 }
 
-// chain makes a difference at any time show in every later digest. The saved state
-// holds the engine's own digest, which covers the writes.
+// chain hashes a checkpoint together with the digest of the one before, so a replica that
+// once differed differs in every later digest. The saved state includes the engine's own
+// digest, which covers the writes.
 func chain(previous uint64, saved []byte) uint64 {
 	hash := xxhash.New()
 	_, _ = hash.Write(binary.BigEndian.AppendUint64(nil, previous))

@@ -13,20 +13,21 @@ import (
 )
 
 const (
-	// maxWaiting bounds the orders that wait for their task to end.
+	// maxWaiting bounds the requests that wait for their task to end.
 	maxWaiting = 1 << 16
 	// maxReading bounds the reads that wait for a task, which are tried again after
 	// every entry. One reader gets half of it.
 	maxReading = 2048
 )
 
-// Request is a client's. It has a Command or a Read, and gets exactly one Answer.
-// Both pass through the log, which is why both respect real time.
+// Request is what a client asks of a replica. It has a Command or a Read, and gets
+// exactly one Answer. Both pass through the log, which is why both respect real time.
 type Request struct {
-	// Tenant is whose tasks it is about, and whose share of the replica it takes.
+	// Tenant is the one whose tasks it is about. The request counts against that tenant's
+	// share of each limit.
 	Tenant string
-	// Reader, if set, is whose share it takes instead. A read names who is asking, so
-	// that a flood of reads costs only that reader and not the tenant that it reads.
+	// Reader, if set, names who is asking, and the request counts against that name's share
+	// instead. So a flood of reads gets only its sender refused, and not the tenant.
 	Reader string
 	// Command is applied at most once. An Admit is answered when its task ends.
 	Command *wire.Command
@@ -73,9 +74,11 @@ type Answer struct {
 
 type clients struct {
 	unapplied, waiting fair.Share
-	// resolving is unapplied for resolutions and acts, and unread for reads.
+	// resolving and unread count what is on its way into the log, as unapplied does for new
+	// tasks. See queue.
 	resolving, unread fair.Share
-	// readers is waiting for reads.
+	// readers counts the reads that wait for a task, as waiting counts the requests that wait
+	// for their own.
 	readers fair.Share
 	// watching has the requests that wait for the task at each position to end.
 	watching    map[uint64][]*Request
@@ -122,8 +125,9 @@ func (r *Replica) Cancel(request *Request) {
 	r.answer(answer)
 }
 
-// Hurry is Cancel for a client that has waited as long as it meant to. A request
-// that is on its way into the log first gets there, so that there is more to tell.
+// Hurry answers a client that has waited as long as it meant to. Unlike Cancel, it first
+// lets a request that is on its way into the log get there, so that the answer can
+// include the task's record.
 func (r *Replica) Hurry(request *Request) {
 	request.hurried = true
 	if request.watching || request.reading {
@@ -147,13 +151,14 @@ func (r *Replica) answer(answer Answer) {
 	r.effects.Answers = append(r.effects.Answers, answer)
 }
 
-// proceed takes a request on from its place in the log.
+// proceed answers a request whose entry has just been applied, or makes it wait for a
+// task.
 func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 	c := &r.clients
 	switch {
 	case request.answered:
 	case request.Read != nil && !c.readers.Room(request.Share(), maxReading):
-		// Let it try, since most reads need not wait.
+		// There is no room for it to wait, but most reads need not, so it gets one try.
 		if request.position = r.engine.LastPosition(); !r.tryRead(request) {
 			r.answer(Answer{Request: request, Unavailable: true})
 		}
@@ -206,8 +211,8 @@ func (r *Replica) ReadNow(request *Request) Answer {
 	return answer
 }
 
-// read asks who owns the tenant at the moment of reading, and not of entering
-// the log: it may have moved on, and its new cell have acknowledged an order.
+// read checks who owns the tenant now, and not when the request entered the log. The
+// tenant may have moved since, and its new cell may already have acknowledged a task.
 func (r *Replica) read(request *Request, position uint64) (answer Answer, done bool) {
 	answer = Answer{Request: request}
 	if r.engine.Bars(request.By) {

@@ -22,8 +22,9 @@ type timebase struct {
 
 func (r *Replica) monotonicMS() int64 { return (r.timebase.origin + r.now).Milliseconds() }
 
-// followTimebase takes a peer's reading. That is always late by the heartbeat's delay, so
-// the highest lately is the best, and the cell's time errs only on the slow side.
+// followTimebase keeps this replica's timebase in step with a peer's. A reading is always
+// behind by the time that its heartbeat took to arrive. So the highest recent one is the
+// best, and the cell's time can only err on the slow side.
 func (r *Replica) followTimebase(from uint64, heartbeat *wire.Heartbeat) {
 	if heartbeat.Timebase == 0 {
 		return

@@ -29,7 +29,8 @@ func (r *Replica) hearLeader(m *raftpb.Message) {
 	}
 }
 
-// notice takes in what has changed in Raft since the last look.
+// notice records Raft's status, and resets what depends on the leader if that has
+// changed.
 func (r *Replica) notice(status raft.BasicStatus) {
 	was := r.status
 	r.status = status

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// entriesInFlight trades the wait for the next entry against its cost.
+	// entriesInFlight is how many entries the leader aims to have uncommitted at a time. More
+	// would shorten a proposal's wait for the next entry, and cost more syncs and messages.
 	entriesInFlight = 3
 	// maxEntryBytes ends an entry after the proposal that passes it.
 	maxEntryBytes = 512 << 10
@@ -112,8 +113,9 @@ func (r *Replica) append(entry *wire.Entry) bool {
 	return true
 }
 
-// AllowingForLag makes the deadline a lower bound on a real clock. It lengthens
-// it only as far as retention still covers every dose that an order can count.
+// AllowingForLag lengthens the deadline by the most that the cell's time can lag, so that
+// no task fails before its deadline by a real clock. It lengthens it less if retention
+// would otherwise end while an entry of a history still counts.
 func AllowingForLag(s *wire.Settings) *wire.Settings {
 	spareMS := s.GetRetentionMs() - (s.GetWindowMs() + s.GetAheadMs() + s.GetDeadlineMs())
 	if spareMS <= 0 {

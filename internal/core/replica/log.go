@@ -19,7 +19,7 @@ const (
 	// catchUpFactor is how much more log is kept while a peer takes a snapshot,
 	// which it can only use if the log still reaches back to it.
 	catchUpFactor = 8
-	// maxUnsavedBytes is how far the log may run ahead of that before the replica
+	// maxUnsavedBytes is how far the log may grow beyond that larger size before the replica
 	// takes no more entries.
 	maxUnsavedBytes = 64 << 20
 )
@@ -162,7 +162,8 @@ func sizeOf(entries []*raftpb.Entry) (bytes int) {
 	return bytes
 }
 
-// logIsFull is how a disk that has stopped pushes back.
+// logIsFull reports whether the replica must take no more entries. That bounds its memory
+// while its disk is stuck.
 func (r *Replica) logIsFull() bool {
 	const maxHeld = 1 << 14
 	return r.log.bytes > catchUpFactor*r.KeepLogBytes+maxUnsavedBytes || len(r.log.held) > maxHeld

@@ -129,7 +129,7 @@ func (r *Replica) PeerLost(id uint64) {
 	}
 }
 
-// heartbeat does what is done at every beat.
+// heartbeat does the replica's periodic work, and tells each peer how it stands.
 func (r *Replica) heartbeat() {
 	if r.leading() {
 		r.node.Tick()

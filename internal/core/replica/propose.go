@@ -10,8 +10,8 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// proposalsInFlight is high because a follower's proposals are few anyway, until
-// the cell is busy.
+// proposalsInFlight is how many proposals a follower aims to have uncommitted at a time.
+// It can be high, because a follower makes few unless the cell is busy.
 const proposalsInFlight = 6
 
 // proposer gets this replica's commands into the log, each exactly once, through
@@ -104,7 +104,8 @@ func (r *Replica) takeApplied(seq uint64) []item {
 	return items
 }
 
-// retryOvertaken proposes afresh what can no longer take effect under its seq.
+// retryOvertaken queues again the items of any proposal that a later one has passed in
+// the log. Its seq is now too low for it ever to take effect.
 func (r *Replica) retryOvertaken() {
 	p := &r.proposer
 	var overtaken []item
@@ -131,7 +132,7 @@ func (r *Replica) abandonProposals() {
 	p.sent, p.unsent = nil, nil
 }
 
-// retire gives back the room that an item took.
+// retire stops counting an item against the limits on what may wait for its entry.
 func (r *Replica) retire(item item) {
 	if item.request != nil {
 		r.clients.queue(item.request).Release(item.request.Share())

@@ -49,7 +49,7 @@ func (r *Replica) stepPeer(m *raftpb.Message, forThisIncarnation bool) {
 }
 
 func (r *Replica) step(m *raftpb.Message) {
-	_ = r.node.Step(m) // Raft refuses only what it is right to drop.
+	_ = r.node.Step(m) // An error only says that Raft dropped the message.
 }
 
 // drainRaft takes all that Raft has to say.
@@ -113,7 +113,7 @@ func (r *Replica) store(m *raftpb.Message) {
 	}
 }
 
-// release lets go of messages whose wait is over.
+// release delivers messages that were held for a sync, which is now done.
 func (r *Replica) release(messages []*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == r.ID {

@@ -36,8 +36,9 @@ func (r *Replica) reach() (reach uint32) {
 	return reach
 }
 
-// giveWay passes the lead to a peer with a greater reach and a current log. It
-// first waits out the time in which replicas can differ on who has just died.
+// giveWay passes the lead to a peer with a greater reach and a current log. Replicas
+// notice a death at different moments, so their reaches differ for a while after one. It
+// waits longer than that can last.
 func (r *Replica) giveWay() {
 	reach, better := r.reach(), []uint64(nil)
 	for id, peer := range r.heard() {

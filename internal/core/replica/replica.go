@@ -28,8 +28,8 @@ const (
 
 	// TickInterval is how often a leader puts the time into the log.
 	TickInterval = 100 * time.Millisecond
-	// timeLag is how far the cell's time may be behind when it dates an order: a
-	// tick, and the delay of the heartbeats that the tick was made from.
+	// timeLag is how far the cell's time may be behind when it dates a task: a tick, and the
+	// delay of the heartbeats that the tick was made from.
 	timeLag = 5 * TickInterval
 )
 
@@ -77,7 +77,8 @@ type Replica struct {
 	now      time.Duration
 	clockUS  int64
 	timebase timebase
-	// drowsyUntil follows a pause. Heartbeats read before then may have waited through it.
+	// drowsyUntil is shortly after the end of a pause of this process. A heartbeat that is
+	// read before then may have waited through the pause, so its clock is not used.
 	drowsyUntil time.Duration
 
 	node etcdraft.Node
@@ -166,8 +167,9 @@ func (r *Replica) Flush() Effects {
 	return effects
 }
 
-// announce reports whether this Flush is given over to the peers and the disk, so
-// that they work while the next one applies entries, and not after it.
+// announce may end a Flush early, once it has sent the news of a commit and begun the
+// next write. The peers and the disk then work while the next Flush applies the entries.
+// It reports whether it has done so.
 func (r *Replica) announce() bool {
 	if r.announced || r.applier.index == r.status.GetCommit() {
 		r.announced = false
@@ -209,7 +211,7 @@ const (
 // Status is a replica's own view.
 type Status struct {
 	Role string
-	// Serving says whether it would take an order now.
+	// Serving says whether it would take a request now.
 	Serving bool
 	// Halt, unless empty, says why the whole cell serves nobody.
 	Halt string
@@ -217,7 +219,7 @@ type Status struct {
 	AwaitedBuild uint64
 	// Fence is nil unless the cell is fenced. It must not be changed.
 	Fence *wire.Fence
-	// Crawling says that it would not, because its disk is far slower than its peers'.
+	// Crawling says that it is not serving because its disk is far slower than its peers'.
 	Crawling bool
 	Trusted  bool
 	// DiskLoss, unless empty, says why nobody can vouch for it: SetAside, Blank or RolledBack.

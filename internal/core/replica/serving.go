@@ -5,7 +5,8 @@ const (
 	// stallElections, or is maxTicksBehind a peer.
 	stallElections = 3
 	maxTicksBehind = 10
-	// crawlElections outlasts the quicker syncs between a crawling disk's slow ones.
+	// A disk counts as crawling for crawlElections after a slow sync, because such a disk
+	// also has quick syncs between its slow ones.
 	crawlElections = 5
 )
 
@@ -30,8 +31,9 @@ func (r *Replica) diskLags() bool { return r.now < r.clients.crawlsUntil }
 // disk lags keeps its clients, and hands over the lead instead.
 func (r *Replica) crawling() bool { return r.diskLags() && !r.leading() }
 
-// watchDisk needs three quick peers to have gone on without us. Slowness that all
-// share is no reason to send anyone away, and three replicas must be left to serve.
+// watchDisk notes that this replica's disk lags if one sync has lasted an election
+// timeout, while three peers with quick disks went on without it. Slowness that all share
+// is no reason to send anyone away, and three replicas must be left to serve.
 func (r *Replica) watchDisk() {
 	write, quick := r.log.writing, 0
 	if write == nil || r.now-write.since <= r.Election {
@@ -55,7 +57,8 @@ func (r *Replica) quickDisk() bool {
 	return longest < r.Election/4 && !r.crawling()
 }
 
-// serveClients keeps nobody waiting at a replica that is getting nowhere.
+// serveClients answers every waiting request if the replica has stopped serving, so that
+// its client can try another.
 func (r *Replica) serveClients() {
 	r.watchDisk()
 	if !r.serving() {

@@ -11,7 +11,7 @@ import (
 // keeps what is dropped, and reports it again.
 const maxReported = 1 << 16
 
-// A shimLink is a replica's dealings with one shim.
+// A shimLink is what a replica knows of one shim, and has told it.
 type shimLink struct {
 	name, system string
 	heardAt      time.Duration

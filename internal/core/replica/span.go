@@ -28,8 +28,8 @@ func (r *Replica) newestSpan() span {
 	return r.applier.span
 }
 
-// nextEntry returns the beginnings of the leader's next entry, or nil if there must be
-// none yet.
+// nextEntry returns the leader's next entry, as yet with no tick or proposals, or nil if
+// there must be none yet.
 func (r *Replica) nextEntry() *wire.Entry {
 	if r.leader.span == nil {
 		r.leader.span = new(r.newestSpan())

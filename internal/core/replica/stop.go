@@ -6,9 +6,9 @@ import (
 )
 
 // A planned stop has two steps. Leave sends clients and the lead elsewhere, while the
-// orders under way finish. Stop then says that the process is about to end. If fewer
-// than three replicas are staying, the cell is stopping too, and its leader closes
-// the span while there is still a majority to commit that.
+// requests under way finish. Stop then says that the process is about to end. If fewer
+// than three replicas are staying, the cell is stopping too, and its leader closes the
+// span while there is still a majority to commit that.
 //
 // The replica may come back on other rules, which can't go on from a checkpoint that has
 // a task in flight that they would decide differently. So a replica that stops by itself

@@ -62,8 +62,8 @@ func (r *Replica) becomeTrusted() {
 	}
 }
 
-// askToRejoin makes an empty proposal in the name of this incarnation. Applying it proves that
-// the replica has caught up, and is part of a cell that is running.
+// askToRejoin makes an empty proposal, tagged with this incarnation. Applying it proves
+// that the replica has caught up, and is part of a cell that is running.
 func (r *Replica) askToRejoin() {
 	if !r.joined && r.status.Lead != raft.None && r.now >= r.trust.rejoinAt {
 		r.trust.rejoinAt = r.now + TickInterval

@@ -18,7 +18,7 @@ var ErrOutlived = fmt.Errorf("%w: it remembers a history that three peers have f
 //
 // It also calls the roll, unless three replicas have been running in the cell since
 // before this election. Then at most two disks can have been changed, nothing can have
-// been forgotten, and a change of leader costs orders nothing more than it must.
+// been forgotten, and an ordinary change of leader need not halt the cell.
 func (r *Replica) beginStretch(entry *wire.Entry) {
 	entry.Stretch = r.random.Uint64() | 1
 	joined := 0

@@ -6,7 +6,8 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A cell is a shim's dealings with one cell. Each has its own quorum and epoch.
+// A cell is what a shim knows of one cell, and has to tell it. Each has its own quorum
+// and epoch.
 type cell struct {
 	shim     *Shim
 	index    int
@@ -24,7 +25,7 @@ type cell struct {
 	// announce says that the replicas have not heard which epoch it holds.
 	announce bool
 	outbox   outbox
-	witness  witness
+	memory   memory
 }
 
 type replica struct {
@@ -88,7 +89,7 @@ func (c *cell) tendEpoch() {
 		}
 		c.closeEpoch(true)
 	}
-	// An epoch in our name that we didn't open is that of our last incarnation.
+	// An epoch in our name that we didn't open belongs to our previous incarnation.
 	vacant := !latest.open || latest.shim == s.Name && c.opened == 0
 	// Until our last attempt shows in the log, another would lose to it.
 	if !able || !vacant || latest.number < c.opened || !c.quorumOf(c.heeds) {

@@ -13,7 +13,8 @@ const (
 	// is sent again, a message too large to arrive.
 	maxReportBytes = 256 << 10
 	maxSentBytes   = 4 << 20
-	// reportsInFlight trades the wait for the next report against the leader's cost.
+	// reportsInFlight is how many reports a shim aims to have uncommitted at a time. More
+	// would shorten a reply's wait for the next report, and cost the leader more.
 	reportsInFlight = 6
 	// overdueHeartbeats is more than one because a replica with no votes to send says
 	// what is committed only with its heartbeat.
@@ -168,7 +169,7 @@ func (s *Shim) journal() {
 			sent := &c.outbox.sent[i]
 			sent.journaled = anyOverdue
 			for _, command := range sent.Commands {
-				// An epoch must not be opened in the name of an incarnation that is over.
+				// The journal is read by the next incarnation, which could not use this one's epoch.
 				if command.GetOpenEpoch() == nil {
 					saved.Commands = append(saved.Commands, command)
 				}

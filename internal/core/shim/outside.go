@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// busyCalls unanswered in a row are not bad luck: the system has gone silent.
+	// A system that leaves busyCalls in a row unanswered counts as silent after Silence,
+	// without waiting for a call's whole time.
 	busyCalls = 16
 	// A connection that went silent is kept, because a late reply is the only
 	// thing that can clear a doubt without anyone's help. A system that hangs costs

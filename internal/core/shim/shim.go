@@ -23,8 +23,8 @@ const (
 	quorum   = 3
 	// heartbeatsPerSilence is how many heartbeats in a row must go missing to close an epoch.
 	heartbeatsPerSilence = 20
-	// maxHeartbeatInterval keeps a long Silence from slowing the retries, which go by
-	// heartbeats, until orders reach their deadline.
+	// maxHeartbeatInterval matters when Silence is long. Retries are timed in heartbeats, and
+	// slow ones would let tasks reach their deadline.
 	maxHeartbeatInterval = 250 * time.Millisecond
 )
 

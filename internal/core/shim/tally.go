@@ -23,7 +23,7 @@ const (
 // An epoch is the right to forward one numbered stream of calls.
 type epoch struct {
 	number, nonce uint64
-	// secret is what nonce is made from. Only the replicas are shown it.
+	// secret is what the nonce is made from. Only the replicas are shown it.
 	secret uint64
 	// connection is the only one on which its calls may go, and sent counts them.
 	connection *connection

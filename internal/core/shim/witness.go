@@ -7,14 +7,14 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A witness is a shim's memory of how far a cell's log has gone. The shim heeds only
+// A memory is what a shim has seen of how far a cell's log has gone. The shim heeds only
 // replicas whose history includes that memory. A cell that has been restored from old
 // disks would otherwise have it forward calls a second time.
 //
 // Nearly always the shim can see that for itself: the replica is in the same stretch of
 // the log, or in the next. When it can't, it testifies through the log, and the cell
 // either fences itself or thereby proves that it has lost nothing.
-type witness struct {
+type memory struct {
 	seen place
 	// told has the highest index that each replica has reported.
 	told [cellSize + 1]uint64
@@ -41,29 +41,29 @@ func placeOf(m *wire.ToShim) place {
 }
 
 // Remember gives a new shim the Memory that an earlier incarnation saved, however old it is.
-func (s *Shim) Remember(memory []*wire.Testimony) {
-	for _, saved := range memory {
+func (s *Shim) Remember(testimonies []*wire.Testimony) {
+	for _, saved := range testimonies {
 		if i := slices.Index(s.Cells, saved.Point.GetCell()); i >= 0 {
-			w, point := &s.cells[i].witness, saved.Point
-			w.seen = place{stretch: point.Stretch, index: point.Index, position: point.Position, atMS: point.AtMs}
-			w.saved, w.epoch = w.seen, saved.Epoch
-			for id := range w.told {
-				w.told[id] = point.Index
+			m, point := &s.cells[i].memory, saved.Point
+			m.seen = place{stretch: point.Stretch, index: point.Index, position: point.Position, atMS: point.AtMs}
+			m.saved, m.epoch = m.seen, saved.Epoch
+			for id := range m.told {
+				m.told[id] = point.Index
 			}
 		}
 	}
 }
 
-// recognizes reports whether the replica is in the history that the witness has seen.
-// If the replica is further on in it, the witness has now seen that too.
-func (w *witness) recognizes(replica place) bool {
-	switch seen := w.seen; {
+// recognizes reports whether the replica is in the history that the shim has seen.
+// If the replica is further on in it, the shim has now seen that too.
+func (m *memory) recognizes(replica place) bool {
+	switch seen := m.seen; {
 	case replica.stretch == seen.stretch:
 		if replica.index > seen.index {
-			w.seen = replica
+			m.seen = replica
 		}
 	case seen.stretch == 0, replica.parent == seen.stretch && seen.index <= replica.parentEnd:
-		w.seen = replica
+		m.seen = replica
 	default:
 		return replica.stretch == seen.parent && replica.index <= seen.parentEnd
 	}
@@ -72,23 +72,23 @@ func (w *witness) recognizes(replica place) bool {
 
 // check reports whether a replica's message may be heeded, and testifies if need be.
 func (c *cell) check(id uint64, message *wire.ToShim) (recognized bool) {
-	w := &c.witness
-	if w.pending != nil && c.outbox.isAmong(w.pending, message.Committed) {
+	m := &c.memory
+	if m.pending != nil && c.outbox.isAmong(m.pending, message.Committed) {
 		c.takeVerdict(message)
 	}
-	summoned := message.RollCall != 0 && !slices.Contains(w.summons[:], message.RollCall)
-	w.summons[id] = message.RollCall
+	summoned := message.RollCall != 0 && !slices.Contains(m.summons[:], message.RollCall)
+	m.summons[id] = message.RollCall
 	// A replica that has gone backwards is usually replaying its log. But if five virtual
 	// machines were restored with their memory, it would be the only sign: they would go
 	// on in the same stretch, with no election.
-	if recognized = message.Index >= w.told[id] && w.recognizes(placeOf(message)); recognized {
-		w.told[id] = message.Index
+	if recognized = message.Index >= m.told[id] && m.recognizes(placeOf(message)); recognized {
+		m.told[id] = message.Index
 	}
 	// A replica that is cut off may stay far behind for hours, and says nothing of its cell.
 	if summoned || !recognized && message.Fresh && c.mayTestifyAgain(message) {
-		w.pending, c.announce = c.testimony(), true
-		w.pending.RollCall = message.RollCall
-		c.outbox.add(&wire.Command{Kind: &wire.Command_Testimony{Testimony: w.pending}})
+		m.pending, c.announce = c.testimony(), true
+		m.pending.RollCall = message.RollCall
+		c.outbox.add(&wire.Command{Kind: &wire.Command_Testimony{Testimony: m.pending}})
 	}
 	return recognized
 }
@@ -99,37 +99,37 @@ func (c *cell) mayTestifyAgain(message *wire.ToShim) bool {
 	if message.Fenced {
 		gap = c.shim.Silence
 	}
-	w := &c.witness
-	return w.pending == nil && (w.verdictAt == 0 || c.shim.now-w.verdictAt >= gap)
+	m := &c.memory
+	return m.pending == nil && (m.verdictAt == 0 || c.shim.now-m.verdictAt >= gap)
 }
 
 // takeVerdict takes the message of a replica that has applied the pending testimony.
 // Unless that replica is fenced, its history has the point, or a person has written it off.
 func (c *cell) takeVerdict(message *wire.ToShim) {
-	w := &c.witness
-	point := w.pending.Point
-	w.pending, w.verdictAt = nil, c.shim.now
-	if !message.Fenced && point.Stretch == w.seen.stretch && point.Index == w.seen.index {
-		w.seen, w.told = placeOf(message), [cellSize + 1]uint64{}
+	m := &c.memory
+	point := m.pending.Point
+	m.pending, m.verdictAt = nil, c.shim.now
+	if !message.Fenced && point.Stretch == m.seen.stretch && point.Index == m.seen.index {
+		m.seen, m.told = placeOf(message), [cellSize + 1]uint64{}
 		c.outbox.term = min(c.outbox.term, message.Term) // A lost history may have had later terms.
 	}
 }
 
 func (c *cell) testimony() *wire.Testimony {
-	s, seen := c.shim, c.witness.seen
+	s, seen := c.shim, c.memory.seen
 	return &wire.Testimony{
-		Witness: s.Name, System: s.System, Epoch: max(c.witness.epoch, c.latest.number, c.opened),
+		Witness: s.Name, System: s.System, Epoch: max(c.memory.epoch, c.latest.number, c.opened),
 		Point: &wire.Point{Cell: s.Cells[c.index], Stretch: seen.stretch, Index: seen.index, Position: seen.position, AtMs: seen.atMS},
 	}
 }
 
 // saveMemory hands the disk what the shim has seen, if that is anything new.
 func (s *Shim) saveMemory() {
-	if !slices.ContainsFunc(s.cells, func(c *cell) bool { return c.witness.seen != c.witness.saved }) {
+	if !slices.ContainsFunc(s.cells, func(c *cell) bool { return c.memory.seen != c.memory.saved }) {
 		return
 	}
 	for _, c := range s.cells {
-		c.witness.saved = c.witness.seen
+		c.memory.saved = c.memory.seen
 		s.effects.Memory = append(s.effects.Memory, c.testimony())
 	}
 }

@@ -176,7 +176,7 @@ type Heartbeat struct {
 	// How far the sender has applied.
 	Point *Point `protobuf:"bytes,51,opt,name=point,proto3" json:"point,omitempty"`
 	Build uint64 `protobuf:"fixed64,25,opt,name=build,proto3" json:"build,omitempty"`
-	// The sender has left, and its process is about to end.
+	// The sender has finished leaving, and its process is about to end.
 	Stopping      bool `protobuf:"varint,26,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

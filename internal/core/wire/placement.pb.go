@@ -276,8 +276,8 @@ func (x *Move) GetStage() Move_Stage {
 	return Move_NONE
 }
 
-// Tenant is what a cell knows of a tenant that has been part of a move.
-type Tenant struct {
+// Tenancy is what a cell knows of a tenant that has been part of a move.
+type Tenancy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Home  *Home                  `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
 	// The move that this cell is in the middle of, if any.
@@ -298,20 +298,20 @@ type Tenant struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tenant) Reset() {
-	*x = Tenant{}
+func (x *Tenancy) Reset() {
+	*x = Tenancy{}
 	mi := &file_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tenant) String() string {
+func (x *Tenancy) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tenant) ProtoMessage() {}
+func (*Tenancy) ProtoMessage() {}
 
-func (x *Tenant) ProtoReflect() protoreflect.Message {
+func (x *Tenancy) ProtoReflect() protoreflect.Message {
 	mi := &file_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -323,68 +323,68 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
-func (*Tenant) Descriptor() ([]byte, []int) {
+// Deprecated: Use Tenancy.ProtoReflect.Descriptor instead.
+func (*Tenancy) Descriptor() ([]byte, []int) {
 	return file_placement_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Tenant) GetHome() *Home {
+func (x *Tenancy) GetHome() *Home {
 	if x != nil {
 		return x.Home
 	}
 	return nil
 }
 
-func (x *Tenant) GetMove() *Move {
+func (x *Tenancy) GetMove() *Move {
 	if x != nil {
 		return x.Move
 	}
 	return nil
 }
 
-func (x *Tenant) GetFrozenTick() uint64 {
+func (x *Tenancy) GetFrozenTick() uint64 {
 	if x != nil {
 		return x.FrozenTick
 	}
 	return 0
 }
 
-func (x *Tenant) GetCopiedFrom() string {
+func (x *Tenancy) GetCopiedFrom() string {
 	if x != nil {
 		return x.CopiedFrom
 	}
 	return ""
 }
 
-func (x *Tenant) GetCopiedThrough() uint64 {
+func (x *Tenancy) GetCopiedThrough() uint64 {
 	if x != nil {
 		return x.CopiedThrough
 	}
 	return 0
 }
 
-func (x *Tenant) GetCopiedAsOf() uint64 {
+func (x *Tenancy) GetCopiedAsOf() uint64 {
 	if x != nil {
 		return x.CopiedAsOf
 	}
 	return 0
 }
 
-func (x *Tenant) GetSweptThrough() []byte {
+func (x *Tenancy) GetSweptThrough() []byte {
 	if x != nil {
 		return x.SweptThrough
 	}
 	return nil
 }
 
-func (x *Tenant) GetSincePosition() uint64 {
+func (x *Tenancy) GetSincePosition() uint64 {
 	if x != nil {
 		return x.SincePosition
 	}
 	return 0
 }
 
-func (x *Tenant) GetForgottenMs() int64 {
+func (x *Tenancy) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
 	}
@@ -774,7 +774,7 @@ func (*MoveStep_Learn) isMoveStep_Kind() {}
 type Standing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cell   string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Tenant *Tenant                `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant *Tenancy               `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The tenant's tasks.
 	InFlight uint64 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
 	InDoubt  uint64 `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
@@ -824,7 +824,7 @@ func (x *Standing) GetCell() string {
 	return ""
 }
 
-func (x *Standing) GetTenant() *Tenant {
+func (x *Standing) GetTenant() *Tenancy {
 	if x != nil {
 		return x.Tenant
 	}
@@ -891,8 +891,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xc8\x02\n" +
-	"\x06Tenant\x12!\n" +
+	"\x06COPIED\x10\x04\"\xc9\x02\n" +
+	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
 	"\vfrozen_tick\x18\x03 \x01(\x04R\n" +
@@ -934,10 +934,10 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xeb\x01\n" +
+	"\x04kind\"\xec\x01\n" +
 	"\bStanding\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\x12'\n" +
-	"\x06tenant\x18\x02 \x01(\v2\x0f.unidose.TenantR\x06tenant\x12\x1b\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
+	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
 	"\tin_flight\x18\x03 \x01(\x04R\binFlight\x12\x19\n" +
 	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12%\n" +
@@ -963,7 +963,7 @@ var file_placement_proto_goTypes = []any{
 	(*Placement)(nil),   // 1: unidose.Placement
 	(*Home)(nil),        // 2: unidose.Home
 	(*Move)(nil),        // 3: unidose.Move
-	(*Tenant)(nil),      // 4: unidose.Tenant
+	(*Tenancy)(nil),     // 4: unidose.Tenancy
 	(*Page)(nil),        // 5: unidose.Page
 	(*StoredValue)(nil), // 6: unidose.StoredValue
 	(*MoveStep)(nil),    // 7: unidose.MoveStep
@@ -973,8 +973,8 @@ var file_placement_proto_goTypes = []any{
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
 	0,  // 1: unidose.Move.stage:type_name -> unidose.Move.Stage
-	2,  // 2: unidose.Tenant.home:type_name -> unidose.Home
-	3,  // 3: unidose.Tenant.move:type_name -> unidose.Move
+	2,  // 2: unidose.Tenancy.home:type_name -> unidose.Home
+	3,  // 3: unidose.Tenancy.move:type_name -> unidose.Move
 	3,  // 4: unidose.Page.move:type_name -> unidose.Move
 	6,  // 5: unidose.Page.values:type_name -> unidose.StoredValue
 	9,  // 6: unidose.Page.incidents:type_name -> unidose.Incident
@@ -984,7 +984,7 @@ var file_placement_proto_depIdxs = []int32{
 	3,  // 10: unidose.MoveStep.hand_over:type_name -> unidose.Move
 	5,  // 11: unidose.MoveStep.copy:type_name -> unidose.Page
 	2,  // 12: unidose.MoveStep.learn:type_name -> unidose.Home
-	4,  // 13: unidose.Standing.tenant:type_name -> unidose.Tenant
+	4,  // 13: unidose.Standing.tenant:type_name -> unidose.Tenancy
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name

@@ -118,7 +118,7 @@ func (this *Move) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Tenant) EqualVT(that *Tenant) bool {
+func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -154,8 +154,8 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Tenant) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Tenant)
+func (this *Tenancy) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Tenancy)
 	if !ok {
 		return false
 	}
@@ -670,7 +670,7 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Tenant) MarshalVT() (dAtA []byte, err error) {
+func (m *Tenancy) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -683,12 +683,12 @@ func (m *Tenant) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Tenant) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Tenancy) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1301,7 +1301,7 @@ func (m *Move) SizeVT() (n int) {
 	return n
 }
 
-func (m *Tenant) SizeVT() (n int) {
+func (m *Tenancy) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2001,7 +2001,7 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tenant) UnmarshalVT(dAtA []byte) error {
+func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2024,10 +2024,10 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tenant: wiretype end group for non-group")
+			return fmt.Errorf("proto: Tenancy: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tenant: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Tenancy: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3265,7 +3265,7 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Tenant == nil {
-				m.Tenant = &Tenant{}
+				m.Tenant = &Tenancy{}
 			}
 			if err := m.Tenant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3861,7 +3861,7 @@ func (m *Move) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Tenancy) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3884,10 +3884,10 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tenant: wiretype end group for non-group")
+			return fmt.Errorf("proto: Tenancy: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tenant: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Tenancy: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5125,7 +5125,7 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Tenant == nil {
-				m.Tenant = &Tenant{}
+				m.Tenant = &Tenancy{}
 			}
 			if err := m.Tenant.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

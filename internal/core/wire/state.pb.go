@@ -194,7 +194,7 @@ type EngineState struct {
 	// In position order.
 	Tasks []*Task `protobuf:"bytes,9,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// The tenants that have been part of a move, in order of name.
-	Tenants []*Tenant `protobuf:"bytes,12,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants []*Tenancy `protobuf:"bytes,12,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// The number of acts that have taken effect.
 	Acts  uint64      `protobuf:"varint,10,opt,name=acts,proto3" json:"acts,omitempty"`
 	Trail *TrailState `protobuf:"bytes,90,opt,name=trail,proto3" json:"trail,omitempty"`
@@ -312,7 +312,7 @@ func (x *EngineState) GetTasks() []*Task {
 	return nil
 }
 
-func (x *EngineState) GetTenants() []*Tenant {
+func (x *EngineState) GetTenants() []*Tenancy {
 	if x != nil {
 		return x.Tenants
 	}
@@ -386,7 +386,7 @@ type Epoch struct {
 	// The votes that the shim may still need: stream[0] has number forwarded+1.
 	Forwarded uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	Stream    []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
-	// Each epoch takes this over from the last.
+	// It belongs to the system, so each epoch takes it over from the last.
 	Health        *SystemHealth `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1385,7 +1385,7 @@ type LogHead struct {
 	BaseTerm  uint64  `protobuf:"varint,4,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
 	LastIndex uint64  `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Marker    *Marker `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
-	// The marker on whose word this incarnation was trusted from its start.
+	// The marker that proved this disk current when this incarnation started, if one did.
 	Inherited *Marker `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// Unless empty, how the disk lost something that the replica has not yet caught up on.
 	Loss          string `protobuf:"bytes,50,opt,name=loss,proto3" json:"loss,omitempty"`
@@ -1667,7 +1667,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xc1\x05\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xc2\x05\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -1678,8 +1678,8 @@ const file_state_proto_rawDesc = "" +
 	"\fexpired_slot\x18\x06 \x01(\x04R\vexpiredSlot\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12&\n" +
 	"\x06epochs\x18\b \x03(\v2\x0e.unidose.EpochR\x06epochs\x12#\n" +
-	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12)\n" +
-	"\atenants\x18\f \x03(\v2\x0f.unidose.TenantR\atenants\x12\x12\n" +
+	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12*\n" +
+	"\atenants\x18\f \x03(\v2\x10.unidose.TenancyR\atenants\x12\x12\n" +
 	"\x04acts\x18\n" +
 	" \x01(\x04R\x04acts\x12)\n" +
 	"\x05trail\x18Z \x01(\v2\x13.unidose.TrailStateR\x05trail\x12\x14\n" +
@@ -1849,7 +1849,7 @@ var file_state_proto_goTypes = []any{
 	(*LogFrame_Entry)(nil), // 15: unidose.LogFrame.Entry
 	(*Settings)(nil),       // 16: unidose.Settings
 	(*Timekeeping)(nil),    // 17: unidose.Timekeeping
-	(*Tenant)(nil),         // 18: unidose.Tenant
+	(*Tenancy)(nil),        // 18: unidose.Tenancy
 	(*TrailState)(nil),     // 19: unidose.TrailState
 	(*Lineage)(nil),        // 20: unidose.Lineage
 	(*RollCall)(nil),       // 21: unidose.RollCall
@@ -1862,7 +1862,7 @@ var file_state_proto_depIdxs = []int32{
 	17, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
 	3,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	6,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	18, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenant
+	18, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
 	19, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
 	20, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
 	21, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall

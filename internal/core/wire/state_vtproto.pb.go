@@ -144,10 +144,10 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 		vy := that.Tenants[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Tenant{}
+				p = &Tenancy{}
 			}
 			if q == nil {
-				q = &Tenant{}
+				q = &Tenancy{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -3411,7 +3411,7 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenants = append(m.Tenants, &Tenant{})
+			m.Tenants = append(m.Tenants, &Tenancy{})
 			if err := m.Tenants[len(m.Tenants)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -7227,7 +7227,7 @@ func (m *EngineState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenants = append(m.Tenants, &Tenant{})
+			m.Tenants = append(m.Tenants, &Tenancy{})
 			if err := m.Tenants[len(m.Tenants)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -36,7 +36,8 @@ type Conn struct {
 	// owed counts the refusals that have not been paid for.
 	owed atomic.Int64
 
-	// These serve a stranger. settled is closed when it is admitted or gone.
+	// These are used only while it is a stranger. settled is closed when it is admitted or
+	// gone.
 	settled   chan struct{}
 	overdue   *time.Timer
 	allowance *rate.Limiter
@@ -69,7 +70,8 @@ func Of(conn net.Conn) *Conn {
 type connKey struct{}
 
 // WithConn returns the context for a connection's work, as http.Server's ConnContext
-// does. It ends with the connection, because what outlived that would be on nobody's books.
+// does. It ends with the connection, because the memory of work that outlived it would
+// count against no budget.
 func WithConn(ctx context.Context, conn net.Conn) context.Context {
 	c := Of(conn)
 	c.update(func(*Listener) {
@@ -178,8 +180,8 @@ func (c *Conn) Admit(name string) {
 	})
 }
 
-// Leave is Admit for a door that bounds its members by itself. The gate forgets the
-// connection, and returns the one beneath it.
+// Leave takes the place of Admit for a door that bounds its members by itself. The gate
+// forgets the connection, and returns the one beneath it.
 func (c *Conn) Leave() net.Conn {
 	c.update(func(l *Listener) { l.remove(c) })
 	return c.Conn

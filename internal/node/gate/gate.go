@@ -60,7 +60,7 @@ type Listener struct {
 	commons turnstile
 	// greetings is passed before a stranger's first bytes are looked at, which begins a handshake.
 	greetings turnstile
-	// refusals is the throttle's.
+	// refusals is the rate of refusals above which connections are throttled.
 	refusals *rate.Limiter
 	// A flood must not be able to fill the log.
 	strangerWarnings, memberWarnings rate.Sometimes
@@ -73,7 +73,8 @@ type Listener struct {
 	strangerBytes int
 	holders       map[string]*holder
 	memberBytes   int
-	// chores outlives the holders, or to reconnect would be a way round it.
+	// chores has each name's turnstile. It outlives the holders, so that a client can't get a
+	// fresh one by reconnecting.
 	chores *simplelru.LRU[string, turnstile]
 }
 
@@ -194,7 +195,8 @@ func (l *Listener) heaviestHolder() (heaviest *holder) {
 
 var evictedStrangers, evictedMembers atomic.Uint64
 
-// Evictions counts the connections that all of this process's ports have closed to keep a budget.
+// Evictions counts the connections that all of this process's ports have closed to keep a
+// budget.
 func Evictions() (strangers, members uint64) { return evictedStrangers.Load(), evictedMembers.Load() }
 
 // hangUp is called without the lock, since closing a socket waits for its readers.

@@ -7,9 +7,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Strangers must not take the processor from orders either. Each has a small allowance
-// of its own, which is enough for a handshake and a first request, or for a probe, or for
-// a client's pings. Beyond it they all wait at one turnstile. Work is counted in bytes
+// Strangers must not take the processor from tasks either. Each has a small allowance of
+// its own, which is enough for a handshake and a first request, or for a probe, or for a
+// client's pings. Beyond it they all wait at one turnstile. Work is counted in bytes
 // received, and a byte sent is much cheaper than one that has to be parsed.
 const (
 	ownBurstBytes        = 8 << 10
@@ -32,7 +32,7 @@ func (c *Conn) Expect(bytes int) {
 	}
 }
 
-// A chore is a member's request that places no order: a read, or a mistake. Nothing else
+// A chore is a member's request that submits no task: a read, or a mistake. Nothing else
 // bounds how fast those can be repeated, so each holder's chores have a turnstile.
 const (
 	choresPerCore     = 500

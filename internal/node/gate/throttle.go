@@ -7,13 +7,13 @@ import (
 
 // The throttle bounds the requests that a port turns away each second.
 //
-// A refusal costs almost as much HTTP as an order does, so clients that resend
-// without limit could leave no time to serve their backlog. Past the bound, a
-// connection that has been refused is not read for a while. Its backlog then waits
-// at the client, for nothing, and other connections are read as usual.
+// A refusal costs almost as much work in HTTP as a task does, so clients that resend
+// without limit could leave no time to serve their backlog. Past the bound, a connection
+// that has been refused is not read for a while. Its backlog then waits at the client,
+// where it costs us nothing, and other connections are read as usual.
 const (
-	// refusalsPerCore, each second, take about a fifth of it. Beyond a few cores it is
-	// the replica's one loop that needs protecting, since it too looks at each.
+	// To make refusalsPerCore refusals a second takes about a fifth of a core. The rate stops
+	// growing at maxCores, because the replica's one loop also looks at each refusal.
 	refusalsPerCore = 1500
 	maxCores        = 6
 	// A connection pays for this many at a time, so that one which owes little
@@ -41,7 +41,7 @@ func (c *Conn) Refused() {
 func (c *Conn) throttle() {
 	for owed := min(c.owed.Swap(0), maxOwed); owed > 0; owed -= instalment {
 		time.Sleep(c.gate.refusals.ReserveN(time.Now(), int(min(owed, instalment))).Delay())
-		// A holder that is far beyond its share has no claim on a busy processor either.
+		// A holder that is far beyond its share also waits while the processor is busy.
 		if c.Crowded() {
 			giveWay()
 		}

@@ -17,7 +17,7 @@ const (
 	maxBackOff = 250 * time.Millisecond
 )
 
-// A turnstile lets through work that must give way to orders: at no more than its rate,
+// A turnstile lets through work that must give way to tasks: at no more than its rate,
 // and more slowly than that when the process is short of processor time.
 //
 // Go has no priorities. A replica's loop waits in the same run queue as every handler,

@@ -1,6 +1,6 @@
-// Package loop runs a pure core: one goroutine at a time, on batches of events.
-// It polls the core's sockets itself, since waking another thread costs more than
-// most turns do, and an order would pay for it some fifty times.
+// Package loop runs a pure core: one goroutine at a time, on batches of events. It polls
+// the core's sockets itself, since waking another thread costs more than most turns do,
+// and a task would pay for it some fifty times.
 package loop
 
 import (
@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// beat is how often an idle core gets to look at its timers.
-	beat = 5 * time.Millisecond
-	// maxQueued events make those who post wait.
+	// idleTurn is how often an idle core gets to look at its timers.
+	idleTurn = 5 * time.Millisecond
+	// Post blocks while maxQueued events are waiting.
 	maxQueued = 4096
 )
 
@@ -57,8 +57,8 @@ func (l *Loop) queue(event func()) {
 	}
 }
 
-// Do is Post for a caller with time to spare. If the loop is asleep, the caller
-// takes the turn in place of waking it.
+// Do queues an event, as Post does. If the loop is asleep the caller runs it, which saves
+// a wake-up.
 func (l *Loop) Do(event func()) {
 	l.queue(event)
 	if !l.poller.asleep.Load() || !l.turn.TryLock() {
@@ -116,7 +116,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	}
 	defer l.poller.close()
 	for ctx.Err() == nil {
-		patience := beat
+		patience := idleTurn
 		if l.takeTurn(l.poller.ready()) {
 			patience = 0
 		}

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A poller sleeps until a socket is ready or somebody wakes it. All but wait and
-// wake need the loop's turn, and all but wake are for Run alone.
+// A poller sleeps until a socket is ready or somebody wakes it. Any goroutine may call
+// wake. Only Run calls the other methods, and it holds the loop's turn for all but wait.
 type poller struct {
 	sockets, due []*Socket
 	// polled has the bell, and then the sockets that there were at the last prepare.
@@ -56,8 +56,8 @@ func (p *poller) prepare() {
 	}
 }
 
-// wait says that it sleeps before it looks at woken, and wake does the reverse, so
-// one of them always sees the other.
+// wait sets asleep and then reads woken, while wake sets woken and then reads asleep. So
+// at least one of them sees the other, and no wake-up is lost.
 func (p *poller) wait(patience time.Duration) error {
 	p.asleep.Store(patience > 0)
 	if p.woken.Load() {

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// maxUnsentBytes mean that the other end has stopped reading.
+	// A socket with more than maxUnsentBytes queued fails, since its other end has stopped
+	// reading.
 	maxUnsentBytes = 64 << 20
 	// maxTurnBytes keeps one socket from taking the whole of a turn.
 	maxTurnBytes = 1 << 20
@@ -92,7 +93,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 	}
 	n, err := unix.Read(s.fd, p)
 	if s.allowance -= n; n < len(p) {
-		s.allowance = 0 // Asking again would only be told so.
+		s.allowance = 0 // The socket is empty, which saves asking again.
 	}
 	switch {
 	case n > 0:

@@ -20,14 +20,15 @@ var (
 	maxScanKeys = 1 << 20
 )
 
-// absence knows, without reading the state, that a key is not in it. Nearly every
-// order looks up an id that is not there, and Pebble has to ask each of its levels.
+// absence knows, without reading the state, that a key is not in it. Nearly every new
+// task looks up an id that is not there, and Pebble has to ask each of its levels.
 //
-// To call a key absent wrongly would release a dose twice. So a filter is used only
-// once a scan has given it every key that is older than it, every key that is
-// written meanwhile or later is added first, and a snapshot ends it.
+// To call a key absent wrongly would run a task twice. So a filter is used only once a
+// scan has given it every key that is older than it, every key that is written meanwhile
+// or later is added first, and a snapshot ends it.
 //
-// Only whoever writes checkpoints may use it, except for certain.
+// Any goroutine may call certain. The other methods are for the one that writes
+// checkpoints.
 type absence struct {
 	whole atomic.Pointer[filter]
 	// next will replace whole, which can neither grow nor forget. It has the keys
@@ -66,7 +67,8 @@ func (a *absence) renew(state *pebble.DB) error {
 		return nil
 	}
 	if a.next == nil {
-		// The records among these leave the filter room to nearly double.
+		// This count includes the records, which are not filtered. So the new filter has room for
+		// nearly twice the keys that it starts with.
 		keys, err := countKeys(state)
 		if err != nil {
 			return err

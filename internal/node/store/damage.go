@@ -12,9 +12,9 @@ import (
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
-// blame takes an error for damage, unless it is the machine's or the build's. A full
-// disk, a wrong permission, or bytes that pass their checksum and that all five
-// replicas may hold, are no reason to throw data away.
+// blame wraps an error in ErrDamaged, unless the machine or the build is at fault. A full
+// disk or a wrong permission is no reason to set data aside. Nor are bytes that pass
+// their checksum and can't be decoded, since all five replicas may hold the same ones.
 func blame(err error) error {
 	_, machines := errors.AsType[syscall.Errno](err)
 	if err == nil || machines && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, replica.ErrUndecodable) {
@@ -42,8 +42,8 @@ func (s *Store) setAside(why error) error {
 	return errors.Join(durable.SyncFolder(s.path(damagedFolder)), durable.SyncFolder(s.Dir))
 }
 
-// keepEarlierDamage renames a disk that was set aside before. If its replica never
-// caught up it may hold the last copy of an order, so only a person deletes it.
+// keepEarlierDamage renames a disk that was set aside before. If its replica never caught
+// up it may hold the last copy of a task, so only a person deletes it.
 func (s *Store) keepEarlierDamage() error {
 	if !s.exists(damagedFolder, damagedFile) {
 		return nil
@@ -60,8 +60,8 @@ func (s *Store) exists(name ...string) bool {
 	return err == nil
 }
 
-// Condemn makes sure that a disk which proved damaged or diverged is not used
-// again. It does nothing for any other reason to stop.
+// Condemn leaves a note on a disk that has proved damaged or diverged, so that it is not
+// used again. It does nothing for any other reason to stop.
 func (s *Store) Condemn(why error) error {
 	switch {
 	case errors.Is(why, replica.ErrDiverged):

@@ -13,9 +13,9 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 )
 
-// A disk may come back older, blank, or saying that it is damaged. What it must
-// never do is claim a checkpoint and quietly lack a record under it: the replica
-// would take a resend for a new order.
+// A disk may come back older, blank, or saying that it is damaged. What it must never do
+// is claim a checkpoint and quietly lack a record under it: the replica would take a
+// resend for a new task.
 func TestNoFlippedByteOrLostTailMakesARecordVanishQuietly(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))

@@ -27,7 +27,8 @@ type Frozen struct {
 // frozenSet has those that are open. Pebble can't be closed until they are.
 type frozenSet struct{ sync.Map }
 
-// Freeze is for the goroutine that may call Install. It reads nothing.
+// Freeze returns the state as it is now, and reads nothing. Only the goroutine that calls
+// Install may call it.
 func (s *Store) Freeze() *Frozen {
 	f := &Frozen{store: s}
 	if f.iter, f.err = s.state.NewIter(nil); f.err == nil {
@@ -78,7 +79,7 @@ func (f *Frozen) close() {
 	}
 }
 
-// closeAll needs the store's swap to itself.
+// closeAll must be called with the store's swap locked for writing.
 func (set *frozenSet) closeAll() {
 	for f := range set.Range {
 		f.(*Frozen).close()

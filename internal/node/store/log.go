@@ -66,7 +66,7 @@ func (l *log) write(write *replica.LogWrite) error {
 	return durable.SyncData(l.file)
 }
 
-// note takes account of a frame in the last segment.
+// note updates the log's counts for a frame that is in the last segment.
 func (l *log) note(frame *wire.LogFrame) {
 	l.serial, l.baseIndex = frame.Serial, frame.Head.GetBaseIndex()
 	if n := len(frame.Entries); n > 0 {
@@ -75,15 +75,16 @@ func (l *log) note(frame *wire.LogFrame) {
 	}
 }
 
-// reserve gives a new log files to write over from its start, with room for what
-// is kept and half as much again.
+// reserve fills a new log's first files with zeros, so that even its first writes are
+// overwrites. It makes room for half as much again as the log keeps.
 func (l *log) reserve(keepBytes int) error {
 	page := make([]byte, os.Getpagesize())
 	for range min(keepBytes*3/2/segmentBytes, 1+spareSegments) {
 		if err := l.addSegment(l.nextSegment()); err != nil {
 			return err
 		}
-		// By the page, or the kernel would cache it in larger pieces, which cost more to sync.
+		// It is written a page at a time. Otherwise the kernel would cache it in larger pieces,
+		// which cost more to sync.
 		for range segmentBytes / len(page) {
 			if _, err := l.file.Write(page); err != nil {
 				return err
@@ -143,7 +144,8 @@ func (l *log) takeOldest() (path string) {
 	return path
 }
 
-// openLast makes sure of the file's name before anything is written to it.
+// openLast opens the newest segment. It syncs the folder, so that the file's name is
+// durable before anything is written to it.
 func (l *log) openLast() (err error) {
 	if l.file, err = os.OpenFile(l.path(l.segments[len(l.segments)-1]), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return err

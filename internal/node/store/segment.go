@@ -15,8 +15,8 @@ import (
 //	size      4 bytes, of the body
 //	body
 //
-// A file is used again under a new name and stamp, so whatever follows its last
-// frame is left over from before. The stamp is random, so no order can spell it.
+// A file is used again under a new name and stamp, so whatever follows its last frame is
+// left over from before. The stamp is random, so no request can contain it on purpose.
 type segment struct {
 	number, stamp uint64
 	// lastIndex is that of the highest entry in it.

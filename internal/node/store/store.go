@@ -2,10 +2,11 @@
 //
 //	label   whose disk this is, and in which format
 //	log/    the Raft log, synced before anything is acknowledged
-//	state/  the latest checkpoint, with the records and charts under it
+//	state/  the latest checkpoint, with the records and stored values under it
 //
 // The state is a Pebble database, which a snapshot replaces whole. The log is plain
-// files, since every order waits four times for its sync.
+// files, since a task waits for one sync of the log at its admission and one for each
+// reply.
 package store
 
 import (
@@ -43,7 +44,8 @@ type Store struct {
 
 	log log
 
-	// swap is held to replace state, and shared by those who must not see that.
+	// swap is locked for writing to replace state, and for reading to use it from another
+	// goroutine.
 	swap    sync.RWMutex
 	state   *pebble.DB
 	cache   *pebble.Cache

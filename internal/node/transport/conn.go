@@ -80,7 +80,8 @@ func newConn(conn *tls.Conn, identity *keys.Identity) *Conn {
 	return c
 }
 
-// Send is for one goroutine at a time. If it fails, so will the next Receive.
+// Send writes one message. Only one goroutine may send at a time. If it fails, so will
+// the next Receive.
 func (c *Conn) Send(message Message) {
 	c.sendFrames(appendFrame(c.appendKeyNews(c.sending[:0]), message, 0))
 }

@@ -20,7 +20,7 @@ import (
 type Protocol string
 
 var (
-	// Messages connections last, and both ends heartbeat on them.
+	// Messages connections last, and both ends send heartbeats on them.
 	Messages = Protocol(fmt.Sprintf("unidose/%d", wire.Version))
 	// Snapshot connections carry one snapshot.
 	Snapshot = Protocol(fmt.Sprintf("unidose-snapshot/%d", wire.Version))
