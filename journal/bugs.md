@@ -412,7 +412,9 @@ Test: `TestATaskThatGrewLateDuringARollCallMakesNoCallWhenItEnds`.
 that restarted. They are now matched to their epoch by its number. Test: `TestAnEpochThatReusesANonceLeavesTheTotalsTrue`.
 
 **A late reply was read as that of the wrong call**, because `readable` passed the system's index for the call's. Only an application with
-several calls to one system could meet it. It was found by reading, and has no test of its own.
+several calls to one system could meet it. Test: `TestALateReplyIsReadAsThatOfItsOwnCall`.
+
+**A witness that lied could make positions wrap round** when the fence was lifted. Test: `TestAWitnessCannotMakePositionsWrapRound`.
 ## One odd reply could stop a cell, and some proof was still thrown away
 
 Somebody who wrote none of the fixes above attacked 0521736 with stand-ins of their own, written from the contract. Each row was

@@ -119,3 +119,36 @@ func TestAPanicInThePlanRefusesTheRequest(t *testing.T) {
 	c.submit("2", lookup{[]string{"a"}})
 	c.want("2", "done")
 }
+
+// A tick runs a late task once more, to learn what it is waiting for.
+func TestRulesThatChangeTheirMindAtTheDeadlineDoNotStopTheCell(t *testing.T) {
+	passes := 0
+	c := bank(t, func(t *once.Task, r transfer) error {
+		if passes++; passes == 3 { // The second pass is the restart before the tick.
+			panic("oops")
+		}
+		_, err := screen.Do(t, r)
+		return err
+	})
+	c.submit("1", transfer{"a", "b", 5})
+	c.wait(hourMS)
+	c.want("1", "failed: fault")
+}
+
+func TestALateReplyIsReadAsThatOfItsOwnCall(t *testing.T) {
+	type receipt struct{ Ref string }
+	hold, capture := once.NewCall[posting, struct{ Ref int }]("card.hold"), once.NewCall[posting, receipt]("card.capture")
+	c := start(t, once.App[transfer]{
+		Calls: []once.AnyCall{hold, capture},
+		Run: func(t *once.Task, r transfer) error {
+			_, err := capture.Do(t, posting{r.From, r.Cents})
+			return err
+		},
+	})
+	c.submit("1", transfer{"a", "b", 5})
+	c.commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "card", Number: 1, Nonce: 1}}})
+	wronglyVoid := &wire.Reply{Call: engine.AttemptID(c.record("1"), capture.Name(), 1)}
+	c.commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: wronglyVoid}}})
+	c.reply("1", capture, `{"Ref":"r"}`)
+	c.want("1", "done")
+}

@@ -35,7 +35,7 @@ func TestACallThatWasPerformedDoesNotHoldItsBinForAnUnreadableReply(t *testing.T
 	c.Want("second", "dispensed")
 
 	c.Place(c.Order("same-patient", "ann", "aspirin"), et.Free)
-	c.WantSent("cabinet") // Her limit depends on what the first released.
+	c.WantSent("cabinet") // The second task depends on the first one's reply.
 	resolveAs(t, c, c.Call("cabinet", "first", 1), et.Released)
 	c.Want("first", "dispensed")
 	c.WantSent("cabinet", "same-patient")

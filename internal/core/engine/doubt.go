@@ -10,7 +10,7 @@ import (
 // and now is the time.
 func (e *Engine) trySettle(call *call) {
 	system, binding := call.system, call.Binding
-	if !call.inDoubt() || call.Stranded || binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.window() || e.Halt() != "" {
+	if !call.inDoubt() || call.Stranded || binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.maxOut() || e.Halt() != "" {
 		return
 	}
 	if binding.SettleEpoch == system.Number && !e.timeIsUp(binding.SettleTick) {

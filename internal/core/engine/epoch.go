@@ -23,11 +23,11 @@ func (s *system) nextNumber() uint64 { return s.Forwarded + uint64(len(s.Stream)
 
 func (s *system) unavailable() Outcome { return Outcome{Failed, s.Name + "_unavailable"} }
 
-// window bounds both an epoch's unanswered calls and its stream of votes.
-func (e *Engine) window() int { return max(1, int(e.state.Settings.GetMaxInFlight())/4) }
+// maxOut bounds both an epoch's unanswered calls and its stream of votes.
+func (e *Engine) maxOut() int { return max(1, int(e.state.Settings.GetMaxInFlight())/4) }
 
 func (e *Engine) hasRoom(s *system) bool {
-	return s.takesCalls() && s.awaited < e.window() && len(s.Stream) < e.window()
+	return s.takesCalls() && s.awaited < e.maxOut() && len(s.Stream) < e.maxOut()
 }
 
 func (e *Engine) system(name string) *system {

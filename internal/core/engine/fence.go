@@ -24,6 +24,9 @@ const Fenced = "fenced"
 const (
 	skippedPositions = 1_000_000
 	skippedEpochs    = 100
+	// maxSeenPosition is more than any cell reaches. A witness that lies could otherwise
+	// make the positions wrap round, and be used again.
+	maxSeenPosition = 1 << 52
 )
 
 // Under writtenOffKey is the index up to which a person has accepted the loss of a
@@ -88,7 +91,7 @@ func (e *Engine) liftFence() (*wire.Fence, error) {
 		point := testimony.Point
 		key := writtenOffKey(point.Stretch)
 		e.setIndex(key, max(e.getIndex(key), point.Index))
-		e.state.LastPosition = max(e.state.LastPosition, point.Position)
+		e.state.LastPosition = max(e.state.LastPosition, min(point.Position, maxSeenPosition))
 		seen[testimony.System] = max(seen[testimony.System], testimony.Epoch)
 	}
 	e.state.LastPosition += skippedPositions

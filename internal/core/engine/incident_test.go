@@ -11,7 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// doubtFour leaves the order o1 in doubt at the cabinet, for all of ann's daily limit,
+// doubtFour leaves the task o1 in doubt, for all of its subject's limit,
 // and returns the call.
 func doubtFour(c *et.Cell) string {
 	c.Open("cabinet", et.Ordered)
@@ -43,7 +43,7 @@ func closeCall(c *et.Cell, call string) engine.Refusal {
 	return c.Commit(&wire.Command{Kind: &wire.Command_Closure{Closure: &wire.Closure{Call: call, By: "pat", Why: "dealt with"}}}).Refusal
 }
 
-// wantIncidents checks the kinds of the open incidents, and the units charted for ann.
+// wantIncidents checks the kinds of the open incidents, and the total of ann's history.
 func wantIncidents(t *testing.T, c *et.Cell, units int64, kinds ...string) {
 	t.Helper()
 	var open []string
@@ -273,7 +273,7 @@ func TestADoseCountsThoughItsHospitalMovesBackBeforeItsProofIsRelayed(t *testing
 	resolveAs(t, a, call, et.Empty)
 	move(t, a, b)
 	a.ReplyTo(call, et.Released)
-	move(t, b, a) // The chart that comes back lacks the dose.
+	move(t, b, a) // The history that comes back lacks the entry.
 	wantIncidents(t, a, 4, engine.DifferentReply)
 }
 

@@ -10,7 +10,7 @@ import (
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
-// controlled places an order that needs the register, for a patient and a bin of its own.
+// controlled admits a task that needs every system, and shares no lane with another.
 func controlled(c *et.Cell, ids ...string) {
 	for _, id := range ids {
 		c.Place(c.Order(id, id, id), et.Controlled)
@@ -145,7 +145,7 @@ func TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut(t *testing.T) {
 	c.WantSent("cabinet", "third")
 }
 
-// This is a limit that docs/promises.md states. The probe's dose may have left, and
+// This is a limit that docs/promises.md states. The probe's call may have been performed, and
 // nothing has shown that billing is back.
 func TestAProbeThatIsInDoubtAtAnotherSystemHoldsBackTheRestUntilItIsResolved(t *testing.T) {
 	c := et.New(t)

@@ -86,7 +86,7 @@ func TestCallsThatTheirOwnShimNeverForwardedAreNotRepeatedVoids(t *testing.T) {
 	wantIncidents(t, c, 1)
 }
 
-// awaitSettle opens a new epoch, and counts the ticks until the cabinet is asked to settle.
+// awaitSettle opens a new epoch, and counts the ticks until its system is asked to settle.
 func awaitSettle(c *et.Cell) (ticks int) {
 	for c.Open("cabinet", et.Settle); len(c.Epoch("cabinet").Stream) == 0 && ticks < 100; ticks++ {
 		c.Tick(0)

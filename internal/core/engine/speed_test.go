@@ -69,7 +69,7 @@ func BenchmarkAnOrder(b *testing.B) {
 
 		b.StopTimer()
 		if entry%entriesPerCheckpoint == entriesPerCheckpoint/10 {
-			e.Saved() // No patient comes back, so the disk need not keep anything.
+			e.Saved() // No subject comes back, so the disk need not keep anything.
 		}
 		for system, reply := range replies {
 			epoch := e.Epoch(system)

@@ -17,7 +17,7 @@ func mergeTokens(c *enginetest.Cell, by string, tokens ...*wire.Token) engine.Re
 }
 
 func offerAs(c *enginetest.Cell, by, id string) engine.Refusal {
-	admit, _ := pharmacytest.Admit(c.Order(id, "p1", "d1")) // The order is a good one.
+	admit, _ := pharmacytest.Admit(c.Order(id, "p1", "d1")) // The request is a good one.
 	admit.By = by
 	return c.Commit(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}}).Refusal
 }

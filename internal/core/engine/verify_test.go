@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -49,5 +50,13 @@ func TestAnEpochThatReusesANonceLeavesTheTotalsTrue(t *testing.T) {
 	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "cabinet", Number: epoch.Number + 1, Nonce: epoch.Nonce}}})
 	if counts := c.CallCounts("cabinet"); counts.Awaited != 0 {
 		t.Fatalf("the new epoch awaits the old one's calls: %+v", counts)
+	}
+}
+
+func TestAWitnessCannotMakePositionsWrapRound(t *testing.T) {
+	c := twoOut(t, et.Ordered|et.Settle)
+	testify(c, &wire.Testimony{Witness: "liar", Point: &wire.Point{Cell: "a", Stretch: 99, Index: 1, Position: math.MaxUint64 - 999_999}})
+	if unfence(c, 1); c.LastPosition() < 2 {
+		t.Fatalf("the last position is %d", c.LastPosition())
 	}
 }

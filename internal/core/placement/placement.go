@@ -59,17 +59,17 @@ func Balance(cells []string, weights map[string]float64) *wire.Placement {
 // Map is a placement with the moves since laid over it. It may be out of date,
 // which costs a client a redirect.
 type Map struct {
-	// Founding cells, and the hospitals that were not left to the hash.
+	// Founding cells, and the tenants that were not left to the hash.
 	Founding  []string          `json:"founding"`
 	Hospitals map[string]string `json:"hospitals"`
 	// Cells has the URLs of every cell's replicas.
 	Cells map[string][]string `json:"cells"`
 }
 
-// Cell returns the cell that the map has the hospital in, or "" if it is empty.
-func (m *Map) Cell(hospital string) string {
+// Cell returns the cell that the map has the tenant in, or "" if it is empty.
+func (m *Map) Cell(tenant string) string {
 	if len(m.Founding) == 0 {
 		return ""
 	}
-	return (&Founding{&wire.Placement{Cells: m.Founding}, m.Hospitals}).Cell(hospital)
+	return (&Founding{&wire.Placement{Cells: m.Founding}, m.Hospitals}).Cell(tenant)
 }
