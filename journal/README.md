@@ -44,4 +44,5 @@ One file for each key decision: the problem, the options with their numbers, and
 | The proving ground | |
 | --- | --- |
 | [audit](audit.md), [simulator](simulator.md), [chaos](chaos.md) | How the promises are attacked and checked |
+| [any-application](any-application.md) | The client, the operator's commands and chaos, without the pharmacy |
 | [driver](driver.md), [bench](bench.md) | How speed is measured |
