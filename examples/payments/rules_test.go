@@ -6,11 +6,18 @@ import (
 	"larchfield.example/unidose/once/oncetest"
 )
 
-func TestPaymentsKeepThePromisesThroughFaults(t *testing.T) {
+// aPayment has few accounts and large amounts, so that payments collide and limits are reached.
+func aPayment(d oncetest.Draw) payment {
 	accounts := []string{"ann", "bob", "cho", "dev", "eva"}
-	oncetest.Run(t, app, func(d oncetest.Draw) payment {
-		// With few accounts and large amounts, payments collide and limits are reached.
-		two := d.Perm(len(accounts))
-		return payment{Payer: accounts[two[0]], Payee: accounts[two[1]], Cents: 1 + d.Int64N(30_000), MadeAt: d.Now}
-	})
+	two := d.Perm(len(accounts))
+	return payment{Payer: accounts[two[0]], Payee: accounts[two[1]], Cents: 1 + d.Int64N(30_000), MadeAt: d.Now}
+}
+
+func TestPaymentsKeepThePromisesThroughFaults(t *testing.T) {
+	oncetest.Run(t, app, aPayment)
+}
+
+// For a long run, add -once.faults=100.
+func TestPaymentsKeepThePromisesWithRealProcesses(t *testing.T) {
+	oncetest.Chaos(t, app, aPayment, oncetest.ChaosOptions{})
 }
