@@ -207,7 +207,7 @@ func (w *world) noteAdmission(j *job) {
 func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal, sentAt time.Time) {
 	datedAt := time.Unix(0, j.program.Plan().DatedNS)
 	t := &r.cell.time
-	if t.wrong[r] || len(t.wrong) > 2 && (t.misfounded || r.cell.hadGap()) {
+	if len(t.wrong) > 2 && (t.misfounded || r.cell.hadGap()) {
 		return
 	}
 	if refusal == engine.TooNew && datedAt.Before(sentAt.Add(w.setup.ahead)) {
@@ -219,8 +219,9 @@ func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal,
 }
 
 // mayBeWrong reports whether the cell can have been left with a time that is not the true one.
+// One slow clock can make an outage seem short. It takes three fast ones to make it seem long.
 func (c *cell) mayBeWrong() bool {
-	return c.time.misfounded || len(c.time.wrong) > 0 && c.hadGap()
+	return c.time.misfounded || (len(c.time.wrong) > 2 || c.time.anySlow) && c.hadGap()
 }
 
 // attendToClocks plays an operator who, from now on, confirms the true time to a cell that

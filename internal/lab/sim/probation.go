@@ -38,7 +38,8 @@ type silence struct {
 // the engine says so, and at the latest when one call has had all of its time.
 func (c *cell) checkProbation(e *engine.Engine) {
 	decisive, known := c.w.decisive()
-	if !known || e.Ticks() <= c.checkedTick {
+	// A restored cell replays ticks that are long past, and demandFence lets it make no call at all.
+	if !known || c.restored || e.Ticks() <= c.checkedTick {
 		return
 	}
 	c.checkedTick = e.Ticks()

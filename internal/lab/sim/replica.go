@@ -109,7 +109,7 @@ func (r *replicaNode) flush() {
 		send(r.process, shim.process, out.Message, func(m *wire.ToShim) { shim.core.FromReplica(r.cell.index, r.id, m) })
 	}
 	// A cell that is restored may have forgotten what it asked of a shim.
-	if len(effects.Refused) > 0 && !r.w.setup.restore {
+	if len(effects.Refused) > 0 && !r.cell.forgetful {
 		r.w.fail("%s refused an honest shim's report: %+v", r, effects.Refused[0])
 	}
 	for _, answer := range effects.Answers {

@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 // Some runs end with a fault that no cell survives: three to five of its replicas come
@@ -45,9 +46,14 @@ func (w *world) restoreWhole() {
 	w.healAll()
 	r := w.planRestoration()
 	r.makeHistoryToLose()
+	struckUS := w.clock().UnixMicro()
 	seen := r.strike()
 	r.demandFence()
-	if w.err == nil && !r.late {
+	if r.late {
+		// The cell could not tell, so only what was sent before the restore is judged.
+		w.attempts = slices.DeleteFunc(w.attempts, func(a workload.Attempt) bool { return a.StartUS > struckUS })
+	}
+	if w.err == nil {
 		w.audit(nil)
 	}
 	r.liftFence()
