@@ -478,6 +478,12 @@ After a restore, a returning replica of another build checked the new history ag
 in the old one, and stopped as if its rules differed. A peer's digest now counts only if it is from the same stretch of the log.
 One seed in 37,000 showed it.
 
+## A slip in the settings lost doses for good
+
+With real processes, `window` was narrowed and put back a few seconds later. An order in between had pruned its patient's chart by
+the narrow window, and the patient then got 17 units against a limit of 16. Charts are now kept for the widest window that the cell has
+had, as far as retention allows (`AWindowThatIsNarrowedByMistakeAndPutBackLosesNoDose`).
+
 ## The simulator made four wrong demands
 
 | It failed a run in which | That was right, because | It now demands |

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -39,4 +40,19 @@ func TestSettingsThatCouldHarmAreDeclined(t *testing.T) {
 			t.Errorf("%s: %+v", name, receipt)
 		}
 	}
+}
+
+func TestAWindowThatIsNarrowedByMistakeAndPutBackLosesNoDose(t *testing.T) {
+	c := et.New(t)
+	full := c.Order("o1", "ann", "aspirin")
+	full.Quantity = 4
+	c.Dispense(full)
+	window := c.Settings().WindowMs
+	changeSettings(c, 1, func(s *wire.Settings) { s.WindowMs = (24 * time.Minute).Milliseconds() })
+	c.Tick(time.Hour)
+	c.Dispense(c.Order("prunes-the-chart", "ann", "saline"))
+
+	changeSettings(c, 2, func(s *wire.Settings) { s.WindowMs = window })
+	c.Place(c.Order("o2", "ann", "aspirin"), et.Free)
+	c.Want("o2", "rejected dose_limit")
 }

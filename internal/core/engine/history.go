@@ -73,7 +73,7 @@ func (e *Engine) appendWanted(to, history []byte, wanted func(Entry) bool) []byt
 // outlivedMS is the latest admission whose entries no task can find recent any more.
 // Every task that can both run and still fail was admitted within one deadline.
 func (e *Engine) outlivedMS() int64 {
-	return e.WindowStartMS(e.before(e.state.NowMs, e.state.Settings.GetDeadlineMs()))
+	return e.before(e.before(e.state.NowMs, e.state.Settings.GetDeadlineMs()), e.keptWindowMS())
 }
 
 // withEntry returns the history with one more entry, and without those that are outlived.

@@ -20,7 +20,16 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		// The ordering decides which lanes a task joins.
 		return errors.New("the ordering can change only while nothing is in flight")
 	}
+	e.state.WidestWindowMs = max(e.state.WidestWindowMs, e.state.Settings.GetWindowMs())
 	e.state.Settings = settings
 	e.wakeAll() // Limits may have risen.
 	return nil
+}
+
+// keptWindowMS is how long histories keep their entries. A window that was narrowed by
+// mistake may be put back, and must then find them all. But a history must go with its
+// last record, so it can't be kept for longer than retention allows.
+func (e *Engine) keptWindowMS() int64 {
+	s := e.state.Settings
+	return max(s.GetWindowMs(), min(e.state.WidestWindowMs, s.GetRetentionMs()-s.GetDeadlineMs()))
 }

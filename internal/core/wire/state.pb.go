@@ -189,6 +189,8 @@ type EngineState struct {
 	ExpiredSlot uint64 `protobuf:"varint,6,opt,name=expired_slot,json=expiredSlot,proto3" json:"expired_slot,omitempty"`
 	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// The widest window that a change of settings has replaced.
+	WidestWindowMs int64 `protobuf:"varint,41,opt,name=widest_window_ms,json=widestWindowMs,proto3" json:"widest_window_ms,omitempty"`
 	// The latest epoch of each system.
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// In position order.
@@ -294,6 +296,13 @@ func (x *EngineState) GetExpiredSlot() uint64 {
 func (x *EngineState) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
+	}
+	return 0
+}
+
+func (x *EngineState) GetWidestWindowMs() int64 {
+	if x != nil {
+		return x.WidestWindowMs
 	}
 	return 0
 }
@@ -1667,7 +1676,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xc2\x05\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\xec\x05\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -1676,7 +1685,8 @@ const file_state_proto_rawDesc = "" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12!\n" +
 	"\fexpired_slot\x18\x06 \x01(\x04R\vexpiredSlot\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12&\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12(\n" +
+	"\x10widest_window_ms\x18) \x01(\x03R\x0ewidestWindowMs\x12&\n" +
 	"\x06epochs\x18\b \x03(\v2\x0e.unidose.EpochR\x06epochs\x12#\n" +
 	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12*\n" +
 	"\atenants\x18\f \x03(\v2\x10.unidose.TenancyR\atenants\x12\x12\n" +

@@ -160,6 +160,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if !this.Timekeeping.EqualVT(that.Timekeeping) {
 		return false
 	}
+	if this.WidestWindowMs != that.WidestWindowMs {
+		return false
+	}
 	if !this.Lineage.EqualVT(that.Lineage) {
 		return false
 	}
@@ -977,6 +980,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.WidestWindowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WidestWindowMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Timekeeping != nil {
 		size, err := m.Timekeeping.MarshalToSizedBufferVT(dAtA[:i])
@@ -2348,6 +2358,9 @@ func (m *EngineState) SizeVT() (n int) {
 		l = m.Timekeeping.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WidestWindowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WidestWindowMs))
+	}
 	if m.Lineage != nil {
 		l = m.Lineage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3462,6 +3475,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WidestWindowMs", wireType)
+			}
+			m.WidestWindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WidestWindowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
@@ -7278,6 +7310,25 @@ func (m *EngineState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WidestWindowMs", wireType)
+			}
+			m.WidestWindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WidestWindowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)

@@ -113,7 +113,7 @@ var plantedBugs = []plantedBug{
 	{"a dose counts from its order's date", "internal/core/engine/history.go",
 		"AdmittedMS: t.AdmittedMs,", "AdmittedMS: t.plan.DatedNS / 1e6,"},
 	{"a chart is pruned while an order waits to read it", "internal/core/engine/history.go",
-		"e.state.Settings.GetDeadlineMs()))", "e.state.Settings.GetDeadlineMs())) + 1000"},
+		"e.keptWindowMS())", "e.keptWindowMS()) + 1000"},
 	{"a forgotten order is admitted again", "internal/core/engine/admit.go",
 		"return TooOld", "return Accepted"},
 	{"a hospital is handed over before it has drained", "internal/core/engine/move.go",
