@@ -38,8 +38,9 @@
 //
 //	//oncetest:allow and your reason
 //
-// Calls through an interface or into other modules are not followed. Those are caught only
-// if two runs of a task differ. Run also refuses rules that change their request.
+// Calls into other modules are not followed, nor those through an interface or a function
+// value, unless they pass on the Task or the Plan. A mistake there is caught only if two
+// runs of a task differ. Run also refuses rules that change their request or a reply.
 //
 // # Flags
 //

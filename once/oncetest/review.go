@@ -26,6 +26,7 @@ func (r *review) visit(c code) {
 		}
 		if name, isName := node.(*ast.Ident); isName && !r.allowed[r.lineOf(name.Pos())] {
 			r.follow(c.info.Uses[name])
+			r.followIndirect(c, c.info.Uses[name])
 		}
 		return true
 	})
@@ -40,6 +41,43 @@ func (r *review) follow(object types.Object) {
 		r.visited[declaration.line] = true
 		r.visit(c)
 	}
+}
+
+// followIndirect is for rules that are handed in from outside, as to a wrapper, or that
+// lie behind an interface. They could be any function that takes the same arguments.
+func (r *review) followIndirect(from code, object types.Object) {
+	switch object := object.(type) {
+	case *types.Var:
+		if isGlobal(object) || from.contains(object) {
+			return
+		}
+	case *types.Func:
+		if receiver := object.Signature().Recv(); receiver == nil || !types.IsInterface(receiver.Type()) {
+			return
+		}
+	default:
+		return
+	}
+	wanted := argumentsOf(object.Type())
+	if !strings.Contains(wanted, "*"+library+"once.") {
+		return
+	}
+	for _, f := range r.functions {
+		if start := r.lineOf(f.node.Pos()); !r.visited[start] && argumentsOf(f.signature()) == wanted {
+			r.visited[start] = true
+			r.visit(f)
+		}
+	}
+}
+
+// argumentsOf lists their types, or returns "" for what is not a function.
+func argumentsOf(function types.Type) (list string) {
+	if signature, isFunction := function.Underlying().(*types.Signature); isFunction {
+		for argument := range signature.Params().Variables() {
+			list += argument.Type().String() + ","
+		}
+	}
+	return list
 }
 
 func (r *review) at(pos token.Pos) string {
@@ -57,7 +95,7 @@ func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
 	for _, variable := range changes(c.info, node) {
 		if isGlobal(variable) {
 			return "changes the global variable " + variable.Name() + "." + useState
-		} else if variable.Pos() < c.node.Pos() || variable.Pos() >= c.node.End() {
+		} else if !c.contains(variable) {
 			return "changes the variable " + variable.Name() + ", which outlives the task." + useState
 		}
 	}

@@ -37,6 +37,18 @@ type code struct {
 	info *types.Info
 }
 
+func (c code) contains(object types.Object) bool {
+	return c.node.Pos() <= object.Pos() && object.Pos() < c.node.End()
+}
+
+// signature is for the code of a function.
+func (c code) signature() types.Type {
+	if declared, isDeclared := c.node.(*ast.FuncDecl); isDeclared {
+		return c.info.Defs[declared.Name].Type()
+	}
+	return c.info.TypeOf(c.node.(ast.Expr))
+}
+
 type line struct {
 	file   string
 	number int

@@ -18,6 +18,9 @@ type lone struct {
 	app    *app.Definition
 	window time.Duration
 	disk   disk
+	// restarts says that the engine is saved and restored before each reply, and so loses
+	// whatever else the rules have left in memory.
+	restarts bool
 }
 
 // Submission is a request, and the time of its admission.
@@ -54,7 +57,8 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 
 // run takes a task to its end. perform is given each call, and returns its reply.
 func (l *lone) run(s Submission, perform func(call string, request []byte) ([]byte, error)) (*Record, error) {
-	e, err := l.start(admitted{l.app.Rules, s.stamped}, s.At)
+	rules := admitted{l.app.Rules, s.stamped}
+	e, err := l.start(rules, s.At)
 	if err != nil {
 		return nil, err
 	}
@@ -72,15 +76,24 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 		if err != nil {
 			return nil, err
 		}
-		answered[vote.Call] = true
+		if answered[vote.Call] = true; l.restarts {
+			if e, err = engine.Restore("lone", rules, l.disk, l.save(e)); err != nil {
+				return nil, fmt.Errorf("can't go on after a restart (%w). %s, and must not change a reply", err, rulesHint)
+			}
+		}
 		e.Apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: reply}}})
 	}
+	l.save(e)
+	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
+}
+
+func (l *lone) save(e *engine.Engine) []byte {
 	e.End()
-	_, writes := e.Save()
+	saved, writes := e.Save()
 	for _, write := range writes {
 		l.disk[write.Key] = write.Value
 	}
-	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
+	return saved
 }
 
 func (l *lone) nextCall(e *engine.Engine, answered map[string]bool) *wire.Vote {

@@ -10,14 +10,15 @@ import (
 	"larchfield.example/unidose/internal/core/outside"
 )
 
-// Rehearse makes the same serial run several times over, with the application's stand-ins.
+// Rehearse makes the same serial run several times over, with the application's stand-ins,
+// and every other time with a restart at each step.
 // It returns an error that names the first task to meet a fault, or to go differently.
 // Replicas would notice such a task too, but could only say that their digests differ.
 func Rehearse(application *app.Definition, window time.Duration, submissions []Submission) error {
 	const rounds = 4
 	first := make([]string, len(submissions))
 	for round := range rounds {
-		machine, models := lone{application, window, disk{}}, map[string]outside.Model{}
+		machine, models := lone{app: application, window: window, disk: disk{}, restarts: round%2 == 1}, map[string]outside.Model{}
 		for _, system := range application.Systems() {
 			models[system] = application.Standins[system](nil)
 		}

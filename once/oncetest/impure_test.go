@@ -1,0 +1,161 @@
+package oncetest_test
+
+import (
+	crypto "crypto/rand"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/once/oncetest"
+)
+
+var (
+	prices    = map[string]int{"tea": 1, "jam": 2, "pen": 3, "cup": 4}
+	startedAt = time.Now()
+	sales     atomic.Int64
+	perItem   = map[string]int{}
+	closed    bool
+)
+
+// CloseTheShop is never called, but the kit can't know that.
+func CloseTheShop() { closed = true }
+
+func isEvening() bool { return time.Now().Hour() > 17 }
+
+type till struct{}
+
+func (till) sell(t *once.Task, r purchase) error { return sellUnless(isEvening(), t, r) }
+
+func sellUnless(refused bool, t *once.Task, r purchase) error {
+	if refused {
+		return once.Reject("refused")
+	}
+	return sell(t, r)
+}
+
+// Most of these would pass any number of seeds, since all replicas share one process.
+func TestRulesThatAreNotDeterministicAreNamedFromTheirSource(t *testing.T) {
+	captured := 0
+	for _, broken := range []struct {
+		name, says string
+		run        func(*once.Task, purchase) error
+	}{
+		{"the hour, in a helper", "reads the clock with time.Now", func(t *once.Task, r purchase) error {
+			return sellUnless(isEvening(), t, r)
+		}},
+		{"the hour, in a method value", "reads the clock with time.Now", till{}.sell},
+		{"the start of the process", "reads the clock with time.Now", func(t *once.Task, r purchase) error {
+			return sellUnless(startedAt.Hour() > 17, t, r)
+		}},
+		{"the time zone", "time zone", func(t *once.Task, r purchase) error {
+			return sellUnless(t.AdmittedAt().Local().Hour() > 17, t, r)
+		}},
+		{"a range over a map", "ranges over a map", func(t *once.Task, r purchase) error {
+			for r.Item = range prices {
+			}
+			return sell(t, r)
+		}},
+		{"the keys of a map", "ranges over a map", func(t *once.Task, r purchase) error {
+			return sellUnless(slices.Collect(maps.Keys(prices))[0] == "tea", t, r)
+		}},
+		{"a rare random number", "draws random numbers with rand.IntN", func(t *once.Task, r purchase) error {
+			return sellUnless(rand.IntN(1e9) == 0, t, r)
+		}},
+		{"a random token", "draws random numbers with rand.Text", func(t *once.Task, r purchase) error {
+			return sellUnless(crypto.Text() == "", t, r)
+		}},
+		{"the environment", "does I/O", func(t *once.Task, r purchase) error {
+			return sellUnless(os.Getenv("CLOSED") != "", t, r)
+		}},
+		{"a goroutine", "uses a goroutine", func(t *once.Task, r purchase) error {
+			go func() {}()
+			return sell(t, r)
+		}},
+		{"a global counter", "changes the global variable sales", func(t *once.Task, r purchase) error {
+			return sellUnless(sales.Add(1) > 1e12, t, r)
+		}},
+		{"a global map", "changes the global variable perItem", func(t *once.Task, r purchase) error {
+			perItem[r.Item]++
+			return sell(t, r)
+		}},
+		{"a global that is changed elsewhere", "reads the global variable closed", func(t *once.Task, r purchase) error {
+			return sellUnless(closed, t, r)
+		}},
+		{"a captured variable", "changes the variable captured", func(t *once.Task, r purchase) error {
+			captured++
+			return sell(t, r)
+		}},
+	} {
+		t.Run(broken.name, func(t *testing.T) { wantCaught(t, shop(broken.run), "impure_test.go:", broken.says) })
+	}
+}
+
+func TestThePlanIsReadToo(t *testing.T) {
+	app := shop(sell)
+	app.Plan = func(p *once.Plan, r purchase) {
+		plan(p, r)
+		p.Dated(time.Now())
+	}
+	wantCaught(t, app, "reads the clock")
+}
+
+func TestRulesThatAreWrappedAreReadToo(t *testing.T) {
+	wrap := func(inner func(*once.Task, purchase) error) func(*once.Task, purchase) error {
+		return func(t *once.Task, r purchase) error { return inner(t, r) }
+	}
+	wantCaught(t, shop(wrap(till{}.sell)), "reads the clock")
+}
+
+func TestSafeUsesOfMapsAndTimesPass(t *testing.T) {
+	oncetest.Run(t, shop(func(t *once.Task, r purchase) error {
+		total := 0
+		for _, price := range prices { //oncetest:allow since a sum has no order.
+			total += price
+		}
+		t.Note("total", total)
+		t.Note("items", slices.Sorted(maps.Keys(prices)))
+		return sellUnless(t.AdmittedAt().After(r.At.Add(time.Hour)), t, r)
+	}), drawPurchase, oncetest.Seeds(2))
+}
+
+func TestWhatTheSourceDoesNotShowIsCaughtWhenATaskGoesDifferently(t *testing.T) {
+	wantCaught(t, shop(func(t *once.Task, r purchase) error {
+		for item := range prices { //oncetest:allow wrongly.
+			t.Note("last", item)
+		}
+		return sell(t, r)
+	}), "Task t0/", "went differently", "not deterministic", `"last"`)
+}
+
+func TestRulesThatChangeTheirRequestAreCaught(t *testing.T) {
+	wantCaught(t, shop(func(t *once.Task, r purchase) error {
+		slices.Sort(r.Gifts)
+		return sell(t, r)
+	}), "App.Run changed its request", `["pen","cup"]`, `["cup","pen"]`)
+}
+
+// A decoded reply is kept between two runs of the rules, but not across a restart.
+func TestRulesThatChangeAReplyAreCaught(t *testing.T) {
+	type offer struct{ Cents []int }
+	quote := once.NewCall[pick, offer]("prices", once.ReadOnly)
+	app := shop(func(t *once.Task, r purchase) error {
+		offered, err := quote.Do(t, pick{Item: r.Item})
+		if err != nil {
+			return err
+		}
+		offered.Cents[0] /= 2
+		t.Note("price", offered.Cents[0])
+		_, err = take.Do(t, pick{t.Tenant(), r.Item, r.Buyer})
+		return err
+	})
+	app.Calls = append(app.Calls, quote)
+	app.Standins = append(app.Standins, once.NewStandin("prices", func() func(pick) offer {
+		return func(pick) offer { return offer{[]int{800}} }
+	}))
+	wantCaught(t, app, "Task t0/t0", "not deterministic")
+}
