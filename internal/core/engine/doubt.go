@@ -75,7 +75,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 		return Receipt{Refusal: Malformed}
 	}
 	if len(body) == 0 && call.Stranded {
-		call.neverMade()
+		call.Stranded = false
 	}
 	if len(body) == 0 && call.Binding.Nonce == call.system.Nonce {
 		// Its epoch may yet forward the attempt, and has calls out behind it.

@@ -20,6 +20,8 @@ type pass struct {
 	// waiting says that a step could not be finished, and fault that one was misused.
 	waiting bool
 	fault   string
+	// awaited is the call whose reply it waits for, if that is why.
+	awaited *call
 	// inStep is true while the engine's own code runs, so that a panic there is not
 	// taken for a fault in the rules.
 	inStep bool
@@ -35,6 +37,8 @@ type pass struct {
 	notes       []byte
 	noteLengths []int
 }
+
+func (p *pass) await(call *call) { p.waiting, p.awaited = true, call }
 
 // beginStep reports whether the pass is still going. If so, endStep must follow.
 func (t *Task) beginStep() bool {
@@ -126,6 +130,8 @@ func (t *Task) run() {
 		}
 		t.store(p.changes)
 		t.decide(outcome)
+	case t.neverActed():
+		t.failStranded()
 	case t.hopeless != nil && t.canFail():
 		t.decide(t.hopeless.unavailable())
 	}
@@ -153,7 +159,9 @@ func (t *Task) awaitCalls() {
 	for i := 0; i < len(t.calls) && !t.Stopped(); i++ {
 		switch call := &t.calls[i]; {
 		case t.hasMade(i):
-			t.engine.pass.waiting = call.Stage != wire.Call_ANSWERED
+			if call.Stage != wire.Call_ANSWERED {
+				t.engine.pass.await(call)
+			}
 		case call.changesOutside():
 			t.Misused("the rules made the call " + call.spec.Name + ", and left it out when they were run again")
 		}

@@ -45,17 +45,34 @@ func (c *call) doubtUnsent() {
 	})
 }
 
-// neverMade takes a person's word that no attempt at the call was performed. Unless an
-// earlier call has changed something outside, neither has any later one.
-func (c *call) neverMade() {
-	c.Stranded = false
-	if c.task.hasActed() {
-		return
+// withheld reports whether the call must not be made, though a person has said that it never
+// was. Only a task that has changed something outside may go on, since the lost history
+// can't have told its client that it failed.
+func (c *call) withheld() bool {
+	return c.task.Stranded && !c.Stranded && !c.spec.Harmless && c.Stage == wire.Call_NEEDED && !c.task.hasActed()
+}
+
+// neverActed follows a pass, and reports whether the lost history can't have changed
+// anything outside either. It made no call beyond the one that the rules wait for, but it
+// may have made those that they started before they waited, each of which a person is asked about.
+func (t *Task) neverActed() bool {
+	awaited := t.engine.pass.awaited
+	if awaited == nil || !awaited.withheld() {
+		return false
 	}
-	calls := c.task.calls
-	for i := range calls {
-		calls[i].Stranded = false
+	for i := range t.calls {
+		if t.calls[i].changesOutside() {
+			return false
+		}
 	}
+	return true
+}
+
+func (t *Task) failStranded() {
+	for i := range t.calls {
+		t.calls[i].Stranded = false
+	}
+	t.decide(strandedFailure)
 }
 
 // skipAttempts passes over the ids that a lost history may have used. The epoch's

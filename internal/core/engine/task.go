@@ -65,6 +65,7 @@ func (t *Task) Make(index int) (due bool) {
 	case !t.mayMake(index), call.Stage == wire.Call_BOUND, call.Stage == wire.Call_ANSWERED:
 	case call.Stranded:
 		call.doubtUnsent()
+	case call.withheld():
 	case call.Overtaken && t.canFail():
 		t.hopeless = call.system
 	default:
@@ -119,7 +120,7 @@ func (t *Task) Reply(index int) (reply []byte, answered bool) {
 		t.Misused("the rules waited for the call " + call.spec.Name + ", which they have not made")
 	}
 	if !t.Stopped() && call.Stage != wire.Call_ANSWERED {
-		t.engine.pass.waiting = true
+		t.engine.pass.await(call)
 	}
 	return call.Reply, !t.Stopped()
 }

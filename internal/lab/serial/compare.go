@@ -73,7 +73,8 @@ func (c *checker) knownThrough() map[string]uint64 {
 
 // judge runs the tenant's next task. It reports whether the serial run can go on from there.
 func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
-	if !s.Settled && t.final.Position > knownThrough[t.final.Cell] {
+	// A tenant that has moved may have left an unknown task behind in another cell.
+	if !s.Settled && (t.final.Position > knownThrough[t.final.Cell] || t.final.Moves > 0) {
 		return false
 	}
 	request, stamped := t.request()

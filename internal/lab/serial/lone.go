@@ -18,9 +18,8 @@ type lone struct {
 	app    *app.Definition
 	window time.Duration
 	disk   disk
-	// restarts says that the engine is saved and restored before each reply, and so loses
-	// whatever else the rules have left in memory.
-	restarts bool
+	// forgetful says that replies are decoded anew for each run of the rules, as after a restart.
+	forgetful bool
 }
 
 // Submission is a request, and the time of its admission.
@@ -57,8 +56,7 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 
 // run takes a task to its end. perform is given each call, and returns its reply.
 func (l *lone) run(s Submission, perform func(call string, request []byte) ([]byte, error)) (*Record, error) {
-	rules := admitted{l.app.Rules, s.stamped}
-	e, err := l.start(rules, s.At)
+	e, err := l.start(admitted{l.app.Rules, s.stamped, l.forgetful}, s.At)
 	if err != nil {
 		return nil, err
 	}
@@ -76,24 +74,15 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 		if err != nil {
 			return nil, err
 		}
-		if answered[vote.Call] = true; l.restarts {
-			if e, err = engine.Restore("lone", rules, l.disk, l.save(e)); err != nil {
-				return nil, fmt.Errorf("can't go on after a restart (%w). %s, and must not change a reply", err, rulesHint)
-			}
-		}
+		answered[vote.Call] = true
 		e.Apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: reply}}})
 	}
-	l.save(e)
-	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
-}
-
-func (l *lone) save(e *engine.Engine) []byte {
 	e.End()
-	saved, writes := e.Save()
+	_, writes := e.Save()
 	for _, write := range writes {
 		l.disk[write.Key] = write.Value
 	}
-	return saved
+	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
 }
 
 func (l *lone) nextCall(e *engine.Engine, answered map[string]bool) *wire.Vote {
@@ -121,7 +110,7 @@ func (l *lone) stored(tenant string, claim engine.Claim, now time.Time) ([]byte,
 // checked again, because the cell may rightly have gone by its replicas' clocks as well.
 type admitted struct {
 	engine.Rules
-	stamped bool
+	stamped, forgetful bool
 }
 
 // Start implements engine.Rules.
@@ -131,13 +120,28 @@ func (a admitted) Start(request []byte) (engine.Program, error) {
 		return nil, err
 	}
 	program.Plan().Undated, program.Plan().Validity = true, engine.Validity{}
-	if a.stamped {
-		return stamped{program}, nil
-	}
-	return program, nil
+	return admittedProgram{program, a}, nil
 }
 
-type stamped struct{ engine.Program }
+type admittedProgram struct {
+	engine.Program
+	rules admitted
+}
 
 // Date implements engine.Program.
-func (stamped) Date(int64) []byte { return nil }
+func (p admittedProgram) Date(nowMS int64) []byte {
+	if p.rules.stamped {
+		return nil
+	}
+	return p.Program.Date(nowMS)
+}
+
+// Run implements engine.Program.
+func (p admittedProgram) Run(task *engine.Task) engine.Outcome {
+	for i, call := range task.Calls {
+		if p.rules.forgetful && len(call.Reply) > 0 {
+			p.Understands(i, call.Reply)
+		}
+	}
+	return p.Program.Run(task)
+}

@@ -10,15 +10,14 @@ import (
 	"larchfield.example/unidose/internal/core/outside"
 )
 
-// Rehearse makes the same serial run several times over, with the application's stand-ins,
-// and every other time with a restart at each step.
+// Rehearse makes the same serial run several times over, with the application's stand-ins.
 // It returns an error that names the first task to meet a fault, or to go differently.
 // Replicas would notice such a task too, but could only say that their digests differ.
 func Rehearse(application *app.Definition, window time.Duration, submissions []Submission) error {
 	const rounds = 4
 	first := make([]string, len(submissions))
 	for round := range rounds {
-		machine, models := lone{app: application, window: window, disk: disk{}, restarts: round%2 == 1}, map[string]outside.Model{}
+		machine, models := lone{app: application, window: window, disk: disk{}, forgetful: round%2 == 1}, map[string]outside.Model{}
 		for _, system := range application.Systems() {
 			models[system] = application.Standins[system](nil)
 		}
@@ -28,7 +27,7 @@ func Rehearse(application *app.Definition, window time.Duration, submissions []S
 				first[i] = story
 			}
 			if err == nil && story != first[i] {
-				err = fmt.Errorf("went differently when the same tasks were run again, so the rules or a stand-in are not deterministic. %s.\nThe first time, it %s.\nLater, it %s", rulesHint, first[i], story)
+				err = fmt.Errorf("went differently when the same tasks were run again, so the rules or a stand-in are not deterministic. %s, and must not change a reply.\nThe first time, it %s.\nLater, it %s", rulesHint, first[i], story)
 			}
 			if err != nil {
 				shown, _ := application.Show(nil, s.Request)

@@ -29,7 +29,8 @@ type Evidence struct {
 	// Records are final records from any other source than an attempt, such as an export.
 	Records []*Record
 	// Settled says that every task has ended, and that its final record is in the evidence.
-	// Otherwise the serial run stops, in each cell, at the first task without one.
+	// Otherwise the serial run stops, in each cell, at the first task without one, and for
+	// each tenant at its first move.
 	Settled bool
 
 	// Window and Retention are the cells' settings. They must be given.

@@ -24,8 +24,11 @@ type cell struct {
 	// records has those of the tasks that have ended here, from the slots up to exported.
 	records  [][]byte
 	exported uint64
-	// missedRecords says that one ended and expired within a single flush, as when days pass at once.
+	// missedRecords says that one may have ended and expired within a single flush, as after a stall.
 	missedRecords bool
+	// inherited is the furthest entry that a restored disk knew to be committed. It was
+	// checked before the restore, which has taken its other copies away.
+	inherited uint64
 	// restored says that it has been given old or blank disks, more than it can survive.
 	restored bool
 	// forgetful says that it ever was, so that its positions no longer count its tasks.
@@ -92,7 +95,9 @@ func processesOf(replicas ...*replicaNode) (processes []*process) {
 // All that clients and shims are told rests on such entries. A lost disk may have
 // held the entry, so it counts, unless its marker has passed it off as current.
 func (c *cell) checkDurable(index uint64) {
-	c.applied = max(c.applied, index)
+	if c.applied = max(c.applied, index); index <= c.inherited {
+		return
+	}
 	for _, witness := range c.replicas {
 		term := witness.disk.term(index)
 		holders := c.count(func(r *replicaNode) bool {

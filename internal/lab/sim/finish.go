@@ -166,7 +166,8 @@ func (w *world) audit(stored func(string, engine.Claim) ([]byte, error)) {
 		evidence.Actions[s.name] = s.log
 	}
 	for _, c := range w.cells {
-		if evidence.Records = append(evidence.Records, c.records...); c.missedRecords {
+		evidence.Records = append(evidence.Records, c.records...)
+		if stored != nil && c.missedRecords && uint64(len(c.records)) < c.furthest().LastPosition() {
 			evidence.Stored = nil
 		}
 	}

@@ -139,6 +139,7 @@ func (r *restoration) strike() (seen uint64) {
 		node.losePower()
 		if old := r.disks[node]; old != nil {
 			node.disk, node.diskLost, node.passedAsCurrent = old, true, false
+			c.inherited = max(c.inherited, old.checkpoint.GetIndex())
 			lacking := func(other *replicaNode) bool {
 				return r.disks[other] != nil && r.disks[other].newest() < old.checkpoint.GetIndex()
 			}
