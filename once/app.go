@@ -61,8 +61,8 @@ type App[R any] struct {
 	Phrases map[error]string
 	// OpenAPI, if set, is served at /openapi.yaml.
 	OpenAPI []byte
-	// Console, if set, has a file parts.js, which fits the console's pages to the
-	// application. docs/doors.md lists what that may export.
+	// Console, if set, has the files parts.js and icon.svg, or one of them. They fit the
+	// console's pages to the application, as docs/doors.md explains.
 	Console fs.FS
 
 	// Config adds settings of the application's own to the configuration file.

@@ -55,7 +55,11 @@ func New(guard httpdoor.Guard, watch *health.Watch[health.Report]) http.Handler 
 		"names.js": serveText("text/javascript", namesScript(definition)),
 	}
 	if definition.Console != nil {
-		own["parts.js"] = http.StripPrefix(Path, http.FileServerFS(definition.Console))
+		for _, name := range []string{"parts.js", "icon.svg"} {
+			if _, err := fs.Stat(definition.Console, name); err == nil {
+				own[name] = http.StripPrefix(Path, http.FileServerFS(definition.Console))
+			}
+		}
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, r *http.Request) {

@@ -1,1 +1,63 @@
-export default {};
+// What the console says about orders. The library's app.js explains each part.
+import { never } from './findings.js';
+import { moment } from './words.js';
+
+const reply = (fields) => ({ amount }, doubt) => JSON.stringify({ ref: `manual:${doubt.call}`, ...fields(Number(amount)) });
+
+// What can be found out about each system's call.
+const systems = {
+  cabinet: {
+    question: 'Did the cabinet release this dose?',
+    findings: [{
+      label: 'It released the dose',
+      effect: 'The dose counts as the patient\'s and the order finishes. The cabinet is not asked again, so if you are wrong the patient goes without it.',
+      amount: { label: 'Stock left in the bin just after this release', least: 0 },
+      reply: reply((remaining) => ({ released: true, remaining })),
+    }, {
+      label: 'Its log shows that it refused, for lack of stock',
+      effect: 'The order is rejected as out of stock, and no dose counts as the patient\'s.',
+      reply: reply(() => ({ released: false })),
+    }, never('the cabinet controller', 'the dose is released twice')],
+  },
+  billing: {
+    question: 'Did billing record this charge?',
+    findings: [
+      { label: 'It recorded the charge', effect: 'The order goes on, and billing is not asked again.', reply: reply(() => ({})) },
+      never('the billing system', 'the patient is charged twice'),
+    ],
+  },
+  register: {
+    question: 'Did the register record this controlled dose?',
+    findings: [{
+      label: 'It recorded the dose',
+      effect: 'The order goes on, and the register is not asked again.',
+      amount: { label: 'Number of the entry', least: 1 },
+      reply: reply((entry) => ({ entry })),
+    }, never('the register', 'the dose is entered twice')],
+  },
+};
+
+export default {
+  facts: (o) => ({ Patient: o.patient, Drug: o.drug, Quantity: o.quantity, Cabinet: o.cabinet, Hospital: o.hospital }),
+  unsuccessful: () => 'No dose was released for this order, and none will be.',
+  byHand: (order, call) => String(order.replies[call]?.ref).startsWith('manual:'),
+  idle: 'releases nothing',
+
+  filterHint: 'Filter by hospital, patient, cabinet…',
+  whileInDoubt: 'Until a cabinet call is resolved, later orders for that drug from that cabinet wait and then fail, '
+    + 'as do the patient\'s for that drug or one that interacts with it.',
+  unanswered: () => 'The formulary did not answer',
+  needsNobody: 'This needs nobody: it is answered late or its order fails, having released nothing.',
+  doubtFacts: (doubt) => ({ Ordered: moment(doubt.ordered_at) }),
+  soFar: (doubt) => (doubt.system === 'cabinet' ? '' : 'The dose was released. '),
+  question: (doubt) => systems[doubt.system].question,
+  findings: (doubt) => systems[doubt.system].findings,
+
+  amended: 'Extra dose',
+  afterClosing: 'any extra dose goes on counting',
+  consequence({ kind, extra_dose: extraDose, taken, believed, truth }) {
+    if (extraDose) return 'A dose left the cabinet that the record does not show. It now counts toward the patient\'s limit. Tell the ward.';
+    const missing = !taken && kind !== 'repeated_voids' && believed?.released && !truth?.released;
+    return missing ? 'The record shows a dose that never left the cabinet. The patient may be without it.' : '';
+  },
+};

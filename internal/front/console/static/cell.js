@@ -1,8 +1,10 @@
 // The cell as this replica sees it.
 import { badge, h, heading, redraw } from './dom.js';
+import { names } from './names.js';
 import { duration, number, plural, sentence } from './words.js';
 
 const rateReadings = 4;
+const tasks = `${sentence(names.task)}s`;
 
 export function cellPage({ signal, cell }) {
   const [title, source, body] = [heading('Cell'), h('p', { class: 'lead' }), h('div')];
@@ -13,14 +15,14 @@ export function cellPage({ signal, cell }) {
     redraw(source, `As replica ${now.name} ${cell.live ? 'sees it now' : 'last saw it'}.`);
     body.classList.toggle('stale', !cell.live);
     redraw(body, figures(now, cell), h('h2', null, 'Replicas'), zones(now), h('h2', null, 'Outside systems'), systems(now, cell.live),
-      h('p', null, h('small', null, `Waits are those of the cell's last ${plural(now.wait.count, 'order')}, from admission to the last reply.`)));
+      h('p', null, h('small', null, `Waits are those of the cell's last ${plural(now.wait.count, names.task)}, from admission to the last reply.`)));
   };
   cell.addEventListener('change', draw, { signal });
   draw();
   return h('div', null, h('div', { class: 'title' }, title, source), body);
 }
 
-// A replica that is catching up passes positions faster than orders arrive.
+// A replica that is catching up passes positions faster than tasks arrive.
 function rates(readings) {
   const since = readings.slice(readings.findLastIndex((r) => !r.serving) + 1);
   return since.slice(1).map((reading, i) => {
@@ -34,11 +36,11 @@ function figures(now, { readings, live }) {
   const figure = (label, value, detail, tone = '') =>
     h('div', { class: `card figure ${tone}` }, h('span', null, label), h('strong', null, live ? value : '–'), h('small', null, live ? detail : 'Not known'));
   return h('div', { class: 'figures' },
-    figure('Orders a second', history.length ? number(history.at(-1)) : '–', trend(history)),
+    figure(`${tasks} a second`, history.length ? number(history.at(-1)) : '–', trend(history)),
     figure('Median wait', now.wait.count ? duration(now.wait.p50_us) : '–',
-      now.wait.count ? `99% within ${duration(now.wait.p99_us)}` : 'No order has ended lately'),
-    figure('Orders in flight', number(now.in_flight), `The limit is ${number(now.max_in_flight)}`),
-    figure('Orders in doubt', number(now.in_doubt),
+      now.wait.count ? `99% within ${duration(now.wait.p99_us)}` : `No ${names.task} has ended lately`),
+    figure(`${tasks} in flight`, number(now.in_flight), `The limit is ${number(now.max_in_flight)}`),
+    figure(`${tasks} in doubt`, number(now.in_doubt),
       now.in_doubt ? h('a', { id: 'review', href: '#doubts' }, 'Review them') : 'Nothing needs a person', live && now.in_doubt ? 'warn' : ''));
 }
 

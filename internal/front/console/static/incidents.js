@@ -1,7 +1,9 @@
-// The incidents: proof that an outside system did other than an order's record says.
+// The incidents: proof that an outside system did other than a task's record says.
+import { app } from './app.js';
 import { badge, facts, field, h, heading, onSubmit, redraw } from './dom.js';
-import { orderLink } from './order.js';
+import { names } from './names.js';
 import { ask, poll } from './session.js';
+import { taskLink } from './task.js';
 import { moment, number, plural, sentence } from './words.js';
 
 const shown = 50;
@@ -14,6 +16,8 @@ const titles = {
   repeated_voids: 'is said to have missed one call again and again',
 };
 
+const title = ({ fault, system, kind }) => (fault ? 'The rules went wrong after a call was made' : `${sentence(system)} ${titles[kind] ?? kind}`);
+
 export function incidentsPage({ signal, cell }) {
   const list = h('div', { id: 'incidents' }, h('p', { class: 'lead' }, 'Asking the cell…'));
   poll(signal, async () => redraw(list, queue(await ask('/v1/incidents'), cell.readings.at(-1)?.user)));
@@ -25,9 +29,9 @@ export function incidentsPage({ signal, cell }) {
 }
 
 function queue({ status, body }, user) {
-  if (status === 403) return h('p', { class: 'note' }, 'Only a token with the pharmacist role can see incidents.');
+  if (status === 403) return h('p', { class: 'note' }, `Only a token with the ${names.resolver} role can see incidents.`);
   if (status !== 200) return h('p', { class: 'note warn' }, 'This replica cannot say which incidents are open just now. There may be some.');
-  if (body.length === 0) return h('p', { class: 'card empty' }, 'No incident is open at your hospitals in this cell.');
+  if (body.length === 0) return h('p', { class: 'card empty' }, `No incident is open at your ${names.tenant}s in this cell.`);
   return [
     body.slice(0, shown).map((incident) => card(incident, user)),
     h('p', { class: 'lead' }, `Showing ${number(Math.min(shown, body.length))} of ${plural(body.length, 'incident')}, oldest first.`),
@@ -38,14 +42,14 @@ function card(incident, user) {
   const { resolved } = incident;
   return h('article', { class: 'card doubt incident' },
     h('div', { class: 'title' },
-      h('h2', null, `${sentence(incident.system)} ${titles[incident.kind] ?? incident.kind} `, incident.extra_dose && badge('bad', 'Extra dose')),
-      h('button', { id: `close-${incident.id}`, 'aria-label': `Close the incident of order ${incident.order_id}`, onclick: () => close(incident, user) }, 'Close…')),
+      h('h2', null, `${title(incident)} `, incident[names.amended] && badge('bad', app.amended)),
+      h('button', { id: `close-${incident.id}`, 'aria-label': `Close the incident of ${names.task} ${incident[names.id]}`, onclick: () => close(incident, user) }, 'Close…')),
     facts({
-      Patient: incident.patient, Drug: incident.drug, Quantity: incident.quantity, Cabinet: incident.cabinet, Hospital: incident.hospital,
-      Order: orderLink(incident.hospital, incident.order_id, incident.id), Found: moment(incident.at),
+      ...app.facts(incident, 'incident'),
+      [sentence(names.task)]: taskLink(incident[names.tenant], incident[names.id], incident.id), Found: moment(incident.at),
     }),
     h('p', { class: 'behind' }, h('b', null, consequence(incident))),
-    incident.kind !== 'repeated_voids' && h('p', { class: 'behind' },
+    incident.kind !== 'repeated_voids' && !incident.fault && h('p', { class: 'behind' },
       resolved ? `${resolved.by} recorded ` : 'The cell had ', account(incident.believed), resolved && `, because "${resolved.why}"`,
       `. ${incident.shim ? `The system said, through ${incident.shim}, ` : `The log that ${incident.reporter} read shows `}`, account(incident.truth), '.'));
 }
@@ -56,28 +60,29 @@ function account(reply) {
   return said.length === 0 ? 'that it was performed' : h('code', null, said.map(([name, value]) => `${name}: ${JSON.stringify(value)}`).join(', '));
 }
 
-function consequence({ kind, extra_dose: extraDose, taken, believed, truth }) {
-  if (extraDose) return 'A dose left the cabinet that the record does not show. It now counts toward the patient\'s limit. Tell the ward.';
-  if (taken) return 'The order went by the true reply, and the call was not made again.';
-  if (kind === 'repeated_voids') return 'The call is not tried again until a person resolves it. A shim\'s key may have been stolen.';
-  if (believed?.released && !truth?.released) return 'The record shows a dose that never left the cabinet. The patient may be without it.';
-  return 'The system\'s own books differ from the order\'s record.';
+function consequence(incident) {
+  const own = app.consequence(incident);
+  if (own) return own;
+  if (incident.fault) return `${sentence(incident.fault)}. Nothing more goes out for this ${names.task} until a person has seen to it.`;
+  if (incident.taken) return `The ${names.task} went by the true reply, and the call was not made again.`;
+  if (incident.kind === 'repeated_voids') return 'The call is not tried again until a person resolves it. A shim\'s key may have been stolen.';
+  return `The system's own books differ from the ${names.task}'s record.`;
 }
 
 function close(incident, user) {
   const dialog = h('dialog', { 'aria-labelledby': 'question', onclose: () => dialog.remove() });
   const trouble = h('div', { role: 'alert' });
   async function send({ why }) {
-    const { status, body } = await ask('/v1/incidents/closures', { post: { call: incident.call, why } });
+    const { status, body } = await ask('/v1/incidents/closures', { post: JSON.stringify({ call: incident.call, why }) });
     if (status === 204) dialog.close();
     else trouble.replaceChildren(h('p', { class: 'note bad' }, `It may still be open: ${body.detail}. Trying again is safe.`));
   }
   dialog.append(
-    h('h2', { id: 'question' }, `Close the incident of order ${incident.order_id}?`),
+    h('h2', { id: 'question' }, `Close the incident of ${names.task} ${incident[names.id]}?`),
     h('p', { class: 'lead' }, consequence(incident)),
     h('form', { onsubmit: onSubmit(send) },
       field('What was done about it?', h('input', { name: 'why', required: true, maxlength: 300, pattern: '.*\\S.*', autocomplete: 'off' }),
-        `This is kept under the name ${user}. It closes every incident of this call, and any extra dose goes on counting.`),
+        `This is kept under the name ${user}. It closes every incident of this call, and ${app.afterClosing}.`),
       trouble,
       h('div', { class: 'actions' }, h('button', { class: 'primary' }, 'Close the incident'), h('button', { type: 'button', onclick: () => dialog.close() }, 'Cancel'))));
   document.querySelector('main').append(dialog);

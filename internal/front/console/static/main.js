@@ -1,14 +1,16 @@
 // Signs in, chooses the page, and keeps watch on the replica for all of them.
+import { app } from './app.js';
 import { cellPage } from './cell.js';
 import { field, h, heading, onSubmit, redraw } from './dom.js';
 import { doubtsPage } from './doubts.js';
 import { incidentsPage } from './incidents.js';
-import { orderPage } from './order.js';
+import { names } from './names.js';
 import { ask, poll, session } from './session.js';
+import { taskPage } from './task.js';
 import { moment, number } from './words.js';
 
 const $ = (selector) => document.querySelector(selector);
-const pages = { cell: cellPage, doubts: doubtsPage, incidents: incidentsPage, order: orderPage };
+const pages = { cell: cellPage, doubts: doubtsPage, incidents: incidentsPage, [names.task]: taskPage };
 const keptReadings = 120;
 
 // What the replica last said of its cell, newest last. It fires 'change'.
@@ -22,7 +24,7 @@ function show(page) {
   leavePage = new AbortController();
   $('main').replaceChildren(page(leavePage.signal));
   $('nav').hidden = $('#session').hidden = !session.open;
-  document.title = `${$('h1').textContent} · unidose`;
+  document.title = `${$('h1').textContent} · ${names.app}`;
   ($('main [autofocus]') ?? $('h1')).focus();
 }
 
@@ -76,7 +78,7 @@ function warning(answered) {
   if (!last) return h('p', null, h('strong', null, 'This replica is not answering.'));
   if (answered && last.fence) {
     return h('p', null, h('strong', null, `Cell ${last.cell} is fenced, because it has forgotten something.`),
-      ` It answers nothing and releases nothing until its operator acts. It had orders up to position ${number(last.fence.position)}.`,
+      ` It answers nothing and ${app.idle} until its operator acts. It had ${names.task}s up to position ${number(last.fence.position)}.`,
       last.fence.witnesses.map((w) => ` ${w.name} saw position ${number(w.position)} at ${moment(Date.parse(w.at))}.`));
   }
   const trouble = !answered ? `${last.name} has not answered since ${moment(last.at_ms)}.`

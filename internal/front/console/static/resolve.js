@@ -1,52 +1,9 @@
-// The dialog in which a pharmacist says what became of a call, and then confirms it.
+// The dialog in which a person says what became of a call, and then confirms it.
+import { app } from './app.js';
 import { facts, field, h, onSubmit } from './dom.js';
-import { orderHash } from './order.js';
+import { names } from './names.js';
 import { ask } from './session.js';
-
-const never = (system, harm) => ({
-  label: 'It was never performed, and never will be',
-  effect: `The call is sent to ${system} again. If the first one did happen, or still arrives, ${harm}.`,
-  attestations: [
-    'I saw this call in doubt first.',
-    `After that, ${system} was restarted, so that the call cannot still arrive.`,
-    'After the restart I read its own log, and this call is not in it.',
-  ],
-});
-
-// What can be found out about each system's call. A finding with no reply voids the call.
-const systems = {
-  cabinet: {
-    question: 'Did the cabinet release this dose?',
-    findings: [{
-      label: 'It released the dose',
-      effect: 'The dose counts as the patient\'s and the order finishes. The cabinet is not asked again, so if you are wrong the patient goes without it.',
-      amount: { label: 'Stock left in the bin just after this release', least: 0 },
-      reply: (remaining) => ({ released: true, remaining }),
-    }, {
-      label: 'Its log shows that it refused, for lack of stock',
-      effect: 'The order is rejected as out of stock, and no dose counts as the patient\'s.',
-      reply: () => ({ released: false }),
-    }, never('the cabinet controller', 'the dose is released twice')],
-  },
-  billing: {
-    question: 'Did billing record this charge?',
-    findings: [
-      { label: 'It recorded the charge', effect: 'The order goes on, and billing is not asked again.', reply: () => ({}) },
-      never('the billing system', 'the patient is charged twice'),
-    ],
-  },
-  register: {
-    question: 'Did the register record this controlled dose?',
-    findings: [{
-      label: 'It recorded the dose',
-      effect: 'The order goes on, and the register is not asked again.',
-      amount: { label: 'Number of the entry', least: 1 },
-      reply: (entry) => ({ entry }),
-    }, never('the register', 'the dose is entered twice')],
-  },
-};
-
-export const question = (doubt) => systems[doubt.system].question;
+import { taskHash } from './task.js';
 
 export function resolve(doubt, user) {
   const dialog = h('dialog', { 'aria-labelledby': 'question', onclose: () => dialog.remove() });
@@ -60,8 +17,8 @@ export function resolve(doubt, user) {
     (form.querySelector(':checked') ?? form.querySelector('input')).focus();
   }
   dialog.append(
-    h('h2', { id: 'question' }, question(doubt)),
-    facts({ Patient: doubt.patient, Drug: doubt.drug, Quantity: doubt.quantity, Cabinet: doubt.cabinet, Hospital: doubt.hospital }),
+    h('h2', { id: 'question' }, app.question(doubt)),
+    facts(app.facts(doubt, 'doubt')),
     h('p', { class: 'lead' }, 'In the system\'s own log, look for the call ', h('code', null, doubt.call)),
     step);
   document.querySelector('main').append(dialog);
@@ -70,7 +27,7 @@ export function resolve(doubt, user) {
 }
 
 function findingForm(doubt, cancel, review) {
-  const { findings } = systems[doubt.system];
+  const findings = app.findings(doubt);
   const details = h('div');
   const choice = (finding, i) => h('label', { class: 'choice' },
     h('input', { type: 'radio', name: 'finding', value: i, required: true, onchange: () => details.replaceChildren(evidence(finding)) }), finding.label);
@@ -78,36 +35,48 @@ function findingForm(doubt, cancel, review) {
     h('fieldset', null, h('legend', null, 'What did you find?'), findings.map(choice)),
     details,
     field('How do you know?', h('input', { name: 'why', required: true, maxlength: 300, pattern: '.*\\S.*', autocomplete: 'off' }),
-      'This stays in the order\'s record, with your name.'),
+      `This stays in the ${names.task}'s record, with your name.`),
     h('div', { class: 'actions' }, h('button', { class: 'primary' }, 'Review…'), h('button', { type: 'button', onclick: cancel }, 'Cancel')));
 }
 
-function evidence({ amount, attestations }) {
+function mustBeObject({ target }) {
+  let isObject = target.value.trim().startsWith('{');
+  try { JSON.parse(target.value); } catch { isObject = false; }
+  target.setCustomValidity(isObject ? '' : 'This must be one JSON object.');
+}
+
+function evidence({ amount, json, attestations }) {
   return h('div', null,
     amount && field(amount.label, h('input', { name: 'amount', type: 'number', required: true, min: amount.least, max: 1e9 })),
+    json && field(json.label, h('textarea', { name: 'json', required: true, rows: 4, spellcheck: 'false', oninput: mustBeObject }),
+      'Copy it from the system\'s own log.'),
     attestations && h('fieldset', { class: 'note warn' },
       h('p', null, h('b', null, 'Finding no trace of it is not enough: '), 'the call may still be on its way. Attest to all three, in this order.'),
       attestations.map((words) => h('label', { class: 'choice' }, h('input', { type: 'checkbox', required: true }), words))));
 }
 
-function confirmation(doubt, user, finding, { amount, why }, back) {
+function confirmation(doubt, user, finding, answers, back) {
+  const { why } = answers;
   const trouble = h('div', { role: 'alert' });
-  const resolution = finding.reply
-    ? { call: doubt.call, why, reply: { ref: `manual:${doubt.call}`, ...finding.reply(Number(amount)) } }
-    : { call: doubt.call, why, void: true };
+  const [tenant, id] = [doubt[names.tenant], doubt[names.id]];
+  // The reply stays text, because parsing it would round its large numbers.
+  const verdict = finding.reply ? `"reply":${finding.reply(answers, doubt)}` : '"void":true';
+  const resolution = `{"call":${JSON.stringify(doubt.call)},"why":${JSON.stringify(why)},${verdict}}`;
   async function send({ target: button }) {
     button.disabled = true;
-    const { status, body } = await ask(`/v1/hospitals/${doubt.hospital}/orders/${doubt.order_id}/resolutions`, { post: resolution });
+    const { status, body } = await ask(`/v1/${names.tenant}s/${tenant}/${names.task}s/${id}/resolutions`, { post: resolution });
     if (status === 204) {
-      location.hash = orderHash(doubt.hospital, doubt.order_id);
+      location.hash = taskHash(tenant, id);
       return;
     }
     button.disabled = status === 409;
-    trouble.replaceChildren(h('p', { class: 'note bad' }, refusal(status, body), ' ', h('a', { href: orderHash(doubt.hospital, doubt.order_id) }, 'See the order')));
+    trouble.replaceChildren(h('p', { class: 'note bad' }, refusal(status, body), ' ', h('a', { href: taskHash(tenant, id) }, `See the ${names.task}`)));
   }
   return h('div', null,
     h('h3', null, 'Confirm. This cannot be undone.'),
-    facts({ Finding: finding.label, ...(finding.amount && { [finding.amount.label]: amount }) }),
+    facts({
+      Finding: finding.label, ...(finding.amount && { [finding.amount.label]: answers.amount }), ...(finding.json && { Reply: h('code', null, answers.json) }),
+    }),
     facts({ 'How you know': why, 'Recorded under': user }),
     h('p', { class: `note ${finding.reply ? '' : 'warn'}` }, finding.effect),
     trouble,

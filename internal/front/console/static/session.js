@@ -1,5 +1,7 @@
+import { names } from './names.js';
+
 // The token lives as long as the tab, and goes only to the replica that served the page.
-const key = 'unidose-token';
+const key = `${names.app}-token`;
 
 // Longer than a replica's own wait, so that its refusal arrives first.
 const patienceMS = 15000;
@@ -10,13 +12,13 @@ export const session = {
   end() { sessionStorage.removeItem(key); },
 };
 
-// Returns {status, body}, and never throws. The status is 0 if no answer came.
+// post is JSON text. Returns {status, body}, and never throws. The status is 0 if no answer came.
 export async function ask(path, { post, timeoutMS = patienceMS } = {}) {
   try {
     const response = await fetch(path, {
       method: post ? 'POST' : 'GET',
       headers: { Authorization: `Bearer ${sessionStorage.getItem(key)}`, 'Content-Type': 'application/json' },
-      body: post && JSON.stringify(post),
+      body: post,
       signal: AbortSignal.timeout(timeoutMS),
     });
     return { status: response.status, body: response.status === 204 ? null : await response.json() };

@@ -12,3 +12,6 @@ export function duration(us) {
 
 export const moment = (time) => new Date(time).toLocaleString(undefined,
   { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23', timeZoneName: 'short' });
+
+// The name that the application gave a call, given its id.
+export const callName = (id) => id.split(':')[4];

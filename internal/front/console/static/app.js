@@ -1,0 +1,46 @@
+// All that the pages say about the application. These are the parts that suit any, and
+// the application's own parts.js overrides them one by one.
+import { never, performed } from './findings.js';
+import { names } from './names.js';
+import own from './parts.js';
+import { callName, sentence } from './words.js';
+
+// These are the library's own fields, in a record, a doubt and an incident.
+const common = [names.tenant, names.id, 'cell', 'position'];
+const libraryFields = {
+  record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'resolutions'],
+  doubt: [...common, 'call', 'system', 'lane', 'behind', 'stranded', 'listed_us'],
+  incident: [...common, names.amended, 'id', 'kind', 'call', 'system', 'at', 'believed', 'truth', 'fault', 'taken', 'resolved', 'shim', 'reporter', 'closed'],
+};
+
+export const app = {
+  // The labelled facts of a task, given its 'record', or a 'doubt' or an 'incident' of it.
+  facts: (item, kind) => Object.fromEntries([
+    ...Object.entries(item).filter(([name]) => !libraryFields[kind].includes(name)), [names.tenant, item[names.tenant]],
+  ].map(([name, value]) => [sentence(name), typeof value === 'string' ? value : JSON.stringify(value)])),
+  // What a task's reason is followed by.
+  unsuccessful: ({ state }) => (state === 'failed' ? 'It changed nothing outside, and never will.' : 'The rules turned it down.'),
+  // Whether a person gave a call's reply.
+  byHand: (record, call) => Boolean(record.resolutions?.some((r) => r.performed && callName(r.call) === call)),
+  // What a fenced cell does, besides answering nothing.
+  idle: 'makes no call',
+
+  filterHint: 'Filter by any field…',
+  whileInDoubt: `Until a call is resolved, the later ${names.task}s that share its lane or its state wait and then fail.`,
+  // These two are for a read-only call, which needs nobody.
+  unanswered: (doubt) => `${sentence(doubt.system)} did not answer`,
+  needsNobody: `This needs nobody: it is answered late or its ${names.task} fails.`,
+  // More labelled facts of a doubt, and what is already certain about its task.
+  doubtFacts: () => ({}),
+  soFar: () => '',
+  question: (doubt) => `Was the call ${callName(doubt.call)} performed?`,
+  findings: (doubt) => [performed(doubt.system), never(doubt.system, 'it is performed twice')],
+
+  // The badge of an incident that amended a history, and what closing it leaves as it is.
+  amended: 'History amended',
+  afterClosing: 'any amendment goes on counting',
+  // What an incident means, if the application can say more than the library.
+  consequence: () => '',
+
+  ...own,
+};

@@ -1,0 +1,2 @@
+// An application may replace this file, to override any of the parts in app.js.
+export default {};

@@ -1,0 +1,98 @@
+// One task, with the timeline of its calls and replies.
+import { app } from './app.js';
+import { badge, facts, field, h, heading, onSubmit, redraw } from './dom.js';
+import { names } from './names.js';
+import { ask, poll } from './session.js';
+import { duration, moment, number, plural, sentence } from './words.js';
+
+export const taskHash = (tenant, id) => `#${names.task}/${encodeURIComponent(tenant)}/${encodeURIComponent(id)}`;
+
+// The place tells apart links to one task, so that each can keep the focus.
+export const taskLink = (tenant, id, place) => h('a', { id: `${place}/${id}`, href: taskHash(tenant, id) }, id);
+
+const states = {
+  pending: ['busy', 'Pending'], in_doubt: ['warn', 'In doubt'],
+  [names.done]: ['good', sentence(names.done)], rejected: ['busy', 'Rejected'], failed: ['bad', 'Failed'],
+};
+
+export function taskPage({ signal, path }) {
+  if (path.length !== 2) return searchForm();
+  const [state, body] = [h('span', { id: 'state', role: 'status' }), h('div')];
+  const final = new AbortController();
+  poll(AbortSignal.any([signal, final.signal]), async () => {
+    const { status, body: answer } = await ask(`data/${names.task}s/${path.map(encodeURIComponent).join('/')}`);
+    const task = answer.record;
+    redraw(state, status === 200 && badge(...states[task.state]));
+    redraw(body, status === 200 ? details(task, answer.steps) : h('p', { class: 'note warn' }, absence(status, answer)));
+    if (status === 200 && task.state !== 'pending' && task.state !== 'in_doubt') final.abort();
+  });
+  return h('div', null, h('div', { class: 'title start' }, heading(`${sentence(names.task)} ${path[1]}`), state), body);
+}
+
+function searchForm() {
+  const find = ({ tenant, id }) => { location.hash = taskHash(tenant.trim(), id.trim()); };
+  return h('div', null, h('div', { class: 'title' }, heading(`Find ${names.aTask}`)),
+    h('form', { class: 'card search', onsubmit: onSubmit(find) },
+      field(sentence(names.tenant), h('input', { name: 'tenant', required: true, autofocus: true })),
+      field(`${sentence(names.task)} id`, h('input', { name: 'id', required: true, autocomplete: 'off' })),
+      h('button', { class: 'primary' }, 'Show it')));
+}
+
+function absence(status, { detail }) {
+  if (status === 403) return `Seeing ${names.aTask} takes a token with the reading role at its ${names.tenant}.`;
+  if (status === 421) return `${sentence(detail)}. Open the console of one of its replicas.`;
+  if (status === 0 || status >= 500) return `This replica cannot say what became of the ${names.task} just now.`;
+  return `${sentence(detail)}.`;
+}
+
+function details(task, steps) {
+  return [
+    task.reason && h('p', { class: 'note' }, h('b', null, `${sentence(task.reason)}.`), ' ', app.unsuccessful(task)),
+    task.fault && h('p', { class: 'note bad' }, `${sentence(task.fault)}.`),
+    task.state === 'in_doubt' && h('p', { class: 'note warn' }, 'A reply was lost. ', h('a', { id: 'review', href: '#doubts' }, 'Review the calls in doubt')),
+    h('div', { class: 'card' }, facts({
+      ...app.facts(task, 'record'),
+      Admitted: moment(task.admitted_at), Position: `${number(task.position)} in cell ${task.cell}`,
+    })),
+    h('h2', null, 'Calls and replies'),
+    h('ol', { class: 'card timeline' }, steps.map((step) => call(step, steps, task))),
+    task.resolutions && [h('h2', null, 'Resolved by hand'), task.resolutions.map(resolution)],
+  ];
+}
+
+const wasSent = (step) => step.stage !== 'planned' && step.stage !== 'waiting';
+
+function call(step, steps, task) {
+  const reply = task.replies[step.call];
+  return h('li', null,
+    h('b', null, sentence(step.call)),
+    h('div', null,
+      bar(step, steps),
+      h('div', null, progress(step, task), step.voids > 0 && ` ${plural(step.voids, 'earlier attempt')} never happened.`),
+      reply && h('code', null, Object.entries(reply).map(([name, value]) => `${name}: ${JSON.stringify(value)}`).join(', '))));
+}
+
+function progress(step, task) {
+  const sent = `Sent ${duration(step.sent_after_us)} after admission`;
+  const how = app.byHand(task, step.call) ? 'answered by hand' : 'answered';
+  return {
+    planned: 'Not yet known to be needed, or waiting for an earlier step.',
+    waiting: `Not sent yet: it waits for an earlier ${names.task}, or for the system.`,
+    sent: `${sent}, and not answered yet.`,
+    in_doubt: `${sent}. Its reply was lost.`,
+    answered: `${sent}, and ${how} ${duration(step.answered_after_us - step.sent_after_us)} later.`,
+  }[step.stage];
+}
+
+// A call with no reply runs off the end of the scale.
+function bar(step, steps) {
+  const endUS = Math.max(1, ...steps.filter(wasSent).map((s) => (s.stage === 'answered' ? s.answered_after_us : 2 * s.sent_after_us)));
+  const span = h('span', { class: step.stage });
+  span.style.marginLeft = `${Math.min(99, 100 * step.sent_after_us / endUS)}%`;
+  if (step.stage === 'answered') span.style.width = `${100 * (step.answered_after_us - step.sent_after_us) / endUS}%`;
+  return h('div', { class: 'bar', 'aria-hidden': 'true' }, wasSent(step) && span);
+}
+
+const resolution = (r) => h('div', { class: 'card' }, facts({
+  Call: h('code', null, r.call), Finding: r.performed ? 'Performed' : 'Never performed', By: r.by, When: moment(r.at), Why: r.why,
+}));
