@@ -39,7 +39,7 @@ func Parse(text []byte) (Message, error) {
 		case name == "MSH":
 			return message, errors.New("a frame must hold one message")
 		case !segmentName.MatchString(name):
-			// Skipping it could skip an order, or accept half of a broken field.
+			// Skipping it could skip a request, or accept half of a broken field.
 			return message, errors.New("a line does not start with a segment's name")
 		default:
 			message = append(message, segment)

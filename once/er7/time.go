@@ -30,7 +30,7 @@ func ParseTime(text string, zone *time.Location) (time.Time, error) {
 var coarsePattern = regexp.MustCompile(`^(\d{8})(\d\d)?([+-]\d{4})?$`)
 
 // ParseSpan reads a time that is given to the day or better, and returns the first and
-// the last moment that it stands for: an order that ends on a day lasts all that day.
+// the last moment that it stands for: a period that ends on a day lasts all that day.
 func ParseSpan(text string, zone *time.Location) (first, last time.Time, err error) {
 	if parts := coarsePattern.FindStringSubmatch(text); parts != nil {
 		if first, err = ParseTime(parts[1]+cmp.Or(parts[2], "00")+"00"+parts[3], zone); parts[2] == "" {

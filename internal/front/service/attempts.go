@@ -22,7 +22,7 @@ type Attempts struct {
 	NowUS int64 `json:"now_us"`
 }
 
-// Attempts returns those of the grant's tenants' orders that ended after that slot.
+// Attempts returns those of the grant's tenants' tasks that ended after that slot.
 // The page after slot 0 also has those of the tasks in flight.
 func (s Service) Attempts(ctx context.Context, grant access.Grant, system string, after uint64) (*Attempts, error) {
 	if !grant.Has(access.Resolving) {

@@ -22,7 +22,7 @@ type Export struct {
 	Expired uint64
 }
 
-// Export returns the next orders of the grant's tenants after that slot. A page
+// Export returns the next tasks of the grant's tenants after that slot. A page
 // may be empty and yet not be the last.
 func (s Service) Export(ctx context.Context, grant access.Grant, after uint64) (*Export, error) {
 	if !grant.Has(access.Reading) {

@@ -11,7 +11,7 @@ import (
 )
 
 // moving is the share of the replica that moves take. It is no tenant's name, so
-// the orders that a move holds back cannot crowd out the move.
+// the tasks that a move holds back cannot crowd out the move.
 const moving = "/move"
 
 // AllowMove is not for the admin of just that tenant: a move writes records into

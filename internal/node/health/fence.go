@@ -8,7 +8,7 @@ import (
 
 // Fence is the evidence that a cell has forgotten something.
 type Fence struct {
-	// Position is that of the newest order that the cell had when it was fenced.
+	// Position is that of the newest task that the cell had when it was fenced.
 	Position  uint64    `json:"position"`
 	Witnesses []Witness `json:"witnesses"`
 }

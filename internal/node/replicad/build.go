@@ -12,7 +12,7 @@ import (
 )
 
 // changeOfBuild is the way out whenever a build can't take over from the one before.
-const changeOfBuild = "Start the replicas on the previous build, let the orders in flight finish, " +
+const changeOfBuild = "Start the replicas on the previous build, let the tasks in flight finish, " +
 	"stop all the replicas with SIGTERM, and then start this build."
 
 // advise adds what to do to an error that comes from a change of build.

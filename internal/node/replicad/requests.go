@@ -9,7 +9,7 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 )
 
-// admissionGrace is how much longer than its wait an order may take to be admitted.
+// admissionGrace is how much longer than its wait a task may take to be admitted.
 const admissionGrace = 2 * time.Second
 
 // Do submits a request and returns its answer, or after wait what is known by then.

@@ -55,7 +55,7 @@ func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Dur
 	return answer
 }
 
-// View runs look on the loop, where every order waits for it, so it must be brief and
+// View runs look on the loop, where every task waits for it, so it must be brief and
 // change nothing. It then runs scan on the caller's goroutine, over the stored state
 // of that same moment. If View reports false, nothing that they saw may be used.
 func (n *Node) View(look func(*replica.Replica), scan func(*engine.View)) bool {

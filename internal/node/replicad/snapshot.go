@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// snapshotBytesPerSecond leaves the leader's disk and network to the orders.
+	// snapshotBytesPerSecond leaves the leader's disk and network to the tasks.
 	snapshotBytesPerSecond = 64 << 20
 	snapshotBurstBytes     = 256 << 10
 	// snapshotRetryGap keeps a peer that can't take one from being sent them back to back.

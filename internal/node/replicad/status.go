@@ -14,7 +14,7 @@ type statusReading struct {
 	inFlight, inDoubt int
 }
 
-// Status returns the replica's own view, with its counts of orders.
+// Status returns the replica's own view, with its counts of tasks.
 func (n *Node) Status() (status replica.Status, inFlight, inDoubt int) {
 	r := n.nextStatus()
 	select {

@@ -15,7 +15,7 @@ import (
 // This file makes a Node an access.Log.
 
 const (
-	// tokensShare is the share of the replica that this takes. It is no hospital's name.
+	// tokensShare is the share of the replica that this takes. It is no tenant's name.
 	tokensShare = "/tokens"
 	tokensWait  = time.Second
 )

@@ -12,7 +12,7 @@ const maxUnseen = 3072
 
 // unseen counts the requests that wait for the loop, and shares that room as
 // fair.Share would. It has a counter for each hash of a name in place of a map, so that
-// an order takes no lock. Two names that collide have one share between them.
+// a task takes no lock. Two names that collide have one share between them.
 type unseen struct {
 	total  atomic.Int32
 	shares [4096]atomic.Int32

@@ -18,7 +18,7 @@ import (
 var monitorLimits = gate.Limits{Strangers: 512, StrangerBytes: 8 << 20, Grace: 100 * time.Millisecond, Patience: 2 * time.Minute}
 
 // serveMonitor serves metrics and health until the shim stops. A port that is
-// taken is no reason to keep doses from a ward, so it is only reported.
+// taken is no reason to stop making calls, so it is only reported.
 func (n *node) serveMonitor(member *config.Shim, identity *keys.Identity) {
 	if member.Monitor == "" {
 		return

@@ -1,4 +1,4 @@
-// Package tracing exports an OpenTelemetry trace for each order that a replica
+// Package tracing exports an OpenTelemetry trace for each task that a replica
 // answers. The calls' spans are made afterwards, from the task's timeline, so the
 // cores and the shims know nothing of tracing.
 //
