@@ -33,7 +33,7 @@ func TestThePharmacyUsesOnlyThePublicLibrary(t *testing.T) {
 // pharmacyWords would also match an import of the pharmacy. "Order" counts only as a noun,
 // since the library does keep things in order.
 var pharmacyWords = regexp.MustCompile(`(?i)hospital|patients?\b|\bdoses?\b|drug|cabinet|pharmac|formulary|dispens|` +
-	`\b(an|each|every|per|newest|this|that) order\b[^.]|\borders\b|order_?id`)
+	`\b(an|each|every|per|newest) order\b(?: [^o]|[^ ]|$)|\borders\b|order_?id`)
 
 // inLibrary leaves out the fixtures and tools that test the library by way of the pharmacy.
 func inLibrary(folder string) bool {

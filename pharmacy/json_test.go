@@ -22,10 +22,11 @@ func BenchmarkJSON(b *testing.B) {
 		}
 	})
 	b.Run("show", func(b *testing.B) {
+		space := make([]byte, 0, record.UsualBytes) // The door keeps these in a pool.
 		for b.Loop() {
 			task, err := record.Decode(pharmacy.Definition, kept)
 			if err == nil {
-				_, err = task.MarshalJSON()
+				_, err = task.AppendJSON(space)
 			}
 			if err != nil {
 				b.Fatal(err)

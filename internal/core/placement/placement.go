@@ -55,21 +55,3 @@ func Balance(cells []string, weights map[string]float64) *wire.Placement {
 	slices.SortFunc(placement.Homes, func(a, b *wire.Home) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return placement
 }
-
-// Map is a placement with the moves since laid over it. It may be out of date,
-// which costs a client a redirect.
-type Map struct {
-	// Founding cells, and the tenants that were not left to the hash.
-	Founding  []string          `json:"founding"`
-	Hospitals map[string]string `json:"hospitals"`
-	// Cells has the URLs of every cell's replicas.
-	Cells map[string][]string `json:"cells"`
-}
-
-// Cell returns the cell that the map has the tenant in, or "" if it is empty.
-func (m *Map) Cell(tenant string) string {
-	if len(m.Founding) == 0 {
-		return ""
-	}
-	return (&Founding{&wire.Placement{Cells: m.Founding}, m.Hospitals}).Cell(tenant)
-}

@@ -77,7 +77,7 @@ type Token struct {
 	// The digest of the secret, or of the client certificate.
 	Sha256      []byte   `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Certificate bool     `protobuf:"varint,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Hospitals   []string `protobuf:"bytes,4,rep,name=hospitals,proto3" json:"hospitals,omitempty"`
+	Tenants     []string `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	Roles       []string `protobuf:"bytes,5,rep,name=roles,proto3" json:"roles,omitempty"`
 	// By the cell's time. Zero is never.
 	ExpiresMs     int64    `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
@@ -138,9 +138,9 @@ func (x *Token) GetCertificate() bool {
 	return false
 }
 
-func (x *Token) GetHospitals() []string {
+func (x *Token) GetTenants() []string {
 	if x != nil {
-		return x.Hospitals
+		return x.Tenants
 	}
 	return nil
 }
@@ -232,12 +232,12 @@ const file_tokens_proto_rawDesc = "" +
 	"\n" +
 	"\ftokens.proto\x12\aunidose\"0\n" +
 	"\x06Tokens\x12&\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x0e.unidose.TokenR\x06tokens\"\xfe\x01\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x0e.unidose.TokenR\x06tokens\"\xfa\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\bR\vcertificate\x12\x1c\n" +
-	"\thospitals\x18\x04 \x03(\tR\thospitals\x12\x14\n" +
+	"\vcertificate\x18\x03 \x01(\bR\vcertificate\x12\x18\n" +
+	"\atenants\x18\x04 \x03(\tR\atenants\x12\x14\n" +
 	"\x05roles\x18\x05 \x03(\tR\x05roles\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12(\n" +

@@ -68,11 +68,11 @@ func (this *Token) EqualVT(that *Token) bool {
 	if this.Certificate != that.Certificate {
 		return false
 	}
-	if len(this.Hospitals) != len(that.Hospitals) {
+	if len(this.Tenants) != len(that.Tenants) {
 		return false
 	}
-	for i, vx := range this.Hospitals {
-		vy := that.Hospitals[i]
+	for i, vx := range this.Tenants {
+		vy := that.Tenants[i]
 		if vx != vy {
 			return false
 		}
@@ -236,11 +236,11 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if len(m.Hospitals) > 0 {
-		for iNdEx := len(m.Hospitals) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Hospitals[iNdEx])
-			copy(dAtA[i:], m.Hospitals[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hospitals[iNdEx])))
+	if len(m.Tenants) > 0 {
+		for iNdEx := len(m.Tenants) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Tenants[iNdEx])
+			copy(dAtA[i:], m.Tenants[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenants[iNdEx])))
 			i--
 			dAtA[i] = 0x22
 		}
@@ -350,8 +350,8 @@ func (m *Token) SizeVT() (n int) {
 	if m.Certificate {
 		n += 2
 	}
-	if len(m.Hospitals) > 0 {
-		for _, s := range m.Hospitals {
+	if len(m.Tenants) > 0 {
+		for _, s := range m.Tenants {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -596,7 +596,7 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 			m.Certificate = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hospitals", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenants", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -624,7 +624,7 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hospitals = append(m.Hospitals, string(dAtA[iNdEx:postIndex]))
+			m.Tenants = append(m.Tenants, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -1076,7 +1076,7 @@ func (m *Token) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Certificate = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hospitals", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenants", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -1108,7 +1108,7 @@ func (m *Token) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Hospitals = append(m.Hospitals, stringValue)
+			m.Tenants = append(m.Tenants, stringValue)
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {

@@ -35,5 +35,5 @@ func (a *api) getPlacement(w http.ResponseWriter, r *http.Request, grant access.
 	for _, cell := range a.node.Deployment().Cells {
 		cells[cell.Name] = cell.URLs()
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"founding": where.Founding, a.words.Tenant + "s": where.Hospitals, "cells": cells})
+	return writeJSON(w, http.StatusOK, map[string]any{"founding": where.Founding, a.words.Tenant + "s": where.Tenants, "cells": cells})
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"sync"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
@@ -48,8 +49,13 @@ func (a *api) getTask(w http.ResponseWriter, r *http.Request, grant access.Grant
 	return writeRecord(w, http.StatusOK, task)
 }
 
+// recordSpace saves each answer its largest allocation.
+var recordSpace = sync.Pool{New: func() any { return new([2 * record.UsualBytes]byte) }}
+
 func writeRecord(w http.ResponseWriter, status int, task *record.Record) error {
-	body, err := task.MarshalJSON()
+	space := recordSpace.Get().(*[2 * record.UsualBytes]byte)
+	defer recordSpace.Put(space)
+	body, err := task.AppendJSON(space[:0])
 	if err == nil {
 		httpdoor.Write(w, status, "application/json", body)
 	}

@@ -55,16 +55,23 @@ func hold(ctx context.Context, wait time.Duration, ask func(wait time.Duration) 
 	}
 }
 
-// Placement returns where this cell knows the grant's tenants to be. It leaves
-// the map's Cells to the caller.
-func (s Service) Placement(ctx context.Context, grant access.Grant) (*placement.Map, error) {
+// Placement is the founding placement with the moves since laid over it. It may be out of
+// date, which costs a client a redirect.
+type Placement struct {
+	// Founding has the first cells, and Tenants the cell of each tenant that is not left to the hash.
+	Founding []string
+	Tenants  map[string]string
+}
+
+// Placement returns where this cell knows the grant's tenants to be.
+func (s Service) Placement(ctx context.Context, grant access.Grant) (*Placement, error) {
 	var founding *placement.Founding
-	where := &placement.Map{Hospitals: map[string]string{}}
+	where := &Placement{Tenants: map[string]string{}}
 	err := s.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
 		founding, where.Founding = e.Founding(), []string{e.Cell()}
 		for _, home := range e.Moved() {
 			if grant.Covers(home.Tenant) {
-				where.Hospitals[home.Tenant] = home.Cell
+				where.Tenants[home.Tenant] = home.Cell
 			}
 		}
 		return true
@@ -74,8 +81,8 @@ func (s Service) Placement(ctx context.Context, grant access.Grant) (*placement.
 	}
 	where.Founding = founding.Cells
 	for _, home := range founding.Homes {
-		if _, moved := where.Hospitals[home.Tenant]; !moved && grant.Covers(home.Tenant) {
-			where.Hospitals[home.Tenant] = home.Cell
+		if _, moved := where.Tenants[home.Tenant]; !moved && grant.Covers(home.Tenant) {
+			where.Tenants[home.Tenant] = home.Cell
 		}
 	}
 	return where, nil

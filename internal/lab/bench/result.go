@@ -91,7 +91,7 @@ func (r *run) result(audited *audit.Report) (*Result, error) {
 	if err := r.headline(result, "all orders", inPhase(measured)); err != nil {
 		return nil, err
 	}
-	r.usage.PerOrders(acknowledged(result.Waits))
+	r.usage.PerTasks(acknowledged(result.Waits))
 	return result, nil
 }
 

@@ -41,8 +41,8 @@ type Report struct {
 type Use struct {
 	Name       string  `json:"name"`
 	CPUSeconds float64 `json:"cpu_s"`
-	// CPUPerThousand is set by PerOrders.
-	CPUPerThousand float64 `json:"cpu_s_per_1000_orders"`
+	// CPUPerThousand is set by PerTasks.
+	CPUPerThousand float64 `json:"cpu_s_per_1000_tasks"`
 	// PeakMiB is the most resident memory that was seen.
 	PeakMiB float64 `json:"peak_mib"`
 	// Points are kept for a subject with Data.
@@ -56,9 +56,9 @@ type Point struct {
 	DiskMiB   float64 `json:"disk_mib"`
 }
 
-// PerOrders spreads the CPU time over that many orders.
-func (r *Report) PerOrders(orders int) {
-	thousands := float64(max(orders, 1)) / 1000
+// PerTasks spreads the CPU time over that many tasks.
+func (r *Report) PerTasks(tasks int) {
+	thousands := float64(max(tasks, 1)) / 1000
 	r.Service.CPUPerThousand = r.Service.CPUSeconds / thousands
 	for i := range r.Nodes {
 		r.Nodes[i].CPUPerThousand = r.Nodes[i].CPUSeconds / thousands

@@ -46,7 +46,7 @@ func Entries(tokens *wire.Tokens) []Entry {
 	for _, token := range tokens.GetTokens() {
 		e := Entry{
 			Name: token.Name, SHA256: hex.EncodeToString(token.Sha256), Certificate: token.Certificate,
-			Tenants: token.Hospitals, Roles: token.Roles, Issued: actOf(token.Issued),
+			Tenants: token.Tenants, Roles: token.Roles, Issued: actOf(token.Issued),
 		}
 		if token.ExpiresMs != 0 {
 			e.Expires = time.UnixMilli(token.ExpiresMs).UTC()
@@ -80,7 +80,7 @@ func wordedEntry(a *app.Definition) reflect.Type {
 
 func (e Entry) token(sha256 []byte) *wire.Token {
 	token := &wire.Token{
-		Name: e.Name, Sha256: sha256, Certificate: e.Certificate, Hospitals: e.Tenants, Roles: e.Roles,
+		Name: e.Name, Sha256: sha256, Certificate: e.Certificate, Tenants: e.Tenants, Roles: e.Roles,
 		Issued: e.Issued.signoff(), Revoked: e.Revoked.signoff(),
 	}
 	if !e.Expires.IsZero() {

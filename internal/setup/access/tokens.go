@@ -76,7 +76,7 @@ func Validate(a *app.Definition, token *wire.Token) (err error) {
 		err = errors.New("sha256 must be 64 hex digits")
 	case bytes.Equal(token.Sha256, empty[:]):
 		err = errors.New("sha256 is that of an empty token, which would let anyone in")
-	case len(token.Hospitals) == 0:
+	case len(token.Tenants) == 0:
 		err = errors.New(a.Say("{tenant}s is empty"))
 	case len(token.Roles) == 0:
 		err = errors.New("roles is empty")
@@ -99,5 +99,5 @@ func CheckIssue(a *app.Definition, others *wire.Tokens, token *wire.Token) error
 
 func grantOf(a *app.Definition, token *wire.Token) Grant {
 	roles, _ := ParseRoles(a, token.Roles) // Validate refuses a token with an unknown one.
-	return Grant{Name: token.Name, tenants: token.Hospitals, roles: roles}
+	return Grant{Name: token.Name, tenants: token.Tenants, roles: roles}
 }
