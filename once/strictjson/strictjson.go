@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json"
+	"github.com/tidwall/gjson"
 )
 
 // maxDepth leaves room for a value to be put inside others, and still be read by
@@ -29,7 +30,7 @@ func Check(text []byte) error {
 		return fmt.Errorf("it is nested more than %d deep", maxDepth)
 	case !utf8.Valid(text):
 		return errors.New("it is not UTF-8")
-	case !json.Valid(text):
+	case !gjson.ValidBytes(text):
 		return errors.New("it is not JSON")
 	}
 	return nil

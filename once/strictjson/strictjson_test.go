@@ -39,3 +39,14 @@ func FuzzAnotherParserReadsTheSameMember(f *testing.F) {
 		}
 	})
 }
+
+func FuzzWhatPassesIsJSONToTheStandardLibraryToo(f *testing.F) {
+	for _, text := range []string{`{"a":[1,-0.5e+3,true,null,"\u00e9\n"]}`, `{"a":01}`, `{"a":1,}`, `"\x"`, "\"\t\"", `{} {}`, `-`, `1.`, `[nul]`} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if strictjson.Check(text) == nil && !json.Valid(text) {
+			t.Errorf("%q passes", text)
+		}
+	})
+}

@@ -53,8 +53,10 @@ func (e *Engine) verifyCalls() {
 		for call := range e.callsTo(system) {
 			isBound := call.Stage == wire.Call_BOUND
 			e.assert(isBound == (call.Binding != nil), "a call has a binding just while it is out")
-			e.assert(call.counted == call.standing(), "a call is counted as what it is")
-			recount.add(call.counted, +1)
+			var actual standing
+			call.assess(&actual)
+			e.assert(call.counted == actual, "a call is counted as what it is")
+			recount.add(&call.counted, +1)
 			if isBound {
 				bound++
 				e.assert(call.boundAt < len(e.bound) && e.bound[call.boundAt] == boundCall{call, call.Binding.Tick, call.inDoubt()},
