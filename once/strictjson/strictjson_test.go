@@ -45,7 +45,7 @@ func FuzzWhatPassesIsJSONToTheStandardLibraryToo(f *testing.F) {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if strictjson.Check(text) == nil && !json.Valid(text) {
+		if Check(text) == nil && !json.Valid(text) {
 			t.Errorf("%q passes", text)
 		}
 	})
