@@ -89,6 +89,14 @@ func TestTheAuditAndTheStandinsAreNotBuiltOnTheRules(t *testing.T) {
 	}
 }
 
+func TestTheSimulatorAndTheTestKitKnowNoPharmacy(t *testing.T) {
+	for _, from := range []string{"internal/lab/sim", "once/oncetest"} {
+		if reaches(t, from, "pharmacy") {
+			t.Errorf("%s is built on the pharmacy", from)
+		}
+	}
+}
+
 // The layers miss what passes through a package outside internal, and what stays in one layer.
 func TestNoNodeIsBuiltOnWhatLiesAboveIt(t *testing.T) {
 	for importers, forbidden := range map[string]string{

@@ -44,5 +44,6 @@ One file for each key decision: the problem, the options with their numbers, and
 | The proving ground | |
 | --- | --- |
 | [audit](audit.md), [simulator](simulator.md), [chaos](chaos.md) | How the promises are attacked and checked |
+| [test-kit](test-kit.md) | One simulator for any application, a serial run as the judge, and rules that are not deterministic |
 | [any-application](any-application.md) | The client, the operator's commands and chaos, without the pharmacy |
 | [driver](driver.md), [bench](bench.md) | How speed is measured |

@@ -492,3 +492,15 @@ had, as far as retention allows (`AWindowThatIsNarrowedByMistakeAndPutBackLosesN
 | A restored cell was never fenced. | One backup still said that its disk had been blank, so `vouch` was refused and the cell never started. | The fence, from backups taken once every disk has synced as trusted. |
 | Three doses seemed to leave while the register was away. | The check compared the lost history with the restored one. | The same, within each history. |
 | A move was undone in a world at rest. | A late reply raised an incident during it. | That the next attempt succeeds, unless there is yet another incident. |
+
+## A stranded task made calls that it had started side by side
+
+The test kit found this, with rules that start three calls at once. After a restore, a person said that one stranded call had never been
+made. The engine took that to mean that no later one had been either, which is true only if the rules waited for its reply. The other
+calls were still in doubt, so the task could not fail, and it made the call afresh, though the lost history had told its client that it had failed.
+The same mistake could fail a task whose later call had been performed. Now a stranded task makes no such call until it is known to have acted, and
+fails only when the rules wait for a call that was never made and no other is out (`TestAStrandedTaskFailsIfNoneOfItsSideBySideCallsWasMade`,
+`TestAStrandedCallThatWasNotWaitedForSaysNothingOfLaterOnes`). The pharmacy was not affected, because it waits for the cabinet.
+
+In the same runs, the simulator wrongly demanded three copies of an entry that was committed before a restore, which had itself taken
+the other copies away. It now makes that demand of every entry after the newest checkpoint on the restored disks.

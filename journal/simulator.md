@@ -9,6 +9,8 @@ one core for 8 simulated seconds.
     unidose-lab sim --seed 4711 --trace
     go test ./internal/lab/sim -plant       # the planted bugs too; -story traces the scenarios
 
+The simulator knows no application. The pharmacy's orders and audit are its workload, in `internal/lab/pharmacysim`: see [test-kit](test-kit.md).
+
 **Each seed draws its own setup**: which faults are on, abilities, ordering, standbys, limits, one cell or two.
 Ambushes line faults up at the design's known traps.
 

@@ -28,6 +28,8 @@ type Plan struct {
 func (p *Plan) Dated(at time.Time) { p.plan.DatedNS, p.plan.Undated = unixNano(at), false }
 
 // Valid refuses a new request before one time and after another. A zero time is no bound.
+// While the cell's time and its replicas' clocks disagree on that, the client is told to try
+// again. So take the times from the client, and not from App.Stamp, which moves at each try.
 func (p *Plan) Valid(from, until time.Time) {
 	if !from.IsZero() {
 		p.plan.Validity.NotBeforeNS = unixNano(from)

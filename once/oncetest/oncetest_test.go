@@ -109,7 +109,7 @@ func TestUnusualApplicationsPass(t *testing.T) {
 			Name: "shop", Calls: []once.AnyCall{reserve, wrap, mail, track}, Standins: []once.Standin{shelf, post},
 			Plan: func(p *once.Plan, r purchase) {
 				p.Dated(r.At)
-				p.Valid(time.Time{}, r.At.Add(2*time.Second))
+				p.Valid(time.Time{}, r.Until)
 				recent.Claim(p, r.Buyer, r.Item)
 				bought.Claim(p, r.Item)
 				reserve.InOrder(p, r.Item)

@@ -17,7 +17,7 @@ type (
 	purchase struct {
 		Buyer, Item string
 		Gifts       []string
-		At          time.Time
+		At, Until   time.Time
 	}
 	pick struct{ Shop, Item, For string }
 	left struct {
@@ -60,7 +60,7 @@ func sell(t *once.Task, r purchase) error {
 }
 
 func drawPurchase(d oncetest.Draw) purchase {
-	return purchase{Buyer: oncetest.OneOf(d, "ann", "bob", "cho"), Item: oncetest.OneOf(d, "tea", "jam"), Gifts: []string{"pen", "cup"}, At: d.Now}
+	return purchase{Buyer: oncetest.OneOf(d, "ann", "bob", "cho"), Item: oncetest.OneOf(d, "tea", "jam"), Gifts: []string{"pen", "cup"}, At: d.Now, Until: d.Now.Add(2 * time.Second)}
 }
 
 // A verdict is a test that only notes why it would have failed.

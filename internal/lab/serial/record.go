@@ -13,6 +13,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -47,7 +48,7 @@ func ParseRecord(application *app.Definition, body []byte) (*Record, error) {
 	if json.Unmarshal(r.Notes[tenant], &r.Tenant) != nil || json.Unmarshal(r.Notes[id], &r.ID) != nil {
 		return nil, fmt.Errorf("a record lacks %s or %s", tenant, id)
 	}
-	for _, own := range []string{tenant, id, "cell", "position", "moves", "admitted_at", "placed_by", "state", "reason", "fault", "replies", "resolutions"} {
+	for _, own := range append([]string{tenant, id}, record.Fields...) {
 		delete(r.Notes, own)
 	}
 	return r, nil
@@ -61,7 +62,7 @@ func DecodeRecord(application *app.Definition, encoded []byte) (*Record, error) 
 	}
 	r := &Record{
 		Tenant: task.Tenant, ID: task.Id, Cell: task.Cell, Position: task.Position, Moves: task.Moves,
-		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(), State: "pending", Fault: task.Fault, Replies: members{}, Request: task.Request,
+		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(), State: record.Pending, Fault: task.Fault, Replies: members{}, Request: task.Request,
 	}
 	if task.EndedMs != 0 {
 		r.State, r.Reason = task.Result, task.Reason
@@ -78,7 +79,7 @@ func objectOf(members []byte) []byte {
 	return slices.Concat([]byte("{"), bytes.TrimSuffix(members, []byte(",")), []byte("}"))
 }
 
-func (r *Record) ended() bool { return r.State != "pending" && r.State != "in_doubt" }
+func (r *Record) ended() bool { return r.State != record.Pending && r.State != record.InDoubt }
 
 // acknowledged reports whether the task has a place in the serial order. One that failed has none.
 func (r *Record) acknowledged() bool { return r.ended() && r.State != engine.Failed }

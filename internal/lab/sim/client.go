@@ -155,8 +155,6 @@ func (w *world) respondToPut(j *job, answer *replica.Answer) (status int, encode
 			w.reached["resend refused after its record expired"]++
 		}
 		return http.StatusUnprocessableEntity, nil
-	case bounded && refusal == engine.TimeInDoubt:
-		return http.StatusServiceUnavailable, nil
 	default:
 		w.fail("task %s met refusal %d", j.ID, refusal)
 	}
