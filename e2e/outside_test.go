@@ -76,9 +76,9 @@ func TestAReplyOf66000BytesHoldsUpOnlyItsOwnOrder(t *testing.T) {
 	traffic.awaitAcknowledged()
 	traffic.finish()
 
-	log, name := c.log("shim-cabinet"), fmt.Sprintf("a:%d:*:*:cabinet:1", c.caller.get("a1", padded).record().Position)
+	log, name := c.log("shim-cabinet"), fmt.Sprintf("a:%d:%s:%s:cabinet:1", c.caller.get("a1", padded).record().Position, padded.Hospital, padded.OrderID)
 	connections := strings.Count(log, "the outside system address="+cabinet.Address) // Made or lost.
-	if !strings.Contains(log, name) || strings.Contains(log, "padded") || connections != 1 {
+	if !strings.Contains(log, name) || strings.Contains(strings.ReplaceAll(log, name, ""), "padded") || connections != 1 {
 		t.Errorf("the shim should name the call as %s, and keep its connection:\n%s", name, log)
 	}
 

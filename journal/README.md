@@ -14,6 +14,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [trust](trust.md) | Replicas that come back with an old or empty disk |
 | [etcd's Raft](etcd-raft.md) | The workarounds, and how an upgrade is checked |
 | [fence](fence.md) | How a cell finds out that it has forgotten something |
+| [library](library.md) | A public API that can't be misused quietly, and what it costs |
 | [builds](builds.md) | A changed rule must not rewrite a finished order |
 | [time](time.md) | What a dose counts from, and a time that wrong clocks can't move |
 | [storage](storage.md) | What is written, and when |

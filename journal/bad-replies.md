@@ -41,8 +41,9 @@ whatever happens to epochs. A reply of over 4 MiB is never asked for again, sinc
 doses out for ever, so after 16 in a row they count as silence, and the system goes on [probation](probation.md). A reply whose
 only fault is its length does not count among those.
 
-**Naming the call.** A call's id holds the order's id, and logs must name no order. The log masks the hospital and the order:
-`a:812:*:*:cabinet:1`. Cell, position, system and attempt are enough to find the call in `unidose doubts`.
+**Naming the call.** A call's id holds the order's id, and our logs otherwise name no order. We first masked the hospital and
+the order, as in `a:812:*:*:cabinet:1`. But the outside system's staff know the call only by its whole id, and so does `resolve`.
+So this one line gives it whole. It still has no patient, drug or cabinet.
 
 **Strict reading.** Our JSON library takes the last of two fields with one name, ignores case, and accepts bytes that are not
 UTF-8. Other parsers differ, so each of those is a guess. `encoding/json/v2` refuses them, but needs an experimental build flag in

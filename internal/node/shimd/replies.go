@@ -80,8 +80,8 @@ func (c *complaints) add(why error, calls ...string) {
 func (c *complaints) log(why error, calls ...string) {
 	var names []string
 	for _, call := range calls {
-		if parts := callID.FindStringSubmatch(call); parts != nil {
-			names = append(names, parts[1]+":*:*:"+parts[2])
+		if callID.MatchString(call) {
+			names = append(names, call)
 		}
 	}
 	if len(names) > 0 && c.named.Allow() {
@@ -91,6 +91,6 @@ func (c *complaints) log(why error, calls ...string) {
 	}
 }
 
-// callID matches CELL:POSITION:TENANT:ID:NAME:ATTEMPT. The log must name no
-// task, and has no need to: the other parts are enough to find the call among the doubts.
-var callID = regexp.MustCompile(`^([a-z0-9-]{1,63}:\d{1,20}):[^:]+:[^:]+:([a-z0-9_]{1,32}(?:\.[a-z0-9_]{1,32})?:\d{1,10})$`)
+// callID matches CELL:POSITION:TENANT:ID:NAME:ATTEMPT. It keeps anything else that a bad
+// reply offers as its call out of the log.
+var callID = regexp.MustCompile(`^[a-z0-9-]{1,63}:\d{1,20}(:[A-Za-z0-9._-]{1,65}){3}:\d{1,10}$`)
