@@ -24,4 +24,10 @@
 // A panic, an error other than [Reject], or a misused step is a fault. It affects only
 // its own task, and nothing more goes out for it. The task fails with the reason "fault"
 // if it has changed nothing outside. Otherwise it waits, as an incident, for a person.
+//
+// # Doors
+//
+// Clients submit and read tasks at the JSON door, which every application has. Its paths
+// and fields are in the application's [Words]. [App.Readable] lets clients read the state
+// there too. For a route or a protocol of your own, see [App.Doors] and [Server].
 package once

@@ -83,6 +83,33 @@ const scenes = {
     await see(page, 'No incident is open');
   },
 
+  // The ledger loses every reply, so both of a payment's calls to it end up in doubt.
+  async payments(page) {
+    await page.request.put(`${url}/v1/merchants/m1/payments/p1`, {
+      headers: { Authorization: `Bearer ${token}`, Prefer: 'wait=0' },
+      data: { payer: 'ada', payee: 'ben', cents: 250, made_at: new Date().toISOString() },
+    });
+    await signIn(page, token);
+    for (const text of ['Payments a second', 'shim-ledger']) await see(page, text);
+    for (const [call, balance] of [['ledger.debit', -250], ['ledger.credit', 250]]) {
+      await doubts(page);
+      const card = page.getByRole('article').filter({ hasText: `Was the call ${call} performed?` });
+      for (const text of ['Payer', 'ada', '250', 'Merchant', 'm1']) await see(card, text);
+      await press(page, button(card, 'Resolve'));
+      await press(page, page.getByLabel('It was performed', { exact: true }), 'Space');
+      await fill(page, 'How do you know?', 'it is in the books');
+      await fill(page, 'Its reply', `{"balance": ${balance}`);
+      await press(page, button(page, 'Review'));
+      assert.equal(await page.getByText('This cannot be undone').count(), 0, 'it went on with a reply that is not JSON');
+      await page.getByLabel('Its reply').fill(`{"balance": ${balance}}`);
+      await press(page, button(page, 'Review'));
+      await press(page, button(page, 'Record this finding'));
+      await see(page, `balance: ${balance}`);
+    }
+    for (const text of ['Payment p1', 'Paid', 'Payer net', 'answered by hand']) await see(page, text);
+    assert.doesNotMatch(await page.innerText('body'), /undefined|Invalid Date|order|hospital/i);
+  },
+
   async cutOff(page) {
     await signIn(page, token);
     await see(page.getByRole('alert'), 'cut off from a majority');

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -43,8 +44,10 @@ func Decode(definition *app.Definition, encoded []byte) (*Record, error) {
 	if err := r.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err
 	}
-	// It has fewer if the application has gained a call since.
-	if len(r.Calls) == 0 && r.Id == "" || len(r.Calls) > calls {
+	switch {
+	case r.Id == "":
+		return nil, errors.New("a record names no task")
+	case len(r.Calls) > calls: // It has fewer if the application has gained a call since.
 		return nil, fmt.Errorf("a record has %d calls", len(r.Calls))
 	}
 	return r, nil

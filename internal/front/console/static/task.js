@@ -65,7 +65,7 @@ const wasSent = (step) => step.stage !== 'planned' && step.stage !== 'waiting';
 function call(step, steps, task) {
   const reply = task.replies[step.call];
   return h('li', null,
-    h('b', null, sentence(step.call)),
+    h('b', null, sentence(step.call.replace('.', ' '))),
     h('div', null,
       bar(step, steps),
       h('div', null, progress(step, task), step.voids > 0 && ` ${plural(step.voids, 'earlier attempt')} never happened.`),
