@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [floods](floods.md) | Strangers at the ports, and scans off the loop |
 | [access](access.md), [console](console.md) | Checking a token, and watching a cell |
 | [tokens](tokens.md), [trail](trail.md) | Tokens in the log, client certificates, and who did what |
+| [generic-doors](generic-doors.md) | The JSON door, the console and further doors, for any application |
 | [programs](programs.md) | The command line, the configuration and the stand-ins of any application |
 
 | The proving ground | |
