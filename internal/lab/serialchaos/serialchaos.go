@@ -37,9 +37,10 @@ func (r Report) String() string {
 
 // A run is what the workload remembers from its traffic to its audit.
 type run struct {
-	app     *app.Definition
-	draw    Draw
-	tenants []string
+	app  *app.Definition
+	draw Draw
+	// tenants is how many are sending at any time.
+	tenants int
 	// open counts the requests that have been sent and have not ended.
 	open atomic.Int64
 
@@ -60,12 +61,10 @@ func Run(ctx context.Context, application *app.Definition, draw Draw, options ch
 	}
 	r := &run{app: application, draw: draw, report: Report{Outcomes: map[string]int{}}}
 	// A tenant can keep up with two requests a second even if they all wait for each other.
-	for i := range max(3, int(options.Rate/2)) {
-		r.tenants = append(r.tenants, fmt.Sprint("t", i+1))
-	}
+	r.tenants = max(2*len(lasting), int(options.Rate/2))
 	var err error
 	r.report.Report, err = chaos.Run(ctx, chaos.Workload{
-		App: application, Moved: r.tenants[:3],
+		App: application, Moved: lasting,
 		Play: r.play, Progress: r.progress, ReadBack: r.readBack, Audit: r.audit,
 	}, options)
 	return r.report, err

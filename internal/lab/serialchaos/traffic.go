@@ -80,7 +80,7 @@ func (r *run) play(ctx context.Context, rig *chaos.Rig, end <-chan struct{}) err
 }
 
 func (r *run) next(random *rand.Rand) (next request, err error) {
-	next = request{tenant: r.tenants[random.IntN(len(r.tenants))], id: fmt.Sprint("r", len(r.sent)+1)}
+	next = request{tenant: r.drawTenant(random), id: fmt.Sprint("r", len(r.sent)+1)}
 	if next.body, err = r.draw(random, time.Now().UTC(), next.tenant, next.id); err == nil {
 		next.stored, err = r.app.Parse(next.tenant, next.id, next.body)
 	}
@@ -91,6 +91,20 @@ func (r *run) next(random *rand.Rand) (next request, err error) {
 	defer r.mu.Unlock()
 	r.sent = append(r.sent, next)
 	return next, nil
+}
+
+// lasting are the tenants that send for the whole run, and that are moved between cells.
+var lasting = []string{"a", "b", "c"}
+
+// drawTenant replaces the other tenants as the run goes on. Stock, credit and the like run
+// out, and a long run would otherwise end with little but rejections, which call nobody.
+func (r *run) drawTenant(random *rand.Rand) string {
+	const requestsEach = 25
+	i := random.IntN(r.tenants)
+	if i < len(lasting) {
+		return lasting[i]
+	}
+	return fmt.Sprint("t", i+len(r.sent)/requestsEach)
 }
 
 func (r *run) submitNew(ctx context.Context, client *onceclient.Client, q request) error {
