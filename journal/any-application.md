@@ -46,3 +46,16 @@ Two kinds of fault are new: a clean stop of a whole cell, and a change of build.
 with one byte added, so it has the same rules and another hash. Moving replicas at random would sometimes leave the
 newest entries to a build that nobody runs, and the cell would rightly halt. So the fault moves just enough replicas to give
 the other build three of the five. Every such fault then changes the deciding build, and all later faults meet a mixed cell.
+
+The first long run of the payments example passed, but proved less than it seemed to. The stand-in's cards reached their
+limits early, and after that most payments were declined and never reached the ledger. So the generic traffic now keeps
+bringing in new tenants. These are runs of 100 faults at 100 payments a second, and none found a violation:
+
+| Tenants | Outside systems | Cells | Paid | Rejected | Failed | Calls reconciled as performed / void |
+| --- | --- | --- | --- | --- | --- | --- |
+| fixed | no abilities | 1 | 2,236 | 4,557 | 168 | 364 / 10 |
+| changing | no abilities | 1 | 5,426 | 1,055 | 325 | 428 / 131 |
+| changing | ordered, with settle | 2 | 7,022 | 1,492 | 0 | 0 / 0 |
+
+To see that the check can fail, we once made reconcile void the calls that the log showed as performed. A run of 20 faults then
+reported 292 violations, beginning with cards that were charged twice.
