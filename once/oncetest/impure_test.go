@@ -136,7 +136,7 @@ func TestRulesThatChangeTheirRequestAreCaught(t *testing.T) {
 	wantCaught(t, shop(func(t *once.Task, r purchase) error {
 		slices.Sort(r.Gifts)
 		return sell(t, r)
-	}), "App.Run changed its request", `["pen","cup"]`, `["cup","pen"]`)
+	}), "Run changed its request", `["pen","cup"]`, `["cup","pen"]`)
 }
 
 // A decoded reply is kept between two runs of the rules, but not across a restart.

@@ -116,7 +116,7 @@ func (s *subject[R]) watch(function string, request *R) (end func()) {
 	return func() {
 		if after := encode(request); !bytes.Equal(before, after) {
 			s.changed.CompareAndSwap(nil, new(fmt.Errorf(
-				"App.%s changed its request from %#q to %#q. The rules are run more than once, so copy a slice or a map before you change it", function, before, after)))
+				"the App's %s changed its request from %#q to %#q. The rules are run more than once, so copy a slice or a map before you change it", function, before, after)))
 		}
 	}
 }
