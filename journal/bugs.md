@@ -504,3 +504,10 @@ fails only when the rules wait for a call that was never made and no other is ou
 
 In the same runs, the simulator wrongly demanded three copies of an entry that was committed before a restore, which had itself taken
 the other copies away. It now makes that demand of every entry after the newest checkpoint on the restored disks.
+
+## A failed sync at start-up passed for a damaged disk
+
+Found by one run of `TestAReplicaWhoseSyncFailsAsItStartsStopsAndKeepsItsDisk` on a busy machine. A file's sync failed while Pebble
+was opening, Pebble panicked as it cleaned up, and the store takes a panic there for damage. So a good disk was about to be set aside.
+We had made a folder's failed sync fatal for this very reason. Now every failed write or sync of Pebble's is. The panic depends on
+timing, so the test does not fail every time without the fix.

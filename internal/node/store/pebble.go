@@ -49,8 +49,8 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	select {}
 }
 
-// stoppingFS makes a folder's failed sync fatal like any other. Pebble would panic,
-// and a panic while opening a disk passes for damage.
+// stoppingFS makes every failed write or sync fatal at once. Left to itself, Pebble may
+// panic as it cleans up after one, and a panic while opening a disk passes for damage.
 type stoppingFS struct {
 	vfs.FS
 	logger pebbleLogger
@@ -58,21 +58,45 @@ type stoppingFS struct {
 
 func (fs stoppingFS) Unwrap() vfs.FS { return fs.FS }
 
-func (fs stoppingFS) OpenDir(name string) (vfs.File, error) {
-	folder, err := fs.FS.OpenDir(name)
+func (fs stoppingFS) OpenDir(name string) (vfs.File, error) { return fs.watch(fs.FS.OpenDir(name)) }
+
+func (fs stoppingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.watch(fs.FS.Create(name, category))
+}
+
+func (fs stoppingFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.watch(fs.FS.ReuseForWrite(old, name, category))
+}
+
+func (fs stoppingFS) watch(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return stoppingFolder{folder, fs.logger}, nil
+	return stoppingFile{file, fs.logger}, nil
 }
 
-type stoppingFolder struct {
+type stoppingFile struct {
 	vfs.File
 	logger pebbleLogger
 }
 
-func (f stoppingFolder) Sync() error {
-	if err := f.File.Sync(); err != nil {
+func (f stoppingFile) Sync() error { return f.must(f.File.Sync()) }
+
+func (f stoppingFile) SyncData() error { return f.must(f.File.SyncData()) }
+
+func (f stoppingFile) SyncTo(length int64) (fullSync bool, err error) {
+	fullSync, err = f.File.SyncTo(length)
+	return fullSync, f.must(err)
+}
+
+func (f stoppingFile) Write(p []byte) (written int, err error) {
+	written, err = f.File.Write(p)
+	return written, f.must(err)
+}
+
+// must returns only if there was no error.
+func (f stoppingFile) must(err error) error {
+	if err != nil {
 		f.logger.Fatalf("%w", err)
 	}
 	return nil
