@@ -476,7 +476,13 @@ that stops gives its orders two seconds to end (`AReplicaThatIsStoppedCleanlyLea
 
 After a restore, a returning replica of another build checked the new history against the digest that a fellow survivor had reached
 in the old one, and stopped as if its rules differed. A peer's digest now counts only if it is from the same stretch of the log.
-One seed in 37,000 showed it.
+One seed in 37,000 showed it (`APeersDigestIsComparedOnlyIfItIsFromTheSameHistory`).
+
+## A cell waited in silence for a build that heard nobody
+
+The only replica of the build that had to decide the next entry could be heard, but heard nothing. Its peers counted it as running, so
+they neither went on nor said that they were halted. They now count only a replica that hears them
+(`ACellSaysThatItWaitsForABuildWhoseOnlyReplicaHearsNobody`).
 
 ## A slip in the settings lost doses for good
 

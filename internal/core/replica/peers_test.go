@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"io"
 	stdlog "log"
 	"testing"
@@ -46,6 +47,31 @@ func TestAVoteGoesOnlyToTheIncarnationThatAskedForIt(t *testing.T) {
 		}
 		if voted != want {
 			t.Errorf("incarnation %d asked, and incarnation %d got the vote: %v", askingIncarnation, heardIncarnation, voted)
+		}
+	}
+}
+
+func TestAPeersDigestIsComparedOnlyIfItIsFromTheSameHistory(t *testing.T) {
+	const leader, peer, stretch, lostStretch = 2, 3, 5, 9
+	for peersStretch, wantStop := range map[uint64]bool{stretch: true, lostStretch: false} {
+		r, err := replica.New(replica.Config{
+			ID: 1, Rules: pharmacytest.Rules, Build: 2, Incarnation: 1, Election: time.Second,
+			Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
+		}, replica.Saved{Head: &wire.LogHead{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		one := new(uint64(1))
+		committed, _ := proto.Marshal(&raftpb.Message{ // It has no field that can fail.
+			Type: raftpb.MsgApp.Enum(), From: new(uint64(leader)), To: &r.ID, Term: one, Commit: one,
+			Entries: []*raftpb.Entry{{Term: one, Index: one, Data: wire.Marshal(&wire.Entry{Build: 1, Stretch: stretch})}},
+		})
+		r.FromPeer(leader, &wire.PeerMessage{Raft: [][]byte{committed}})
+		r.FromPeer(peer, &wire.PeerMessage{Stretch: peersStretch, Index: 1, Decided: &wire.Digest{Index: 1, Value: 42}})
+
+		// The first Flush is given over to the peers and the disk.
+		if stop := errors.Join(r.Flush().Stop, r.Flush().Stop); (stop != nil) != wantStop {
+			t.Errorf("with a wrong digest from stretch %d, it stopped with %v", peersStretch, stop)
 		}
 	}
 }

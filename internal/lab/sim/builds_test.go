@@ -175,3 +175,22 @@ func TestACellThatIsStoppedCleanlyFirstFinishesTheOrdersInFlight(t *testing.T) {
 		s.awaitDispensed(o)
 	})
 }
+
+func TestACellSaysThatItWaitsForABuildWhoseOnlyReplicaHearsNobody(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.awaitDispensed(s.placed(plainDrug))
+		deaf, others := s.cell.replicas[0], s.cell.replicas[1:]
+		s.cut(s.allBut(deaf.process), processesOf(deaf))
+		s.wait(2 * time.Second)
+
+		next := s.newBuild(false)
+		for _, r := range others {
+			r.crash()
+			r.build = next
+			r.start()
+		}
+		s.await("the others halt", func() bool {
+			return s.cell.count(func(r *replicaNode) bool { return r.status().Halt == replica.HaltBuild }) == len(others)
+		})
+	})
+}
