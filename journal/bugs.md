@@ -490,6 +490,13 @@ With real processes, `window` was narrowed and put back a few seconds later. An 
 the narrow window, and the patient then got 17 units against a limit of 16. Charts are now kept for the widest window that the cell has
 had, as far as retention allows (`AWindowThatIsNarrowedByMistakeAndPutBackLosesNoDose`).
 
+## One slow clock got a timely order refused for good
+
+A slow clock can make an outage seem short, which leaves the cell's time behind. A replica answers 503, and not 422, to an order that is
+too new only by the cell's time, but it judged that by its own clock, which could be the slow one. The simulator excused any replica
+whose clock was wrong, and 3 seeds of 18,000 failed once it stopped doing so. A replica now asks its peers' clocks too (`FreshSeeds`).
+If two of the only three clocks are slow, the order can still be refused.
+
 ## The simulator made four wrong demands
 
 | It failed a run in which | That was right, because | It now demands |

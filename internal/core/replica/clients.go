@@ -173,7 +173,7 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 		if request.hurried {
 			r.Cancel(request)
 		}
-	case receipt.Refusal == engine.TimeInDoubt, (receipt.Refusal == engine.TooNew || receipt.Refusal == engine.NotDue) && r.clockUS >= receipt.TimelyUS:
+	case receipt.Refusal == engine.TimeInDoubt, (receipt.Refusal == engine.TooNew || receipt.Refusal == engine.NotDue) && r.mayBePast(receipt.TimelyUS):
 		// The cell's time lags, as it does after a pause. A refusal would be final.
 		r.answer(Answer{Request: request, Unavailable: true})
 	default:

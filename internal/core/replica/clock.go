@@ -63,6 +63,18 @@ func (r *Replica) addTick(entry *wire.Entry) bool {
 	return true
 }
 
+// mayBePast reports whether a time has come by this replica's wall clock, or by half of
+// the clocks that it hears. Its own may be the slow one that left the cell's time behind.
+func (r *Replica) mayBePast(timeUS int64) bool {
+	clocks, past := 1, 0
+	for _, peer := range r.heard() {
+		if clocks++; peer.heartbeat.ClockMs*1000+(r.now-peer.heartbeatAt).Microseconds() >= timeUS {
+			past++
+		}
+	}
+	return r.clockUS >= timeUS || 2*past >= clocks
+}
+
 // wrongClocks says whose wall clocks disagree with the cell's time, in the order of their ids.
 func (r *Replica) wrongClocks() (wrong [Size]bool) {
 	for i := range wrong {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
@@ -57,7 +58,7 @@ func TestAPeersDigestIsComparedOnlyIfItIsFromTheSameHistory(t *testing.T) {
 		r, err := replica.New(replica.Config{
 			ID: 1, Rules: pharmacytest.Rules, Build: 2, Incarnation: 1, Election: time.Second,
 			Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
-		}, replica.Saved{Head: &wire.LogHead{}})
+		}, replica.Saved{Head: &wire.LogHead{}, Disk: enginetest.Disk{}})
 		if err != nil {
 			t.Fatal(err)
 		}
