@@ -44,3 +44,13 @@ Two of those runs decode each reply anew, which finds rules that change a reply.
 - An application whose requests have no date is simulated with records that never expire. The kit says so, since a real cell would
   take a late resend for a new request.
 - A stand-in shows its state only in its replies. Two orders of calls that no later request could tell apart pass.
+
+## The payments example, over 10,000 seeds
+
+Seeds 1 to 10,000 took five minutes on ten cores. They held 483,481 tasks against the serial run and left 1,386 unjudged, through
+6,601 moves and 1,158 restores. The serial check found nothing wrong.
+
+Three seeds failed a check of the simulator's own, and that is not yet mended. After an outage of the whole cell, a slow clock among the
+few that were heard made the outage seem short, so the cell's time was behind. A request with the right date then reached the replica with
+that slow clock, which refused it for good as too new. Nothing was sent for it. The refusal could wait until three heard clocks agree with it.
+But two right clocks and a slow one look the same as two fast ones and a right one, so a request that really is early would then get 503 until it was due.
