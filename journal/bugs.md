@@ -524,3 +524,9 @@ Found by one run of `TestAReplicaWhoseSyncFailsAsItStartsStopsAndKeepsItsDisk` o
 was opening, Pebble panicked as it cleaned up, and the store takes a panic there for damage. So a good disk was about to be set aside.
 We had made a folder's failed sync fatal for this very reason. Now every failed write or sync of Pebble's is. The panic depends on
 timing, so the test does not fail every time without the fix.
+## A build with another list of calls misread what was on the disk
+
+Records held their calls, and checkpoints their epochs, by place in `App.Calls`. After a build that added, removed or reordered a call, old
+records showed replies under the wrong names or could not be read, systems swapped epochs, no tenant with an old record could move, and proof
+about an added call made every replica panic. Now each task keeps the names of its calls and each epoch that of its system
+(`TestOldRecordsOutliveAChangeToTheListOfCalls`, `TestATaskInFlightStopsABuildWithOtherCalls`, `TestASystemThatComesBackKeepsItsEpoch`).

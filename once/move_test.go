@@ -38,7 +38,7 @@ func copyOf(page *wire.Page) *wire.MoveStep {
 }
 
 // move takes the tenant to another cell, and calls meanwhile after the first page.
-func move(from, to *cell[edit], meanwhile func()) {
+func move[R any](from, to *cell[R], meanwhile func()) {
 	t := from.t
 	t.Helper()
 	attempt := &wire.Move{Tenant: "t", Version: from.engine.Moves("t") + 1, From: from.name, To: to.name}

@@ -200,7 +200,7 @@ func (e *Engine) blankTask() *Task {
 	if cap(task.replies) != usualReplyBytes {
 		task.replies = make([]byte, 0, usualReplyBytes)
 	}
-	*task = Task{Task: wire.Task{Calls: task.Calls}, engine: e, calls: task.calls, replies: task.replies[:0]}
+	*task = Task{Task: wire.Task{Calls: task.Calls, CallNames: e.callNames}, engine: e, calls: task.calls, replies: task.replies[:0]}
 	task.claims, task.Reads, task.Notes = task.claimSpace[:0], task.readSpace[:0], task.noteSpace[:0]
 	for i := range e.calls {
 		task.calls[i] = call{task: task, spec: &e.calls[i], system: e.calls[i].system}

@@ -163,7 +163,7 @@ func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []P
 	for _, encoded := range page.Records {
 		record := &wire.Task{}
 		if record.UnmarshalVT(encoded) != nil || record.Tenant != page.Move.Tenant ||
-			record.EndedMs == 0 || record.Superseded || len(record.Calls) != len(e.calls) {
+			record.EndedMs == 0 || record.Superseded || !NamesItsCalls(record) {
 			return nil, nil, false
 		}
 		program, err := e.rules.Start(record.Request)

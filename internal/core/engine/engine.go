@@ -26,6 +26,11 @@ type Engine struct {
 	state   *wire.EngineState
 	systems []*system
 	calls   []declaredCall
+	// callNames is each new task's CallNames.
+	callNames string
+	// retired has the epochs of systems that only an earlier build called. A later one may
+	// call them again, and their shims still remember.
+	retired []*wire.Epoch
 	stampUS int64
 	// founding and tokens are kept in the table.
 	founding *placement.Founding

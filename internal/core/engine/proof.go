@@ -45,7 +45,7 @@ func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	} else if record := e.storedRecord(indexKey(tenant, name)); record != nil {
 		a.task, a.program = e.decodeRecord(record)
 	}
-	if a.program == nil || AttemptID(a.task, a.spec.Name, a.number) != id {
+	if a.program == nil || a.call() == nil || AttemptID(a.task, a.spec.Name, a.number) != id {
 		return attempt{}, false
 	}
 	call := a.call()
@@ -57,7 +57,15 @@ func LatestIsMade(call *wire.Call) bool {
 	return call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED && call.Taken == 0
 }
 
-func (a attempt) call() *wire.Call { return a.task.Calls[a.spec.index] }
+// call returns nil if the build that ran the task had no such call.
+func (a attempt) call() *wire.Call {
+	for name, call := range CallsOf(a.task) {
+		if name == a.spec.Name {
+			return call
+		}
+	}
+	return nil
+}
 
 // settled returns nil unless the attempt ended on somebody's word.
 func (a attempt) settled() *wire.Settled {

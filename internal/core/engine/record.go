@@ -3,6 +3,8 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -21,6 +23,27 @@ func slotKey(slot uint64) string {
 }
 
 func indexKey(tenant, id string) string { return "i" + tenant + "/" + id }
+
+// CallsOf yields a task's calls with their names. A record may be older than the build, so
+// only its own names say which call is which.
+func CallsOf(task *wire.Task) iter.Seq2[string, *wire.Call] {
+	return func(yield func(string, *wire.Call) bool) {
+		name, rest := "", task.CallNames
+		for _, call := range task.Calls {
+			if name, rest, _ = strings.Cut(rest, " "); !yield(name, call) {
+				return
+			}
+		}
+	}
+}
+
+// NamesItsCalls reports whether a task has one name for each of its calls.
+func NamesItsCalls(task *wire.Task) bool {
+	if task.CallNames == "" {
+		return len(task.Calls) == 0
+	}
+	return len(task.Calls) == strings.Count(task.CallNames, " ")+1
+}
 
 // end turns a decided task into a record.
 func (e *Engine) end(task *Task) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,15 +30,18 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 			return nil, err
 		}
 	}
+	e.retired = e.state.Epochs
 	for i, name := range Systems(rules) {
 		epoch := &wire.Epoch{Health: &wire.SystemHealth{}}
-		if i < len(e.state.Epochs) {
-			epoch = e.state.Epochs[i]
+		if at := slices.IndexFunc(e.retired, func(saved *wire.Epoch) bool { return saved.System == name }); at >= 0 {
+			epoch = e.retired[at]
+			e.retired = slices.Delete(e.retired, at, at+1)
 		}
 		e.systems = append(e.systems, &system{Name: name, Epoch: epoch, index: i})
 	}
 	for i, spec := range rules.Calls() {
 		e.calls = append(e.calls, declaredCall{spec, i, e.system(SystemOf(spec.Name))})
+		e.callNames = strings.TrimSpace(e.callNames + " " + spec.Name)
 	}
 	for _, task := range e.state.Tasks {
 		if err := e.restoreTask(task); err != nil {
@@ -60,7 +64,7 @@ func (e *Engine) restoreTask(saved *wire.Task) error {
 	if err != nil {
 		return err
 	}
-	if len(saved.Calls) != len(e.calls) {
+	if saved.CallNames != e.callNames || !NamesItsCalls(saved) {
 		return fmt.Errorf("%w: it has other calls", ErrDecidedDifferently)
 	}
 	task := e.blankTask()
@@ -81,8 +85,10 @@ func (e *Engine) Save() (saved []byte, writes []Write) {
 	state := e.state
 	state.Digest = e.Digest()
 	for _, system := range e.systems {
+		system.Epoch.System = system.Name
 		state.Epochs = append(state.Epochs, system.Epoch)
 	}
+	state.Epochs = append(state.Epochs, e.retired...)
 	tenants := state.Tenants
 	state.Tenants = nil
 	saved = append(make([]byte, 0, e.savedBytes+e.savedBytes/8), wire.Marshal(state)...)

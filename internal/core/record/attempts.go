@@ -29,8 +29,8 @@ const maxListedVoids = 64
 
 // Attempts lists the task's attempts at each of its calls to one system.
 func (r *Record) Attempts(system string) (attempts []Attempt) {
-	for i, call := range r.Calls {
-		if name := r.callName(i); engine.SystemOf(name) == system {
+	for name, call := range engine.CallsOf(&r.Task) {
+		if engine.SystemOf(name) == system {
 			attempts = append(attempts, attemptsAt(&r.Task, name, call)...)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // Fields are the library's own in a record, in an export and on the console. Neither a
@@ -57,13 +58,13 @@ func (r *Record) MarshalJSON() ([]byte, error) { return r.AppendJSON(make([]byte
 
 func (r *Record) appendReplies(to []byte) (_ []byte, err error) {
 	to = append(to, `"replies":{`...)
-	for i, call := range r.Calls {
+	for name, call := range engine.CallsOf(&r.Task) {
 		switch {
 		case len(call.Reply) == 0:
 		case bytes.IndexByte(call.Reply, '\n') < 0:
-			to = append(append(appendName(to, r.callName(i)), call.Reply...), ',')
+			to = append(append(appendName(to, name), call.Reply...), ',')
 		default: // A person's reply may have several lines, and a record has one.
-			compact := bytes.NewBuffer(appendName(to, r.callName(i)))
+			compact := bytes.NewBuffer(appendName(to, name))
 			err = errors.Join(err, json.Compact(compact, call.Reply))
 			to = append(compact.Bytes(), ',')
 		}

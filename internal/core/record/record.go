@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -38,16 +39,15 @@ type Resolution struct {
 
 // Decode returns a record that points into the bytes.
 func Decode(definition *app.Definition, encoded []byte) (*Record, error) {
-	calls := len(definition.Rules.Calls())
 	r := &Record{app: definition}
-	r.Calls = make([]*wire.Call, 0, calls)
+	r.Calls = make([]*wire.Call, 0, len(definition.Rules.Calls()))
 	if err := r.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err
 	}
 	switch {
 	case r.Id == "":
 		return nil, errors.New("a record names no task")
-	case len(r.Calls) > calls: // It has fewer if the application has gained a call since.
+	case !engine.NamesItsCalls(&r.Task):
 		return nil, fmt.Errorf("a record has %d calls", len(r.Calls))
 	}
 	return r, nil
@@ -81,5 +81,3 @@ func (r *Record) Resolved() (all []Resolution) {
 	}
 	return all
 }
-
-func (r *Record) callName(index int) string { return r.app.Rules.Calls()[index].Name }

@@ -396,7 +396,9 @@ type Epoch struct {
 	Forwarded uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	Stream    []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
 	// It belongs to the system, so each epoch takes it over from the last.
-	Health        *SystemHealth `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
+	Health *SystemHealth `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
+	// The system whose epoch it is.
+	System        string `protobuf:"bytes,10,opt,name=system,proto3" json:"system,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *Epoch) GetHealth() *SystemHealth {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *Epoch) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
 }
 
 // SystemHealth is what a cell knows of whether an outside system is answering.
@@ -670,7 +679,9 @@ type Task struct {
 	// What the rules did wrong, if they did.
 	Fault string `protobuf:"bytes,16,opt,name=fault,proto3" json:"fault,omitempty"`
 	// One for each call that the rules may make.
-	Calls       []*Call    `protobuf:"bytes,11,rep,name=calls,proto3" json:"calls,omitempty"`
+	Calls []*Call `protobuf:"bytes,11,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The name of each of those, with spaces between. A later build may list other calls.
+	CallNames   string     `protobuf:"bytes,17,opt,name=call_names,json=callNames,proto3" json:"call_names,omitempty"`
 	Result      string     `protobuf:"bytes,12,opt,name=result,proto3" json:"result,omitempty"`
 	Reason      string     `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
 	Resolutions []*Resolve `protobuf:"bytes,14,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
@@ -824,6 +835,13 @@ func (x *Task) GetCalls() []*Call {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *Task) GetCallNames() string {
+	if x != nil {
+		return x.CallNames
+	}
+	return ""
 }
 
 func (x *Task) GetResult() string {
@@ -1698,7 +1716,7 @@ const file_state_proto_rawDesc = "" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12\x16\n" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12/\n" +
-	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"\x83\x02\n" +
+	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\"\x9b\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -1708,7 +1726,9 @@ const file_state_proto_rawDesc = "" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
 	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12%\n" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
-	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\"\xd5\x01\n" +
+	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
+	"\x06system\x18\n" +
+	" \x01(\tR\x06system\"\xd5\x01\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -1719,7 +1739,7 @@ const file_state_proto_rawDesc = "" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xa5\x05\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xc4\x05\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
@@ -1737,7 +1757,9 @@ const file_state_proto_rawDesc = "" +
 	"\x05notes\x18\n" +
 	" \x01(\fR\x05notes\x12\x14\n" +
 	"\x05fault\x18\x10 \x01(\tR\x05fault\x12#\n" +
-	"\x05calls\x18\v \x03(\v2\r.unidose.CallR\x05calls\x12\x16\n" +
+	"\x05calls\x18\v \x03(\v2\r.unidose.CallR\x05calls\x12\x1d\n" +
+	"\n" +
+	"call_names\x18\x11 \x01(\tR\tcallNames\x12\x16\n" +
 	"\x06result\x18\f \x01(\tR\x06result\x12\x16\n" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x122\n" +
 	"\vresolutions\x18\x0e \x03(\v2\x10.unidose.ResolveR\vresolutions\x12\x16\n" +

@@ -1,0 +1,84 @@
+package once_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/once"
+)
+
+// upgrade gives the cell another build, over the same disk.
+func (c *cell[R]) upgrade(app once.App[R]) {
+	app.Name = "test"
+	c.rules = app.Definition().Rules
+	c.wait(1)
+}
+
+// debiting makes only the debit, whichever calls it lists.
+func debiting(calls ...once.AnyCall) once.App[transfer] {
+	return once.App[transfer]{Name: "test", Calls: calls, Run: func(t *once.Task, r transfer) error {
+		_, err := debit.Do(t, posting{r.From, r.Cents})
+		return err
+	}}
+}
+
+func TestOldRecordsOutliveAChangeToTheListOfCalls(t *testing.T) {
+	allergy := once.NewCall[transfer, verdict]("allergy", once.ReadOnly)
+	for name, calls := range map[string][]once.AnyCall{
+		"added last": {screen, debit, allergy}, "added first": {allergy, screen, debit},
+		"removed": {debit}, "reordered": {debit, screen},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, app := start(t, debiting(screen, debit)), debiting(calls...)
+			a.submit("1", transfer{"a", "b", 5})
+			a.reply("1", debit, yes)
+			a.upgrade(app)
+			a.wantSent("bank", `{"Account":"a","Cents":5}`) // Each system keeps its own epoch.
+
+			old, err := record.Decode(app.Definition(), a.engine.Record("t", "1"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if shown, _ := old.MarshalJSON(); !strings.Contains(string(shown), `"replies":{"bank.debit":`+yes+`}`) {
+				t.Errorf("the record is now %s", shown)
+			}
+
+			b := startAs(t, "b", app)
+			move(a, b, func() {})
+			for _, call := range calls {
+				b.commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{
+					Call: engine.AttemptID(b.record("1"), call.Name(), 1), Replies: [][]byte{[]byte(no)},
+				}}})
+			}
+			if found := b.engine.Incidents(); len(found) != 1 || string(found[0].Believed) != yes {
+				t.Errorf("proof about the old record raised %v", found)
+			}
+		})
+	}
+}
+
+func TestATaskInFlightStopsABuildWithOtherCalls(t *testing.T) {
+	c := start(t, once.App[transfer]{Calls: []once.AnyCall{debit}, Run: debiting().Run})
+	c.submit("1", transfer{"a", "b", 5})
+	other := once.App[transfer]{Name: "test", Calls: []once.AnyCall{credit}, Run: func(t *once.Task, r transfer) error {
+		_, err := credit.Do(t, posting{})
+		return err
+	}}
+	if _, err := engine.Restore("a", other.Definition().Rules, c.disk, c.saved); !errors.Is(err, engine.ErrDecidedDifferently) {
+		t.Errorf("a debit that is out was taken for a credit: %v", err)
+	}
+}
+
+// Its shims remember their epochs, and would take a lower one for a sign of lost history.
+func TestASystemThatComesBackKeepsItsEpoch(t *testing.T) {
+	c := start(t, debiting(screen, debit))
+	c.upgrade(debiting(debit))
+	c.upgrade(debiting(screen, debit))
+	if epoch := c.engine.Epoch("fraud"); epoch.Number != 1 {
+		t.Errorf("its epoch is %v", epoch)
+	}
+}
