@@ -530,3 +530,10 @@ Records held their calls, and checkpoints their epochs, by place in `App.Calls`.
 records showed replies under the wrong names or could not be read, systems swapped epochs, no tenant with an old record could move, and proof
 about an added call made every replica panic. Now each task keeps the names of its calls and each epoch that of its system
 (`TestOldRecordsOutliveAChangeToTheListOfCalls`, `TestATaskInFlightStopsABuildWithOtherCalls`, `TestASystemThatComesBackKeepsItsEpoch`).
+
+## A stricter Check stopped the cell days later
+
+`App.Check` ran whenever a stored request was decoded. After a build that lowered a limit, the first old record above it stopped every replica
+as it came up for expiry, and again on replay. Now only a new request is checked (`TestAStricterCheckSparesOldRecords`). Likewise the default `Same`
+compared stored bytes, so a build that added a field refused every resend of an older request as another request
+(`TestAResendIsKnownAfterTheRequestHasGainedAField`).

@@ -82,3 +82,41 @@ func TestASystemThatComesBackKeepsItsEpoch(t *testing.T) {
 		t.Errorf("its epoch is %v", epoch)
 	}
 }
+
+func TestAStricterCheckSparesOldRecords(t *testing.T) {
+	a, app := start(t, debiting(debit)), debiting(debit)
+	a.submit("1", transfer{"a", "b", 500})
+	a.reply("1", debit, yes)
+	app.Check = func(r transfer) error {
+		if r.Cents > 100 {
+			return errors.New("too much")
+		}
+		return nil
+	}
+	a.upgrade(app)
+	if refusal := a.submit("2", transfer{"a", "b", 500}); refusal != engine.Malformed {
+		t.Errorf("the refusal of a new request is %v", refusal)
+	}
+	b := startAs(t, "b", app)
+	move(a, b, func() {})
+	b.want("1", "done")
+	b.wait(10 * hourMS)
+	if b.engine.Record("t", "1") != nil {
+		t.Error("the record has not expired")
+	}
+}
+
+func TestAResendIsKnownAfterTheRequestHasGainedAField(t *testing.T) {
+	type longer struct {
+		transfer
+		Memo *string
+	}
+	old := start(t, debiting(debit))
+	old.submit("1", transfer{"a", "b", 5})
+	old.reply("1", debit, yes)
+	c := &cell[longer]{t: t, name: "a", disk: old.disk, saved: old.saved, tickMS: old.tickMS}
+	c.upgrade(once.App[longer]{Run: func(*once.Task, longer) error { return nil }})
+	if refusal := c.submit("1", longer{transfer: transfer{"a", "b", 5}}); refusal != engine.Accepted {
+		t.Errorf("the refusal is %v", refusal)
+	}
+}

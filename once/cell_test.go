@@ -62,7 +62,9 @@ func (c *cell[R]) apply(entry *wire.Entry, command *wire.Command) (receipt engin
 		receipt = c.engine.Apply(command)
 	}
 	c.engine.End()
-	c.engine.Verify()
+	if c.engine.Verify(); c.engine.Err() != nil {
+		c.t.Fatal(c.engine.Err())
+	}
 	var writes []engine.Write
 	c.saved, writes = c.engine.Save()
 	c.disk.Write(writes)

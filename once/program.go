@@ -49,21 +49,24 @@ type program[R any] struct {
 }
 
 func (p *program[R]) Restart(request []byte) (err error) {
-	defer contain("Check or Plan", &err)
+	defer contain("Plan", &err)
 	r := p.rules
 	p.encoded, p.request, p.task.decoded = request, *new(R), 0
 	if err := decode(request, &p.request); err != nil {
 		return err
 	}
-	if r.Check != nil {
-		if err := r.Check(p.request); err != nil {
-			return err
-		}
-	}
 	if p.task.plan.reset(r.App.Calls); r.App.Plan != nil {
 		r.App.Plan(&p.task.plan, p.request)
 	}
 	return nil
+}
+
+func (p *program[R]) Check() (err error) {
+	if p.rules.Check == nil {
+		return nil
+	}
+	defer contain("Check", &err)
+	return p.rules.Check(p.request)
 }
 
 func (p *program[R]) Plan() *engine.Plan { return &p.task.plan.plan }
@@ -91,10 +94,15 @@ func (p *program[R]) stamp(now time.Time) (stamped []byte, err error) {
 func (p *program[R]) Same(other engine.Program) bool {
 	defer contain("Same", nil)
 	resend := other.(*program[R])
-	if p.rules.Same == nil {
-		return bytes.Equal(p.encoded, resend.encoded)
+	if p.rules.Same != nil {
+		return p.rules.Same(p.request, resend.request)
 	}
-	return p.rules.Same(p.request, resend.request)
+	if bytes.Equal(p.encoded, resend.encoded) {
+		return true
+	}
+	// The first may have been encoded by a build whose requests had other fields.
+	first, err := encode(&p.request)
+	return err == nil && bytes.Equal(first, resend.encoded)
 }
 
 func (p *program[R]) Understands(call int, reply []byte) bool {

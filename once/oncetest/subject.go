@@ -62,6 +62,9 @@ func (s *subject[R]) rehearse() error {
 		at.Now, at.ID = at.Now.Add(10*time.Minute), fmt.Sprint(s.load.App.Words.Task[:1], i)
 		request := s.draw(at, tenant)
 		program, err := rules.Start(request.Stored)
+		if err == nil {
+			err = program.Check()
+		}
 		if err != nil {
 			return fmt.Errorf("the App refuses a request that the generator made, %+v: %w", request.Own, err)
 		}
@@ -83,7 +86,7 @@ func (s *subject[R]) rival(first workload.Request, of workload.Occasion) (worklo
 	rival := s.draw(of, first.Tenant)
 	a, errA := s.load.App.Rules.Start(first.Stored)
 	b, errB := s.load.App.Rules.Start(rival.Stored)
-	return rival, errA == nil && errB == nil && a.Plan().DatedNS == b.Plan().DatedNS && !a.Same(b)
+	return rival, errA == nil && errB == nil && b.Check() == nil && a.Plan().DatedNS == b.Plan().DatedNS && !a.Same(b)
 }
 
 // watched returns a copy of the application that notices changes to a request. A task keeps

@@ -82,7 +82,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	request := slices.Clone(admit.Request)
 	program, err := e.startProgram(request)
-	if err != nil {
+	if err != nil || program.Check() != nil {
 		return Receipt{Refusal: Malformed}
 	}
 	key := indexKey(admit.Tenant, admit.Id)
@@ -94,7 +94,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	if dated := program.Date(e.state.NowMs); dated != nil {
 		request = dated
-		if program.Restart(request) != nil {
+		if program.Restart(request) != nil || program.Check() != nil {
 			return Receipt{Refusal: Malformed}
 		}
 	}

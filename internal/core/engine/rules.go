@@ -56,6 +56,9 @@ func Systems(rules Rules) (names []string) {
 type Program interface {
 	// Restart is Rules.Start in the memory of a program whose task has ended.
 	Restart(request []byte) error
+	// Check says why a new request is refused. One that an earlier build admitted is not
+	// checked again.
+	Check() error
 	// Date returns the request with the cell's time as its date, or nil if it needs
 	// none. The dated request is the one that is admitted.
 	Date(nowMS int64) (request []byte)

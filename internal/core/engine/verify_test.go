@@ -19,6 +19,7 @@ func (sendsTwice) Calls() []engine.CallSpec             { return []engine.CallSp
 func (sendsTwice) CheckReply(int, []byte) error         { return nil }
 func (sendsTwice) Start([]byte) (engine.Program, error) { return sendsTwice{}, nil }
 func (sendsTwice) Date(int64) []byte                    { return nil }
+func (sendsTwice) Check() error                         { return nil }
 func (sendsTwice) Plan() *engine.Plan                   { return &engine.Plan{Undated: true, Lanes: []string{""}} }
 
 func (sendsTwice) Run(task *engine.Task) engine.Outcome {
