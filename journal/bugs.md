@@ -537,3 +537,12 @@ about an added call made every replica panic. Now each task keeps the names of i
 as it came up for expiry, and again on replay. Now only a new request is checked (`TestAStricterCheckSparesOldRecords`). Likewise the default `Same`
 compared stored bytes, so a build that added a field refused every resend of an older request as another request
 (`TestAResendIsKnownAfterTheRequestHasGainedAField`).
+
+## Found by adding an allergy check to the pharmacy
+
+| What happened | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A stand-in that the pharmacy declared for a new system was ignored, so `init` said that it had none. | The lab's models of the four systems replaced the application's stand-ins. | They are added to them. | `TestAStandinOfThePharmacysOwnIsKept` |
+
+With that, the program changes only in `pharmacy/`. The tests do not: the engine's and the configuration's use the real pharmacy as their
+fixture, and script or list its four systems. To free them, `enginetest` needs rules of its own. That has not been done.

@@ -3,6 +3,8 @@
 package commands
 
 import (
+	"maps"
+
 	"github.com/spf13/pflag"
 
 	"larchfield.example/unidose/internal/lab/load"
@@ -12,7 +14,9 @@ import (
 
 // Add gives the tools to the pharmacy's program.
 func Add(p *cli.Program) {
-	p.App.Standins, p.Weights = systems.Models, weighAsLoadDoes
+	// A system that the pharmacy adds brings its own stand-in, which must be kept.
+	maps.Copy(p.App.Standins, systems.Models)
+	p.Weights = weighAsLoadDoes
 	p.Own = append(p.Own, cli.InGroup(cli.GroupTest, newDemoCommand(), newLoadCommand(), newAuditCommand(), newWaitsCommand(), newMergeCommand())...)
 }
 
