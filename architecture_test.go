@@ -47,6 +47,9 @@ var pureFunctions = map[string][]string{
 	"fmt":          {"Errorf", "Sprint", "Sprintf", "Append", "Appendf"},
 	"time":         {"Date", "Parse", "Unix", "UnixMicro", "UnixMilli"},
 	"math/rand/v2": {"New", "NewPCG"},
+	"math/rand":    {},
+	"crypto/rand":  {},
+	"os":           {},
 	"maps":         {"Clone", "Copy", "DeleteFunc", "Equal"},
 }
 
@@ -162,9 +165,51 @@ func TestTheFilesOnAnOrdersPathExist(t *testing.T) {
 	}
 }
 
+func TestEveryPackageIsNamedInTheArchitecture(t *testing.T) {
+	page, err := os.ReadFile("docs/architecture.md")
+	all, listErr := packages.Load(&packages.Config{Mode: packages.NeedName}, "./...")
+	if err != nil || listErr != nil || len(all) == 0 {
+		t.Fatal(err, listErr)
+	}
+	// A row of the table of packages begins with a folder and a slash, and then names what is in it.
+	var named []string
+	for _, row := range regexp.MustCompile("(?m)^\\| `([\\w/]+)/` \\|.*").FindAllSubmatch(page, -1) {
+		named = append(named, module+string(row[1]))
+		for _, name := range regexp.MustCompile(`\*\*([\w/-]+)\*\*`).FindAllSubmatch(row[0], -1) {
+			folder := string(row[1]) + "/" + string(name[1])
+			if _, err := os.Stat(folder); err != nil {
+				t.Errorf("docs/architecture.md names a package that is gone: %v", err)
+			}
+			named = append(named, module+folder)
+		}
+	}
+	for _, p := range all {
+		if strings.HasPrefix(p.PkgPath, module) && !slices.Contains(named, p.PkgPath) {
+			t.Errorf("%s is not in docs/architecture.md", p.PkgPath)
+		}
+	}
+}
+
 func TestTheCoresArePure(t *testing.T) {
 	for name, ours := range pure {
 		for _, impurity := range impurities(load(t, module+name), strings.Fields(ours)) {
+			t.Error(impurity)
+		}
+	}
+}
+
+// insideTheEngine are the files of package once that the engine runs, on every replica alike.
+// Their imports are not limited as a core's are, since they need reflection and log a panic.
+var insideTheEngine = strings.Fields("program.go task.go call.go state.go history.go plan.go reply.go codec.go names.go")
+
+func TestWhatTheLibraryRunsInsideTheEngineIsPure(t *testing.T) {
+	p := load(t, module+"once")
+	for _, name := range insideTheEngine {
+		i := slices.IndexFunc(p.Syntax, func(f *ast.File) bool { return filepath.Base(p.Fset.File(f.Pos()).Name()) == name })
+		if i < 0 {
+			t.Fatalf("once/%s is missing", name)
+		}
+		for _, impurity := range impuritiesIn(p, p.Syntax[i]) {
 			t.Error(impurity)
 		}
 	}
@@ -190,13 +235,18 @@ func impurities(p *packages.Package, ours []string) (found []string) {
 		}
 	}
 	for _, file := range p.Syntax {
-		ast.PreorderStack(file, nil, func(node ast.Node, stack []ast.Node) bool {
-			if what := impurity(p.TypesInfo, node, stack); what != "" {
-				found = append(found, p.Fset.Position(node.Pos()).String()+" "+what)
-			}
-			return true
-		})
+		found = append(found, impuritiesIn(p, file)...)
 	}
+	return found
+}
+
+func impuritiesIn(p *packages.Package, file *ast.File) (found []string) {
+	ast.PreorderStack(file, nil, func(node ast.Node, stack []ast.Node) bool {
+		if what := impurity(p.TypesInfo, node, stack); what != "" {
+			found = append(found, p.Fset.Position(node.Pos()).String()+" "+what)
+		}
+		return true
+	})
 	return found
 }
 
