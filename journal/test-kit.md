@@ -47,10 +47,10 @@ Two of those runs decode each reply anew, which finds rules that change a reply.
 
 ## The payments example, over 10,000 seeds
 
-Seeds 1 to 10,000 took five minutes on ten cores. They held 483,481 tasks against the serial run and left 1,386 unjudged, through
-6,601 moves and 1,158 restores. The serial check found nothing wrong.
+Seeds 1 to 10,000 pass, in under four minutes on twelve cores. They hold 483,568 tasks against the serial run and leave 1,386 unjudged,
+through 6,601 moves and 1,158 restores.
 
-Three seeds failed a check of the simulator's own, and that is not yet mended. After an outage of the whole cell, a slow clock among the
-few that were heard made the outage seem short, so the cell's time was behind. A request with the right date then reached the replica with
-that slow clock, which refused it for good as too new. Nothing was sent for it. The refusal could wait until three heard clocks agree with it.
-But two right clocks and a slow one look the same as two fast ones and a right one, so a request that really is early would then get 503 until it was due.
+At first three of them failed. After an outage of the whole cell, a slow clock made the outage seem short, and the replica with that clock
+then refused a request with the right date for good, as too new. A replica now also asks the clocks that it hears (`mayBePast`). That is not a
+whole cure. The simulator excuses such a refusal from a replica whose own clock is wrong, if a second clock has been wrong too, or if
+`ahead` is under a second. All three seeds fall under that excuse.
