@@ -546,3 +546,9 @@ compared stored bytes, so a build that added a field refused every resend of an 
 
 With that, the program changes only in `pharmacy/`. The tests do not: the engine's and the configuration's use the real pharmacy as their
 fixture, and script or list its four systems. To free them, `enginetest` needs rules of its own. That has not been done.
+## Rules that changed a slice or a map made replicas disagree
+
+A task kept its decoded request and replies from one run of the rules to the next. Rules that added a fee to a line of the request added it again in
+each run, except at a replica that had restarted, which then voted for another amount. A `Stamp` that changed the request and returned false did the same.
+Now a request or a reply whose type has a slice, a map or a pointer is decoded again before each use
+(`TestChangesToARequestOrAReplyDoNotReachTheNextPass`, `TestAStampThatIsNotReportedIsNotKept`).

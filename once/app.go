@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"slices"
 	"time"
 
@@ -88,7 +89,7 @@ type Incident struct {
 }
 
 func (a *App[R]) rules(recordFields []string) *rules[R] {
-	r := &rules[R]{App: a, done: a.Done, recordFields: recordFields}
+	r := &rules[R]{App: a, done: a.Done, recordFields: recordFields, sharesMemory: sharesMemory(reflect.TypeFor[R]())}
 	if r.done == "" {
 		r.done = "done"
 	}

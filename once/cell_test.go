@@ -25,6 +25,8 @@ type cell[R any] struct {
 	engine *engine.Engine
 	disk   enginetest.Disk
 	saved  []byte
+	// neverRestarts keeps the engine, with whatever its tasks have in memory.
+	neverRestarts bool
 }
 
 const hourMS = 3_600_000
@@ -49,16 +51,19 @@ func (c *cell[R]) wait(ms int64) {
 		Settings:  &wire.Settings{WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, MaxInFlight: 100, CallTicks: 100},
 		Placement: &wire.Placement{Cells: []string{"a"}},
 		Timebase:  1, TickMs: c.tickMS, ClocksMs: slices.Repeat([]int64{nowMS}, 5),
-	}, nil)
+	})
 }
 
-func (c *cell[R]) apply(entry *wire.Entry, command *wire.Command) (receipt engine.Receipt) {
+func (c *cell[R]) apply(entry *wire.Entry, commands ...*wire.Command) (receipt engine.Receipt) {
 	c.t.Helper()
-	var err error
-	if c.engine, err = engine.Restore(c.name, c.rules, c.disk, c.saved); err != nil {
-		c.t.Fatal(err)
+	if !c.neverRestarts {
+		var err error
+		if c.engine, err = engine.Restore(c.name, c.rules, c.disk, c.saved); err != nil {
+			c.t.Fatal(err)
+		}
 	}
-	if c.engine.Begin(entry); command != nil {
+	c.engine.Begin(entry)
+	for _, command := range commands {
 		receipt = c.engine.Apply(command)
 	}
 	c.engine.End()

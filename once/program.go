@@ -23,6 +23,8 @@ type rules[R any] struct {
 	done  string
 	// recordFields are the names that a note can't have.
 	recordFields []string
+	// sharesMemory is said of R.
+	sharesMemory bool
 }
 
 func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }
@@ -45,18 +47,20 @@ type program[R any] struct {
 	rules   *rules[R]
 	encoded []byte
 	request R
-	task    Task
+	// lent says that the application may have changed the request.
+	lent bool
+	task Task
 }
 
 func (p *program[R]) Restart(request []byte) (err error) {
 	defer contain("Plan", &err)
 	r := p.rules
-	p.encoded, p.request, p.task.decoded = request, *new(R), 0
+	p.encoded, p.request, p.lent, p.task.decoded = request, *new(R), false, 0
 	if err := decode(request, &p.request); err != nil {
 		return err
 	}
 	if p.task.plan.reset(r.App.Calls); r.App.Plan != nil {
-		r.App.Plan(&p.task.plan, p.request)
+		r.App.Plan(&p.task.plan, p.lend())
 	}
 	return nil
 }
@@ -66,7 +70,7 @@ func (p *program[R]) Check() (err error) {
 		return nil
 	}
 	defer contain("Check", &err)
-	return p.rules.Check(p.request)
+	return p.rules.Check(p.lend())
 }
 
 func (p *program[R]) Plan() *engine.Plan { return &p.task.plan.plan }
@@ -85,7 +89,9 @@ func (p *program[R]) Date(nowMS int64) []byte {
 
 func (p *program[R]) stamp(now time.Time) (stamped []byte, err error) {
 	defer contain("Stamp", &err)
+	unstamped := p.lend()
 	if !p.rules.Stamp(&p.request, now) {
+		p.request = unstamped
 		return nil, nil
 	}
 	return encode(&p.request)
@@ -95,13 +101,13 @@ func (p *program[R]) Same(other engine.Program) bool {
 	defer contain("Same", nil)
 	resend := other.(*program[R])
 	if p.rules.Same != nil {
-		return p.rules.Same(p.request, resend.request)
+		return p.rules.Same(p.lend(), resend.lend())
 	}
 	if bytes.Equal(p.encoded, resend.encoded) {
 		return true
 	}
 	// The first may have been encoded by a build whose requests had other fields.
-	first, err := encode(&p.request)
+	first, err := encode(new(p.lend()))
 	return err == nil && bytes.Equal(first, resend.encoded)
 }
 
@@ -118,7 +124,7 @@ func (p *program[R]) Amend(call int, believed, truth []byte) []engine.Change {
 	defer contain("Amend", nil)
 	incident := &Incident{Call: p.rules.App.Calls[call], Truth: truth, Believed: believed, plan: &p.task.plan}
 	if p.rules.Amend != nil {
-		p.rules.Amend(incident, p.request)
+		p.rules.Amend(incident, p.lend())
 	}
 	return incident.changes
 }
@@ -135,7 +141,7 @@ func (p *program[R]) Run(task *engine.Task) engine.Outcome {
 			task.Misused("the rules panicked")
 		}
 	}()
-	err := p.rules.Run(&p.task, p.request)
+	err := p.rules.Run(&p.task, p.lend())
 	if err == nil || task.Stopped() {
 		return engine.Outcome{Result: p.rules.done}
 	}

@@ -12,8 +12,9 @@ import (
 
 // A replyShape is the JSON names of a reply's fields, and which of them may be left out.
 type replyShape struct {
-	names    []string
-	optional []bool
+	names        []string
+	optional     []bool
+	sharesMemory bool
 }
 
 func shapeOf[A any]() (shape replyShape) {
@@ -21,6 +22,7 @@ func shapeOf[A any]() (shape replyShape) {
 	if reply.Kind() != reflect.Struct {
 		panic(fmt.Sprintf("once: a reply must be a struct, which %v is not", reply))
 	}
+	shape.sharesMemory = sharesMemory(reply)
 	for _, field := range fieldsOf(reply) {
 		shape.names, shape.optional = append(shape.names, field.name), append(shape.optional, field.optional)
 	}

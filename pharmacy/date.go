@@ -22,7 +22,7 @@ func (o Order) encodeDate(request *order) error {
 	// Sub saturates where UnixNano would wrap a far-off year round to today.
 	dateNS := int64(date.Sub(time.Unix(0, 0)))
 	if o.Undated {
-		request.sentAtNS = new(dateNS)
+		request.sentAtNS, request.saysSent = dateNS, true
 	} else {
 		request.orderedAt, request.orderedAtNS = o.OrderedAt, dateNS
 	}
@@ -42,8 +42,8 @@ func (o *order) stamp(now time.Time) (changed bool) {
 // planDates prefers the time of an undated order's message to the one that the cell
 // gave it. Otherwise a message that is replayed after a month would look new.
 func (o order) planDates(p *once.Plan) {
-	if o.sentAtNS != nil {
-		p.Dated(time.Unix(0, *o.sentAtNS))
+	if o.saysSent {
+		p.Dated(time.Unix(0, o.sentAtNS))
 	} else {
 		p.Dated(time.Unix(0, o.orderedAtNS))
 	}

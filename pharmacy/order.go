@@ -71,16 +71,22 @@ type order struct {
 	// orderedAt is as the client wrote it. An undated order has none until it is admitted.
 	orderedAt   string
 	orderedAtNS int64
-	// sentAtNS is when the message of an undated order says that it was sent, if it says.
-	sentAtNS *int64
+	// sentAtNS is when the message of an undated order says that it was sent, if
+	// saysSent. A pointer would have the library decode the order again for each run of the rules.
+	sentAtNS int64
+	saysSent bool
 	origin   Origin
 	validity Validity
 }
 
 func (o *order) AppendBinary(to []byte) ([]byte, error) {
+	var sentAtNS *int64
+	if o.saysSent {
+		sentAtNS = &o.sentAtNS
+	}
 	encoded, err := (&stored.Order{
 		Patient: o.patient, Cabinet: o.cabinet, Drug: o.drug, Quantity: o.quantity,
-		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS, SentAtNs: o.sentAtNS,
+		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS, SentAtNs: sentAtNS,
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
 		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS,
 	}).MarshalVT()
@@ -92,7 +98,7 @@ func (o *order) UnmarshalBinary(encoded []byte) error {
 	err := s.UnmarshalVTUnsafe(encoded)
 	*o = order{
 		patient: s.Patient, cabinet: s.Cabinet, drug: s.Drug, quantity: s.Quantity,
-		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs, sentAtNS: s.SentAtNs,
+		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs, sentAtNS: s.GetSentAtNs(), saysSent: s.SentAtNs != nil,
 		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Occurrence: s.Occurrence},
 		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
 	}

@@ -139,8 +139,8 @@ func TestRulesThatChangeTheirRequestAreCaught(t *testing.T) {
 	}), "Run changed its request", `["pen","cup"]`, `["cup","pen"]`)
 }
 
-// A decoded reply is kept between two runs of the rules, but not across a restart.
-func TestRulesThatChangeAReplyAreCaught(t *testing.T) {
+// Each run of the rules gets a reply of its own.
+func TestRulesThatChangeAReplyDoNoHarm(t *testing.T) {
 	type offer struct{ Cents []int }
 	quote := once.NewCall[pick, offer]("prices", once.ReadOnly)
 	app := shop(func(t *once.Task, r purchase) error {
@@ -157,5 +157,5 @@ func TestRulesThatChangeAReplyAreCaught(t *testing.T) {
 	app.Standins = append(app.Standins, once.NewStandin("prices", func() func(pick) offer {
 		return func(pick) offer { return offer{[]int{800}} }
 	}))
-	wantCaught(t, app, "Task t0/t0", "not deterministic")
+	oncetest.Run(t, app, drawPurchase, oncetest.FirstSeed(1), oncetest.Seeds(3))
 }

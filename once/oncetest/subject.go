@@ -89,9 +89,8 @@ func (s *subject[R]) rival(first workload.Request, of workload.Occasion) (worklo
 	return rival, errA == nil && errB == nil && b.Check() == nil && a.Plan().DatedNS == b.Plan().DatedNS && !a.Same(b)
 }
 
-// watched returns a copy of the application that notices changes to a request. A task keeps
-// its decoded request between two runs of the rules, but not across a restart, so a
-// replica that has restarted would see another request than its peers.
+// watched returns a copy of the application that notices changes to a request. The library
+// forgets such a change, which is seldom what its author meant.
 func (s *subject[R]) watched(app once.App[R]) *once.App[R] {
 	if run := app.Run; run != nil {
 		app.Run = func(task *once.Task, request R) error {
