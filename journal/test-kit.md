@@ -53,4 +53,4 @@ through 6,601 moves and 1,158 restores.
 At first three of them failed. After an outage of the whole cell, a slow clock made the outage seem short, and the replica with that clock
 then refused a request with the right date for good, as too new. A replica now also asks the clocks that it hears (`mayBePast`). That is not a
 whole cure. The simulator excuses such a refusal from a replica whose own clock is wrong, if a second clock has been wrong too, or if
-`ahead` is under a second. All three seeds fall under that excuse.
+`ahead` is under a second. The three seeds pass without that excuse too.
