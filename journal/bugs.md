@@ -552,3 +552,9 @@ A task kept its decoded request and replies from one run of the rules to the nex
 each run, except at a replica that had restarted, which then voted for another amount. A `Stamp` that changed the request and returned false did the same.
 Now a request or a reply whose type has a slice, a map or a pointer is decoded again before each use
 (`TestChangesToARequestOrAReplyDoNotReachTheNextPass`, `TestAStampThatIsNotReportedIsNotKept`).
+
+## A call that had been overtaken was made out of order, at a moment that replicas disagreed on
+
+Two calls that a task had started side by side were voided in one entry, and a later task had overtaken one of them. The task should have failed.
+It held that call back but made the other, and so could no longer fail. The overtaken call then went out whenever the task next ran, which at a
+replica that restarted was at once. Now such a task makes no call (`TestATaskFailsIfOneOfItsSideBySideCallsWasOvertaken`).

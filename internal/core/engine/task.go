@@ -66,13 +66,24 @@ func (t *Task) Make(index int) (due bool) {
 	case call.Stranded:
 		call.doubtUnsent()
 	case call.withheld():
-	case call.Overtaken && t.canFail():
-		t.hopeless = call.system
+	case t.giveUpIfOvertaken():
 	default:
 		due = t.mayBind(call)
 	}
 	t.endStep()
 	return due
+}
+
+// giveUpIfOvertaken finds a task hopeless if it can still fail, and one of its calls could
+// now be made only out of order. It must then make none, not even one beside that call.
+func (t *Task) giveUpIfOvertaken() bool {
+	for i := range t.calls {
+		if call := &t.calls[i]; call.Overtaken && call.Stage != wire.Call_BOUND && t.canFail() {
+			t.hopeless = call.system
+			return true
+		}
+	}
+	return false
 }
 
 // mayMake notes the call as made, unless that is a misuse.

@@ -1,0 +1,38 @@
+package once_test
+
+import (
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/once"
+)
+
+// To make the other call would leave the task no choice but to make this one out of order.
+func TestATaskFailsIfOneOfItsSideBySideCallsWasOvertaken(t *testing.T) {
+	for name, later := range map[string]struct {
+		transfer
+		call once.AnyCall
+	}{"the first": {transfer{"a", "c", 7}, debit}, "the second": {transfer{"c", "b", 7}, credit}} {
+		t.Run(name, func(t *testing.T) {
+			c := bank(t, func(t *once.Task, r transfer) error {
+				debit.Start(t, posting{r.From, -r.Cents})
+				credit.Start(t, posting{r.To, r.Cents})
+				return nil
+			})
+			c.submit("1", transfer{"a", "b", 5})
+			c.submit("2", later.transfer)
+			c.commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "bank", Number: 1, Nonce: 1}}})
+			c.reply("2", later.call, yes)
+			c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "bank", Number: 2, Nonce: 2, Ordered: true}}})
+			void := func(call once.AnyCall) *wire.Command {
+				reply := &wire.Reply{Call: engine.AttemptID(c.record("1"), call.Name(), 1)}
+				return &wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: reply}}}
+			}
+			c.apply(&wire.Entry{}, void(debit), void(credit))
+			c.wait(1)
+			c.wantSent("bank")
+			c.want("1", "failed: bank_unavailable")
+		})
+	}
+}
