@@ -495,7 +495,8 @@ had, as far as retention allows (`AWindowThatIsNarrowedByMistakeAndPutBackLosesN
 A slow clock can make an outage seem short, which leaves the cell's time behind. A replica answers 503, and not 422, to an order that is
 too new only by the cell's time, but it judged that by its own clock, which could be the slow one. The simulator excused any replica
 whose clock was wrong, and 3 seeds of 18,000 failed once it stopped doing so. A replica now asks its peers' clocks too (`FreshSeeds`).
-If two of the only three clocks are slow, the order can still be refused.
+Our first fix went by half of the clocks heard, which two slow ones of three still outvoted. The refusal is now final only if three
+clocks say that the date is too far ahead. So with two replicas down and a fast clock among the rest, an early order gets 503, not 422.
 
 ## The simulator made four wrong demands
 

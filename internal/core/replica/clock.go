@@ -63,16 +63,16 @@ func (r *Replica) addTick(entry *wire.Entry) bool {
 	return true
 }
 
-// mayBePast reports whether a time has come by this replica's wall clock, or by half of
-// the clocks that it hears. Its own may be the slow one that left the cell's time behind.
+// mayBePast is false only if three wall clocks, this replica's among them, say that a time
+// is still to come. Two could be the slow ones that left the cell's time behind.
 func (r *Replica) mayBePast(timeUS int64) bool {
-	clocks, past := 1, 0
+	toCome := 1
 	for _, peer := range r.heard() {
-		if clocks++; peer.heartbeat.ClockMs*1000+(r.now-peer.heartbeatAt).Microseconds() >= timeUS {
-			past++
+		if peer.heartbeat.ClockMs*1000+(r.now-peer.heartbeatAt).Microseconds() < timeUS {
+			toCome++
 		}
 	}
-	return r.clockUS >= timeUS || 2*past >= clocks
+	return r.clockUS >= timeUS || toCome < quorum
 }
 
 // wrongClocks says whose wall clocks disagree with the cell's time, in the order of their ids.

@@ -207,9 +207,9 @@ func (w *world) noteAdmission(j *job) {
 func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal, sentAt time.Time) {
 	datedAt := time.Unix(0, j.program.Plan().DatedNS)
 	t := &r.cell.time
-	// A replica whose own clock is wrong goes by its peers'. One of those may be wrong too,
-	// and their readings come too late for a limit of under a second.
-	unaided := t.wrong[r] && (len(t.wrong) > 1 || w.setup.ahead < time.Second)
+	// A replica whose own clock is wrong goes by its peers', whose readings come too late
+	// for a limit of under a second.
+	unaided := t.wrong[r] && (len(t.wrong) > 2 || w.setup.ahead < time.Second)
 	if unaided || len(t.wrong) > 2 && (t.misfounded || r.cell.hadGap()) {
 		return
 	}
