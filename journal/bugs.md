@@ -559,3 +559,12 @@ Now a request or a reply whose type has a slice, a map or a pointer is decoded a
 Two calls that a task had started side by side were voided in one entry, and a later task had overtaken one of them. The task should have failed.
 It held that call back but made the other, and so could no longer fail. The overtaken call then went out whenever the task next ran, which at a
 replica that restarted was at once. Now such a task makes no call (`TestATaskFailsIfOneOfItsSideBySideCallsWasOvertaken`).
+
+## Four declarations went wrong quietly
+
+| What an author wrote | What happened | Now | Test |
+| --- | --- | --- | --- |
+| A value, request or call with an unexported field, or one that embeds `time.Time`. | JSON left fields out, so a balance was stored as `{}` and read back as zero. | A panic at start. | `TestATypeThatJSONWouldLosePartOfIsRefused` |
+| `Stamp` with no `Same`. | Every resend was refused as another request. | A panic at start. | `TestAStampNeedsASame` |
+| `InOrder` twice for one call, as for both accounts of a transfer. | The first lane was forgotten. | The request is refused, and the log says why. | `TestACallIsNotQuietlyTakenOutOfItsFirstLane` |
+| A reply with an object inside it. | `{"result":{}}` was read as a no. | It is a bad reply. | `TestAReplyThatLacksAnInnerFieldIsNotTakenForFalse` |

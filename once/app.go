@@ -38,7 +38,7 @@ type App[R any] struct {
 	// it is refused. By default the two must be equal.
 	Same func(first, resend R) bool
 	// Stamp may change a request as it is admitted, given the cell's time. It reports
-	// whether it has.
+	// whether it has. An App that sets it must set Same too, since a resend is not stamped.
 	Stamp func(request *R, now time.Time) (changed bool)
 	// Amend is called when there is proof that a call did other than its task believes,
 	// so that it can add the missing entries with [History.Amend].
@@ -93,9 +93,12 @@ func (a *App[R]) rules(recordFields []string) *rules[R] {
 	if r.done == "" {
 		r.done = "done"
 	}
+	mustBeStorable[R]()
 	switch {
 	case a.Name == "" || a.Run == nil:
 		panic("once: an App needs a Name and Run")
+	case a.Stamp != nil && a.Same == nil:
+		panic("once: an App with Stamp needs Same, because a resend lacks what Stamp gave the first request")
 	case len(a.Calls) > engine.MaxCalls:
 		panic(fmt.Sprintf("once: an App may have at most %d calls", engine.MaxCalls))
 	case slices.Contains([]string{Failed, Rejected, Pending, InDoubt}, r.done):

@@ -2,6 +2,7 @@ package once
 
 import (
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +17,8 @@ import (
 // encodes it.
 //
 // Nothing is guessed from a reply. It must be a JSON object with every field of A, except
-// those that are pointers or are tagged omitempty or omitzero. If *A has a method
+// those that are pointers or are tagged omitempty or omitzero, and so must each object
+// inside it. If *A has a method
 // Check() error, that must pass too. If *A implements [json.Unmarshaler], that is trusted
 // to do all of this. Any other reply leaves the call in doubt, until a good one comes or
 // a person says what happened. If the true reply then turns up and differs from that
@@ -27,6 +29,8 @@ type Call[Q, A any] struct {
 	// requests has memory in which to encode one, which would otherwise be allocated for each.
 	requests sync.Pool
 }
+
+type jsonAppender interface{ AppendJSON([]byte) []byte }
 
 // AnyCall is a [Call] of any types.
 type AnyCall interface {
@@ -51,6 +55,10 @@ func NewCall[Q, A any](name string, options ...CallOption) *Call[Q, A] {
 	if mustBeName(system); hasPurpose {
 		mustBeName(purpose)
 	}
+	if _, own := any(new(Q)).(jsonAppender); !own {
+		mustSuitJSON(reflect.TypeFor[Q](), nil)
+	}
+	mustSuitJSON(reflect.TypeFor[A](), nil)
 	return &Call[Q, A]{callSpec: engine.CallSpec{Name: name, Harmless: slices.Contains(options, ReadOnly)}, reply: shapeOf[A]()}
 }
 
@@ -59,11 +67,14 @@ func (c *Call[Q, A]) Name() string { return c.callSpec.Name }
 
 // InOrder puts the call in a lane. Calls to one system in the same lane are performed in
 // the order of their tasks. Use it whenever a reply depends on earlier calls, as a balance
-// or a stock level does. A call with no lane may pass any other.
+// or a stock level does. A call with no lane may pass any other. A call has at most one lane.
 func (c *Call[Q, A]) InOrder(plan *Plan, lane string) {
 	index := slices.Index(plan.calls, AnyCall(c))
 	if index < 0 || lane == "" {
 		panic("once: " + c.Name() + " is not in App.Calls, or its lane is empty")
+	}
+	if earlier := plan.plan.Lanes[index]; earlier != "" && earlier != lane {
+		panic("once: " + c.Name() + " can be in only one lane")
 	}
 	plan.plan.Lanes[index] = lane
 }
@@ -126,7 +137,7 @@ func (c *Call[Q, A]) send(t *Task, index int, given Q) {
 	*request = given
 	defer c.requests.Put(request)
 	var encoded []byte
-	if appender, ok := any(request).(interface{ AppendJSON([]byte) []byte }); ok {
+	if appender, ok := any(request).(jsonAppender); ok {
 		encoded = appender.AppendJSON(make([]byte, 0, usualBytes))
 	} else {
 		encoded, _ = json.Marshal(request) // An error leaves it empty.

@@ -4,6 +4,10 @@ import (
 	"encoding"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
 )
 
 // maxValueBytes bounds a stored value and a call's request, which are kept in memory
@@ -49,4 +53,52 @@ func decodeStored(t *Task, name string, encoded []byte, value any) (ok bool) {
 		t.task.Misused("the rules can't read a stored value of " + name)
 	}
 	return !t.task.Stopped()
+}
+
+// mustBeStorable panics if encode would quietly lose a part of a V.
+func mustBeStorable[V any]() {
+	if _, own := any(new(V)).(binaryCodec); !own || embedsTime(reflect.TypeFor[V]()) {
+		mustSuitJSON(reflect.TypeFor[V](), nil)
+	}
+}
+
+// mustSuitJSON panics if encoding/json would quietly leave out a field. within has the types
+// that contain this one.
+func mustSuitJSON(kind reflect.Type, within []reflect.Type) {
+	if embedsTime(kind) {
+		panic(fmt.Sprintf("once: the other fields of %v would be lost, because it embeds time.Time: give that field a name", kind))
+	}
+	if slices.Contains(within, kind) || codesItself(reflect.New(kind).Interface()) {
+		return
+	}
+	within = append(within, kind)
+	switch kind.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		mustSuitJSON(kind.Elem(), within)
+	case reflect.Struct:
+		for field := range kind.Fields() {
+			switch {
+			case field.Tag.Get("json") == "-" || field.Name == "_":
+			case field.IsExported() || field.Anonymous && field.Type.Kind() == reflect.Struct:
+				mustSuitJSON(field.Type, within)
+			default:
+				panic(fmt.Sprintf("once: the field %s of %v would be lost in JSON: export it, or tag it `json:\"-\"`", field.Name, kind))
+			}
+		}
+	}
+}
+
+func codesItself(value any) bool {
+	_, toJSON := value.(json.Marshaler)
+	_, toText := value.(encoding.TextMarshaler)
+	return toJSON || toText || decodesItself(value)
+}
+
+// embedsTime finds a struct that has taken on the encoding of one of its several fields.
+func embedsTime(kind reflect.Type) bool {
+	if kind.Kind() != reflect.Struct || kind.NumField() < 2 {
+		return false
+	}
+	field, found := kind.FieldByName("Time")
+	return found && field.Anonymous && field.Type == reflect.TypeFor[time.Time]()
 }

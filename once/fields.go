@@ -65,7 +65,7 @@ func parseStrictly(body []byte, inPath map[string]string, request any) error {
 // checkValue holds valid JSON against the type that it is meant for. path names the value.
 func checkValue(path string, value []byte, kind reflect.Type, inPath map[string]string) error {
 	if string(value) == "null" {
-		if slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface}, kind.Kind()) {
+		if isNullable(kind) {
 			return nil
 		}
 		return badField(path, "must not be null")
@@ -85,6 +85,10 @@ func checkValue(path string, value []byte, kind reflect.Type, inPath map[string]
 		return badField(path, "has the wrong type, or is out of range")
 	}
 	return nil
+}
+
+func isNullable(kind reflect.Type) bool {
+	return slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface}, kind.Kind())
 }
 
 func decodesItself(target any) bool {

@@ -27,6 +27,7 @@ type Entry[E any] struct {
 // NewHistory declares a table. Its name must differ from that of every other History and State.
 func NewHistory[E any](name string) *History[E] {
 	mustBeName(name)
+	mustBeStorable[E]()
 	return &History[E]{name}
 }
 

@@ -4,16 +4,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
 	"larchfield.example/unidose/once/strictjson"
 )
 
-// A replyShape is the JSON names of a reply's fields, and which of them may be left out.
+// A replyShape is the fields of a reply, or of an object inside one, and their JSON names.
 type replyShape struct {
 	names        []string
-	optional     []bool
+	fields       []jsonField
 	sharesMemory bool
 }
 
@@ -22,9 +23,15 @@ func shapeOf[A any]() (shape replyShape) {
 	if reply.Kind() != reflect.Struct {
 		panic(fmt.Sprintf("once: a reply must be a struct, which %v is not", reply))
 	}
+	shape = shapeOfStruct(reply)
 	shape.sharesMemory = sharesMemory(reply)
-	for _, field := range fieldsOf(reply) {
-		shape.names, shape.optional = append(shape.names, field.name), append(shape.optional, field.optional)
+	return shape
+}
+
+func shapeOfStruct(kind reflect.Type) (shape replyShape) {
+	shape.fields = fieldsOf(kind)
+	for _, field := range shape.fields {
+		shape.names = append(shape.names, field.name)
 	}
 	return shape
 }
@@ -38,20 +45,65 @@ func (s replyShape) decode(encoded []byte, reply any) error {
 	if own, ok := reply.(json.Unmarshaler); ok {
 		return own.UnmarshalJSON(encoded)
 	}
-	values := make([][]byte, len(s.names))
-	if err := strictjson.Members(encoded, s.names, values); err != nil {
+	if err := s.require(encoded); err != nil {
 		return err
-	}
-	for i, value := range values {
-		if !s.optional[i] && (value == nil || string(value) == "null") {
-			return fmt.Errorf("it lacks %s", s.names[i])
-		}
 	}
 	if err := json.Unmarshal(encoded, reply); err != nil {
 		return errors.New("one of its fields has the wrong type")
 	}
 	if checked, ok := reply.(interface{ Check() error }); ok {
 		return checked.Check()
+	}
+	return nil
+}
+
+// require refuses an object that lacks a field, at any depth.
+func (s replyShape) require(object []byte) error {
+	values := make([][]byte, len(s.names))
+	if err := strictjson.Members(object, s.names, values); err != nil {
+		return err
+	}
+	for i, value := range values {
+		switch field := s.fields[i]; {
+		case value != nil && string(value) != "null":
+			if err := requireInside(value, field.kind); err != nil {
+				return err
+			}
+		case !field.optional:
+			return fmt.Errorf("it lacks %s", field.name)
+		}
+	}
+	return nil
+}
+
+// requireInside leaves a value of the wrong type for encoding/json to refuse.
+func requireInside(value []byte, kind reflect.Type) error {
+	for kind.Kind() == reflect.Pointer {
+		kind = kind.Elem()
+	}
+	if value[0] != '{' && value[0] != '[' || decodesItself(reflect.New(kind).Interface()) {
+		return nil
+	}
+	var items []json.RawMessage
+	switch kind.Kind() {
+	case reflect.Struct:
+		return shapeOfStruct(kind).require(value)
+	case reflect.Slice, reflect.Array:
+		_ = json.Unmarshal(value, &items)
+	case reflect.Map:
+		var members map[string]json.RawMessage
+		_ = json.Unmarshal(value, &members)
+		for _, name := range slices.Sorted(maps.Keys(members)) {
+			items = append(items, members[name])
+		}
+	}
+	for _, item := range items {
+		if string(item) == "null" && !isNullable(kind.Elem()) {
+			return errors.New("it has a null in a list or a map")
+		}
+		if err := requireInside(item, kind.Elem()); err != nil {
+			return err
+		}
 	}
 	return nil
 }

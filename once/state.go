@@ -10,6 +10,7 @@ type State[V any] struct{ name string }
 // NewState declares a table. Its name must differ from that of every other State and History.
 func NewState[V any](name string) *State[V] {
 	mustBeName(name)
+	mustBeStorable[V]()
 	return &State[V]{name}
 }
 
