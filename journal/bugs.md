@@ -568,3 +568,9 @@ replica that restarted was at once. Now such a task makes no call (`TestATaskFai
 | `Stamp` with no `Same`. | Every resend was refused as another request. | A panic at start. | `TestAStampNeedsASame` |
 | `InOrder` twice for one call, as for both accounts of a transfer. | The first lane was forgotten. | The request is refused, and the log says why. | `TestACallIsNotQuietlyTakenOutOfItsFirstLane` |
 | A reply with an object inside it. | `{"result":{}}` was read as a no. | It is a bad reply. | `TestAReplyThatLacksAnInnerFieldIsNotTakenForFalse` |
+
+## Mended rules were given another key's value
+
+A task keeps what it has read, and each run of the rules got those values back in order, whatever it asked for. So when rules were mended after a
+fault, and now read another account first, they were given the first account's balance for it. The task now keeps a hash of what each read asked
+for, and a run that asks for something else is a fault (`TestMendedRulesAreNotGivenAnotherKeysValue`).

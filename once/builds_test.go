@@ -120,3 +120,32 @@ func TestAResendIsKnownAfterTheRequestHasGainedAField(t *testing.T) {
 		t.Errorf("the refusal is %v", refusal)
 	}
 }
+
+// A task keeps what it has read, in the order that it read it.
+func TestMendedRulesAreNotGivenAnotherKeysValue(t *testing.T) {
+	mended, seen := false, int64(-1)
+	c := bank(t, func(t *once.Task, r transfer) error {
+		if r.Cents == 100 {
+			balance.Set(t, r.From, r.Cents)
+			return nil
+		}
+		if mended {
+			if other, err := balance.Get(t, r.To); err == nil {
+				seen = other
+			}
+		}
+		_, _ = balance.Get(t, r.From)
+		if _, err := debit.Do(t, posting{r.From, 1}); err == nil && !mended {
+			panic("oops")
+		}
+		return nil
+	})
+	c.submit("1", transfer{"a", "b", 100})
+	c.submit("2", transfer{"a", "b", 5})
+	c.reply("2", debit, yes)
+	mended = true
+	c.commit(&wire.Command{Kind: &wire.Command_Closure{Closure: &wire.Closure{Call: c.engine.Incidents()[0].Call}}})
+	if fault := c.record("2").Fault; seen != -1 || !strings.Contains(fault, "another order") {
+		t.Errorf("the empty account had %d, and the fault is %q", seen, fault)
+	}
+}

@@ -201,7 +201,8 @@ func (e *Engine) blankTask() *Task {
 		task.replies = make([]byte, 0, usualReplyBytes)
 	}
 	*task = Task{Task: wire.Task{Calls: task.Calls, CallNames: e.callNames}, engine: e, calls: task.calls, replies: task.replies[:0]}
-	task.claims, task.Reads, task.Notes = task.claimSpace[:0], task.readSpace[:0], task.noteSpace[:0]
+	task.claims, task.Notes = task.claimSpace[:0], task.noteSpace[:0]
+	task.Reads, task.ReadMarks = task.readSpace[:0], task.markSpace[:0]
 	for i := range e.calls {
 		task.calls[i] = call{task: task, spec: &e.calls[i], system: e.calls[i].system}
 		task.Calls[i] = &task.calls[i].Call

@@ -1,6 +1,10 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // A task claims, at admission, every stored value that it may read or change, and joins
 // that value's lane. It sees the value only once the tasks ahead of it have let go, and
@@ -77,6 +81,7 @@ func (t *Task) beginClaimStep() bool {
 // the value by now, or have outlasted a history's window.
 func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
 	e, claim := t.engine, t.plan.Claims[index]
+	asked := markOfRead(claim, tags)
 	if e.pass.reads == len(t.Reads) {
 		if !t.HoldsClaims {
 			t.Misused("the rules read more when they were run again than they had before Commit")
@@ -88,10 +93,23 @@ func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
 		if err != nil {
 			e.table.fail(err)
 		}
-		t.Reads = append(t.Reads, value)
+		t.Reads, t.ReadMarks = append(t.Reads, value), append(t.ReadMarks, asked)
+	}
+	if t.ReadMarks[e.pass.reads] != asked {
+		t.Misused("the rules read their state in another order when they were run again")
+		return nil, false
 	}
 	e.pass.reads++
 	return t.Reads[e.pass.reads-1], true
+}
+
+// markOfRead tells one read from another. The order of the tags changes nothing.
+func markOfRead(claim Claim, tags []string) uint32 {
+	sum := 3*xxhash.Sum64String(claim.State) + 5*xxhash.Sum64String(claim.Key)
+	for _, tag := range tags {
+		sum += xxhash.Sum64String(tag)
+	}
+	return uint32(sum)
 }
 
 // behind stops the pass if an earlier task may still change what this one would see.

@@ -105,7 +105,7 @@ func (t *Task) run() {
 	case t.ending != pending && t.endWithoutPass():
 		return
 	case t.StaleReads && t.canFail():
-		t.Reads, t.StaleReads = t.Reads[:0], false
+		t.Reads, t.ReadMarks, t.StaleReads = t.Reads[:0], t.ReadMarks[:0], false
 	}
 	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
 	p := &e.pass

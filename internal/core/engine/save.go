@@ -67,6 +67,9 @@ func (e *Engine) restoreTask(saved *wire.Task) error {
 	if saved.CallNames != e.callNames || !NamesItsCalls(saved) {
 		return fmt.Errorf("%w: it has other calls", ErrDecidedDifferently)
 	}
+	if len(saved.ReadMarks) != len(saved.Reads) {
+		return errors.New("its reads are damaged")
+	}
 	task := e.blankTask()
 	for i, call := range task.Calls {
 		proto.Merge(call, saved.Calls[i])

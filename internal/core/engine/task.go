@@ -20,6 +20,7 @@ type Task struct {
 	// These hold the claims, reads and notes of most tasks, and save a cache miss each.
 	claimSpace [1]claim
 	readSpace  [2][]byte
+	markSpace  [2]uint32
 	noteSpace  [32]byte
 
 	// ending is the outcome of rules that have committed and run to their end, and
@@ -206,7 +207,7 @@ func (t *Task) decide(outcome Outcome) {
 	e := t.engine
 	e.assert(t.Result == "", "a task is decided once")
 	e.assert(outcome.Result != Failed || t.canFail(), "a task fails only if it has changed nothing outside")
-	t.Result, t.Reason, t.Reads = outcome.Result, outcome.Reason, t.Reads[:0]
+	t.Result, t.Reason, t.Reads, t.ReadMarks = outcome.Result, outcome.Reason, t.Reads[:0], t.ReadMarks[:0]
 	t.leaveClaims()
 	for i := range t.calls {
 		call := &t.calls[i]

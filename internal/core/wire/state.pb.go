@@ -674,6 +674,8 @@ type Task struct {
 	HoldsClaims bool `protobuf:"varint,9,opt,name=holds_claims,json=holdsClaims,proto3" json:"holds_claims,omitempty"`
 	// What each of the rules' reads gave, in order. A record has none.
 	Reads [][]byte `protobuf:"bytes,15,rep,name=reads,proto3" json:"reads,omitempty"`
+	// For each of those, a hash of what the rules asked for.
+	ReadMarks []uint32 `protobuf:"fixed32,18,rep,packed,name=read_marks,json=readMarks,proto3" json:"read_marks,omitempty"`
 	// The members of a JSON object, which the rules have noted for the record to show.
 	Notes []byte `protobuf:"bytes,10,opt,name=notes,proto3" json:"notes,omitempty"`
 	// What the rules did wrong, if they did.
@@ -812,6 +814,13 @@ func (x *Task) GetHoldsClaims() bool {
 func (x *Task) GetReads() [][]byte {
 	if x != nil {
 		return x.Reads
+	}
+	return nil
+}
+
+func (x *Task) GetReadMarks() []uint32 {
+	if x != nil {
+		return x.ReadMarks
 	}
 	return nil
 }
@@ -1739,7 +1748,7 @@ const file_state_proto_rawDesc = "" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xc4\x05\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xe3\x05\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
@@ -1753,7 +1762,9 @@ const file_state_proto_rawDesc = "" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMs\x12\x19\n" +
 	"\bstamp_us\x18\b \x01(\x03R\astampUs\x12!\n" +
 	"\fholds_claims\x18\t \x01(\bR\vholdsClaims\x12\x14\n" +
-	"\x05reads\x18\x0f \x03(\fR\x05reads\x12\x14\n" +
+	"\x05reads\x18\x0f \x03(\fR\x05reads\x12\x1d\n" +
+	"\n" +
+	"read_marks\x18\x12 \x03(\aR\treadMarks\x12\x14\n" +
 	"\x05notes\x18\n" +
 	" \x01(\fR\x05notes\x12\x14\n" +
 	"\x05fault\x18\x10 \x01(\tR\x05fault\x12#\n" +

@@ -412,6 +412,15 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.CallNames != that.CallNames {
 		return false
 	}
+	if len(this.ReadMarks) != len(that.ReadMarks) {
+		return false
+	}
+	for i, vx := range this.ReadMarks {
+		vy := that.ReadMarks[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.Copied != that.Copied {
 		return false
 	}
@@ -1458,6 +1467,17 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.ReadMarks) > 0 {
+		for iNdEx := len(m.ReadMarks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReadMarks[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadMarks)*4))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.CallNames) > 0 {
 		i -= len(m.CallNames)
@@ -2578,6 +2598,9 @@ func (m *Task) SizeVT() (n int) {
 	l = len(m.CallNames)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReadMarks) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReadMarks)*4)) + len(m.ReadMarks)*4
 	}
 	if m.Copied {
 		n += 3
@@ -4836,6 +4859,58 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallNames = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.ReadMarks = append(m.ReadMarks, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.ReadMarks) == 0 {
+					m.ReadMarks = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.ReadMarks = append(m.ReadMarks, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadMarks", wireType)
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
@@ -8765,6 +8840,58 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CallNames = stringValue
 			iNdEx = postIndex
+		case 18:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.ReadMarks = append(m.ReadMarks, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.ReadMarks) == 0 {
+					m.ReadMarks = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.ReadMarks = append(m.ReadMarks, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadMarks", wireType)
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
