@@ -63,3 +63,19 @@ value, and a tenant that returns to a cell must not find the keys that it delete
 We first blamed allocations, and removed seven of them. The rest is spread thinly: a task and its program grew by about 700 bytes,
 all of it cold by the time that a reply comes, and each step passes through a typed wrapper. [Benchmarks](../docs/benchmarks.md) has
 what that does to a whole cell. Flat tasks, which the work on capacity calls for anyway, are the next design to try.
+
+## What tripped a newcomer
+
+Someone who had read only the guide wrote a warehouse in a module of their own: five calls to four systems, a `State` and a daily limit.
+They then made 16 mistakes in it on purpose. The first three rows are mistakes that they made without meaning to.
+
+| What tripped them | What changed |
+| --- | --- |
+| They called `InOrder` for each item of a list. Each lane silently replaced the last, and the kit then told them to use `InOrder`. | A second lane refuses the request, and the error says why. To give a call many lanes would change the engine and the shim, and was not tried. |
+| A stand-in's nil slice became `null`, and the kit said that the reply "lacks" a field which it showed. | The error names the `null`. It still counts as missing, since to take it for an empty list would be a guess. |
+| The guide did not say that `Recent` returns entries, and not events. | It does now. |
+| A stored struct with unexported fields lost them, and passed the kit, because the serial run lost them too. | Such a type is refused when it is declared. |
+| The errors for a note's name, for calls out of order and for a mistake in `Plan` did not give the rule that was broken. | They do now. |
+| A stand-in whose request type named a field differently passed the kit. | Only the guide warns of it, since a stand-in may rightly ignore a field. |
+
+`TestTheGuidesApplicationWorksInAModuleOfItsOwn` now takes the guide's files from its text, builds them in another module, and runs one seed.

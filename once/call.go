@@ -18,7 +18,7 @@ import (
 //
 // Nothing is guessed from a reply. It must be a JSON object with every field of A, except
 // those that are pointers or are tagged omitempty or omitzero, and so must each object
-// inside it. If *A has a method
+// inside it. Null counts as missing, and is how Go writes a nil slice. If *A has a method
 // Check() error, that must pass too. If *A implements [json.Unmarshaler], that is trusted
 // to do all of this. Any other reply leaves the call in doubt, until a good one comes or
 // a person says what happened. If the true reply then turns up and differs from that
@@ -67,14 +67,20 @@ func (c *Call[Q, A]) Name() string { return c.callSpec.Name }
 
 // InOrder puts the call in a lane. Calls to one system in the same lane are performed in
 // the order of their tasks. Use it whenever a reply depends on earlier calls, as a balance
-// or a stock level does. A call with no lane may pass any other. A call has at most one lane.
+// or a stock level does. A call with no lane may pass any other.
+//
+// A call has at most one lane, and a plan that names a second refuses its request. If the
+// call touches several things, as a list of items does, choose a lane that covers them all.
 func (c *Call[Q, A]) InOrder(plan *Plan, lane string) {
 	index := slices.Index(plan.calls, AnyCall(c))
-	if index < 0 || lane == "" {
-		panic("once: " + c.Name() + " is not in App.Calls, or its lane is empty")
+	if index < 0 {
+		panic("once: " + c.Name() + " is not in App.Calls")
+	}
+	if lane == "" {
+		panic("once: the lane of " + c.Name() + " is empty")
 	}
 	if earlier := plan.plan.Lanes[index]; earlier != "" && earlier != lane {
-		panic("once: " + c.Name() + " can be in only one lane")
+		panic("once: " + c.Name() + " can be in only one lane: choose one that covers all that the call touches")
 	}
 	plan.plan.Lanes[index] = lane
 }
@@ -116,6 +122,7 @@ func (c *Call[Q, A]) Wait(t *Task) (reply A, err error) {
 // Expect says early whether the task will make the call. It is optional. If it will, the
 // task makes no call that can't be taken back while this call's system is away, so it
 // starts nothing that it can't finish. If it won't, it lets the call's lane go on.
+// A task may still end without a call that it expected, as when it rejects its request.
 func (c *Call[Q, A]) Expect(t *Task, will bool) {
 	if index, listed := c.indexIn(t); listed {
 		t.task.Expect(index, will)

@@ -25,6 +25,7 @@ type Entry[E any] struct {
 }
 
 // NewHistory declares a table. Its name must differ from that of every other History and State.
+// Events are stored as JSON, so it panics if E has an unexported field, which would be lost.
 func NewHistory[E any](name string) *History[E] {
 	mustBeName(name)
 	mustBeStorable[E]()

@@ -2,7 +2,10 @@ package once
 
 import "strings"
 
-const maxNameLength = 32
+const (
+	maxNameLength = 32
+	nameRule      = "use 1 to 32 of a-z, 0-9 and _"
+)
 
 // isName reports whether the text can name a system, a call, a state or a note.
 func isName(text string) bool {
@@ -12,6 +15,6 @@ func isName(text string) bool {
 
 func mustBeName(text string) {
 	if !isName(text) {
-		panic("once: " + text + " is not a name: use 1 to 32 of a-z, 0-9 and _")
+		panic("once: " + text + " is not a name: " + nameRule)
 	}
 }

@@ -159,6 +159,9 @@ func contain(where string, err *error) {
 		logPanic(where, panicked)
 		if err != nil {
 			*err = errors.New("the application panicked in " + where)
+			if isOurs(panicked) {
+				*err = fmt.Errorf("%w: %v", *err, panicked)
+			}
 		}
 	}
 }

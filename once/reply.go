@@ -69,8 +69,11 @@ func (s replyShape) require(object []byte) error {
 			if err := requireInside(value, field.kind); err != nil {
 				return err
 			}
-		case !field.optional:
+		case field.optional:
+		case value == nil:
 			return fmt.Errorf("it lacks %s", field.name)
+		default:
+			return fmt.Errorf("it has null for %s, which is not tagged omitempty or omitzero", field.name)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import "larchfield.example/unidose/internal/core/engine"
 type State[V any] struct{ name string }
 
 // NewState declares a table. Its name must differ from that of every other State and History.
+// Values are stored as JSON, so it panics if V has an unexported field, which would be lost.
 func NewState[V any](name string) *State[V] {
 	mustBeName(name)
 	mustBeStorable[V]()

@@ -55,8 +55,12 @@ func (t *Task) Commit() { t.task.Commit() }
 // Note puts a named value into the task's record, for the client to see. It replaces an
 // earlier note of that name. The record must have no other field of that name.
 func (t *Task) Note(name string, value any) {
-	if !isName(name) || slices.Contains(*t.recordFields, name) {
-		t.task.Misused("a note can't be named " + strconv.Quote(name))
+	switch {
+	case !isName(name):
+		t.task.Misused("a note can't be named " + strconv.Quote(name) + ": " + nameRule)
+		return
+	case slices.Contains(*t.recordFields, name):
+		t.task.Misused("a note can't be named " + strconv.Quote(name) + ", as a field of the request or its record is")
 		return
 	}
 	member := append(append(append(make([]byte, 0, 64), '"'), name...), '"', ':')

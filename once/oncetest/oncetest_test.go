@@ -91,6 +91,24 @@ func TestMistakesInTheSetupAreExplained(t *testing.T) {
 	wantCaught(t, picky, "refuses a request that the generator made", "no jam")
 }
 
+func TestAMistakeInThePlanIsNamed(t *testing.T) {
+	app := shop(sell)
+	app.Plan = func(p *once.Plan, r purchase) {
+		take.InOrder(p, r.Item)
+		take.InOrder(p, "another shelf")
+	}
+	wantCaught(t, app, "panicked in Plan", "shelf can be in only one lane")
+}
+
+func TestANullInAReplyIsNamed(t *testing.T) {
+	type nothing struct {
+		Left []int `json:"left"`
+	}
+	app := shop(sell)
+	app.Standins = []once.Standin{once.NewStandin("shelf", func() func(pick) nothing { return func(pick) nothing { return nothing{} } })}
+	wantCaught(t, app, "can't use the stand-in's reply", "it has null for left")
+}
+
 // These use the parts of the API that the shop and the payments example leave out.
 func TestUnusualApplicationsPass(t *testing.T) {
 	type receipt struct {

@@ -97,7 +97,7 @@ func (t *Task) mayMake(index int) bool {
 	case t.hasMade(index):
 		t.Misused("the rules made the call " + call.spec.Name + " twice; declare a second call to its system")
 	case call.Stage == wire.Call_DROPPED:
-		t.Misused("the rules made the call " + call.spec.Name + " after a later call to its system, or after saying that they would not")
+		t.Misused("the rules made the call " + call.spec.Name + " after one to its system that App.Calls lists later, or after saying that they would not")
 	}
 	for i := 0; i < index && !t.Stopped(); i++ {
 		switch earlier := &t.calls[i]; {
