@@ -23,4 +23,5 @@ stops the replica before any effect leaves it.
 **`Verify` is a method and not a setting**, so the product has no switch for it and pays nothing.
 
 Three planted bugs, one in each core, check that the assertions fire. Our first one for the shim, an epoch that outlives its
-connection, was never caught: a second check closes the epoch in the same flush, so it was no bug. Writing the assertions also found [four real bugs](bugs.md#found-while-asserting-the-cores-invariants).
+connection, was never caught: a second check closes the epoch in the same flush, so no invariant breaks. It does leave the calls awaited for longer, which
+`TestAnEpochEndsWithItsBrokenConnection` catches. Writing the assertions also found [four real bugs](bugs.md#found-while-asserting-the-cores-invariants).

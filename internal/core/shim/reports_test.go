@@ -135,3 +135,15 @@ func TestABacklogOfLargeRepliesIsReportedAPartAtATime(t *testing.T) {
 		r.wait(heartbeat)
 	}
 }
+
+// Were it closed only for want of a connection, its calls would be awaited as if they
+// could still be answered.
+func TestAnEpochEndsWithItsBrokenConnection(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "first", 1, 2, 3)
+	r.Disconnected(r.connection)
+	r.flush()
+	if r.wantClosedAfter(1); reported(r, (*wire.Command).GetCloseEpoch)[0].Draining {
+		t.Error("it still expects replies")
+	}
+}
