@@ -574,3 +574,10 @@ replica that restarted was at once. Now such a task makes no call (`TestATaskFai
 A task keeps what it has read, and each run of the rules got those values back in order, whatever it asked for. So when rules were mended after a
 fault, and now read another account first, they were given the first account's balance for it. The task now keeps a hash of what each read asked
 for, and a run that asks for something else is a fault (`TestMendedRulesAreNotGivenAnotherKeysValue`).
+
+## A task that ended just as its cell halted could hang every replica
+
+A task that was woken and then failed at a tick stayed in the queue of tasks to run, because a halt in the same entry kept the queue from being
+emptied. Its memory was kept for reuse. If the entry that ended the halt also admitted a task, that task was then in the queue under the old position,
+could never be taken out, and was run for ever. A replica runs its tasks before each batch of commands, so only a halt for too many incidents,
+raised by the tick itself, could have led to this. A task now leaves the queue as it ends (`TestATaskThatEndsJustAsItsCellHaltsLeavesNothingBehind`).

@@ -44,14 +44,14 @@ func startAs[R any](t *testing.T, name string, app once.App[R]) *cell[R] {
 	return c
 }
 
-func (c *cell[R]) wait(ms int64) {
+func (c *cell[R]) wait(ms int64, commands ...*wire.Command) {
 	c.tickMS += ms
 	nowMS := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli() + c.tickMS
 	c.apply(&wire.Entry{
 		Settings:  &wire.Settings{WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, MaxInFlight: 100, CallTicks: 100},
 		Placement: &wire.Placement{Cells: []string{"a"}},
 		Timebase:  1, TickMs: c.tickMS, ClocksMs: slices.Repeat([]int64{nowMS}, 5),
-	})
+	}, commands...)
 }
 
 func (c *cell[R]) apply(entry *wire.Entry, commands ...*wire.Command) (receipt engine.Receipt) {

@@ -51,6 +51,10 @@ func (e *Engine) end(task *Task) {
 	task.EndedMs = e.state.NowMs
 	record := e.file(task.key, task.mark, &task.Task)
 	e.tasks.remove(task)
+	if task.woken { // In a halt it would still be queued when its memory goes to another task.
+		e.woken.Delete(task.Position)
+		task.woken = false
+	}
 	delete(e.byName, task.key)
 	e.share.Release(task.Tenant)
 	e.ended = append(e.ended, Ended{task.Position, record})
