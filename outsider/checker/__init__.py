@@ -1,6 +1,6 @@
 """Holds a record against each promise. It knows the contract and the documents, and none of the product's code."""
 
-from . import answers, calls, failures, reads, serial
+from . import answers, calls, failures, reads, senders, serial
 from .evidence import Evidence
 
 # The names are those of docs/promises.md. Each rule yields a sentence for each violation.
@@ -11,6 +11,8 @@ RULES = {
     "durable": answers.durable,
     "one-answer": answers.one_answer,
     "refusals": answers.refusals,
+    "placed-by": senders.placed_by,
+    "revoked": senders.revoked,
     "finishes": answers.finishes,
     "serial": serial.replay,
     "admitted-at": serial.admission,
@@ -19,6 +21,7 @@ RULES = {
     "fresh-records": reads.fresh_records,
     "fresh-doses": reads.fresh_doses,
     "no-guess": failures.no_guess,
+    "fenced": failures.fenced,
     "serves": failures.serves,
     "fair-failure": failures.fair_failure,
 }

@@ -3,7 +3,8 @@
 from .claims import ADMITTED, FINAL
 from .evidence import DAY_US, instant_us
 
-FIXED_AT_ADMISSION = ("patient", "cabinet", "drug", "quantity", "ordered_at", "admitted_at", "cell", "position")
+FIXED_AT_ADMISSION = ("patient", "cabinet", "drug", "quantity", "ordered_at", "admitted_at", "placed_by", "cell",
+                      "position")
 
 
 def durable(evidence):
@@ -49,13 +50,14 @@ def refusals(evidence):
             elif attempt.get("flaw"):
                 if order.record or claim.state not in ("refused", "unknown"):
                     yield f"{order}: a bad order was let in: {attempt}"
-            elif claim.state == "refused" and not _has_aged(attempt):
+            elif claim.state == "refused" and not _has_aged(attempt) and not evidence.may_be_revoked(attempt):
                 yield f"{order}: a good request was refused: {attempt}"
             elif claim.state == "taken" and (not order.record or order.is_(attempt["request"])):
                 yield f"{order}: was called taken, by no other order: {attempt}"
     for attempt in evidence.attempts:
         if attempt["op"] == "doses" and attempt["http"] not in (0, 200, 307, 429, 503):
-            yield f"a good read was refused: {attempt}"
+            if not (attempt["http"] == 401 and evidence.may_be_revoked(attempt)):
+                yield f"a good read was refused: {attempt}"
 
 
 def finishes(evidence):

@@ -16,6 +16,11 @@ def instant_us(rfc3339):
     return round(datetime.fromisoformat(rfc3339).timestamp() * 10**6)
 
 
+def sender(attempt):
+    """The name of an attempt's token. `unidose load` gives none, and uses the one that `init` wrote."""
+    return attempt.get("sender", "operator")
+
+
 def rank(body):
     """Where a record or a read stands among its hospital's: positions start afresh with each move."""
     return body.get("moves", 0), body["position"]
@@ -54,6 +59,11 @@ class Order:
         return self._first_seen_us(FINAL)
 
     @cached_property
+    def heard_us(self):
+        """When a client or an outside system first showed that the order had been admitted."""
+        return min([self.admitted_us] + [line["at_us"] for lines in self.actions.values() for line in lines])
+
+    @cached_property
     def ordered_us(self):
         return instant_us(self.record["ordered_at"])
 
@@ -79,6 +89,7 @@ class Evidence:
         self.setup, self.logs, self.faults = record.setup, record.logs, record.faults
         self.attempts, self.has_export = record.attempts, record.export is not None
         self.skew_us = record.setup["skew_us"]
+        self.revocations = {f["revoked"]["sender"]: f["revoked"] for f in record.faults if "revoked" in f}
         self.orders, self.dose_reads = {}, []
         for attempt in record.attempts:
             if attempt["op"] != "doses":
@@ -95,6 +106,11 @@ class Evidence:
             finals = [claim.record for claim in order.claims if claim.record and claim.state in FINAL]
             order.record = next(iter(finals + order.exported), None)
         self.ended = sorted((order for order in self.orders.values() if order.record), key=lambda o: rank(o.record))
+
+    def may_be_revoked(self, attempt):
+        """Says whether the revocation of an attempt's token had begun by the time that the attempt ended."""
+        revocation = self.revocations.get(sender(attempt))
+        return bool(revocation) and revocation["start_us"] < attempt["end_us"] + self.skew_us
 
     def order(self, fields):
         key = fields["hospital"], fields["order_id"]

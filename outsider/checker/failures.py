@@ -1,8 +1,10 @@
 """Out of reach means delayed or refused, and an order fails only for a cause that the contract permits."""
 
 import itertools
+import json
 from collections import defaultdict
 
+from .claims import claim_of
 from .evidence import rank
 from .record import SYSTEMS
 
@@ -25,6 +27,25 @@ def no_guess(evidence):
             if (order.record["cell"] == outage["cell"] and outage["start_us"] + evidence.skew_us < order.sent_us
                     and order.admitted_us < outage["end_us"] - evidence.skew_us):
                 yield f"{order}: admitted without a majority"
+
+
+def fenced(evidence):
+    """A cell that has forgotten something says so, answers every good request with 503, and makes no call."""
+    for span in (fault["fenced"] for fault in evidence.faults if "fenced" in fault):
+        def inside(time_us):
+            return span["start_us"] + evidence.skew_us < time_us < span["end_us"] - evidence.skew_us
+        answered = [a for a in evidence.attempts if a["http"] and inside(a["end_us"])]
+        if not answered or not any("fenced" in json.dumps(status) for status in span["statuses"]):
+            yield f"the cell never showed that it was fenced: {span}"
+        for attempt in answered:
+            state = claim_of(attempt).state if attempt["op"] != "doses" or attempt["http"] != 200 else "read"
+            delayed = state == "unknown" if isinstance(attempt.get("body"), str) else attempt["http"] == 503
+            if not delayed and not (state == "refused" and (attempt.get("flaw") or evidence.may_be_revoked(attempt))):
+                yield f"a fenced cell answered: {attempt}"
+        for system, log in evidence.logs.items():
+            for line in log:
+                if "request" in line and inside(line["at_us"]):
+                    yield f"{system} acted for a fenced cell: {line}"
 
 
 def serves(evidence):

@@ -47,6 +47,21 @@ def _later(record, order, **fields):
                             "end_us": order.ended_us + 2 * 10**6} | fields)
 
 
+def _revoke(record, sender, at_us):
+    span = {"start_us": at_us, "end_us": at_us}
+    record.faults.append(span | {"excuses": [], "revoked": span | {"sender": sender}})
+
+
+def _fence(record, evidence, halt="fenced"):
+    """Adds a fence that breaks no rule, after all else. Returns a request that it refused."""
+    last_us = max(attempt["end_us"] for attempt in record.attempts)
+    span = {"start_us": last_us + 10**6, "end_us": last_us + 3 * 10**6}
+    record.faults.append(span | {"excuses": [], "fenced": span | {"statuses": [{"halts": [halt]}]}})
+    record.attempts.append({"op": "get", "request": _order(evidence).record, "http": 503,
+                            "start_us": span["start_us"], "end_us": last_us + 2 * 10**6})
+    return record.attempts[-1]
+
+
 @breaks("at-most-once")
 def second_dose_under_a_new_call_id(record, evidence):
     record.logs["cabinet"].append(_order(evidence).actions["cabinet"][0] | {"call": "another"})
@@ -96,6 +111,34 @@ def resend_called_taken(_, evidence):
 @breaks("refusals")
 def patient_not_found(record, evidence):
     _later(record, _order(evidence), op="doses", http=404)
+
+
+@breaks("placed-by")
+def placed_by_whoever_resent_it(_, evidence):
+    order = next(o for o in evidence.ended if len(o.sendings) > 1 and o.sendings[-1].state == "dispensed"
+                 and o.sendings[-1].attempt["start_us"] > o.ended_us + evidence.skew_us)
+    order.sendings[-1].attempt["sender"] = "latecomer"
+    _rewrite(order, placed_by="latecomer")
+
+
+@breaks("placed-by")
+def placed_by_a_revoked_token(record, evidence):
+    order = _order(evidence)
+    _revoke(record, order.record["placed_by"], order.sent_us - 10**6)
+
+
+@breaks("revoked")
+def read_by_a_revoked_token(record, evidence):
+    order = _order(evidence)
+    _revoke(record, "thief", order.ended_us)
+    _later(record, order, sender="thief", http=200, body=order.record)
+
+
+@breaks("refusals")
+def token_refused_before_it_was_revoked(record, evidence):
+    order = _order(evidence)
+    _revoke(record, "guest", order.ended_us + 3 * 10**6)
+    _later(record, order, sender="guest", http=401)
 
 
 @breaks("finishes")
@@ -167,6 +210,21 @@ def served_without_a_majority(record, evidence):
     order = _order(evidence)
     outage = {"cell": order.record["cell"], "start_us": order.sent_us - 10**6, "end_us": order.ended_us + 10**6}
     record.faults.append(outage | {"excuses": [], "outage": outage})
+
+
+@breaks("fenced")
+def forgotten_order_not_found(record, evidence):
+    _fence(record, evidence)["http"] = 404
+
+
+@breaks("fenced")
+def dose_behind_a_fence(record, evidence):
+    _order(evidence).actions["cabinet"][0]["at_us"] = _fence(record, evidence)["end_us"]
+
+
+@breaks("fenced")
+def halted_but_never_fenced(record, evidence):
+    _fence(record, evidence, halt="roll_call")
 
 
 @breaks("serves")

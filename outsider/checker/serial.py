@@ -55,9 +55,8 @@ def admission(evidence):
     """Doses count from admitted_at, so it must lie between the order's sending and the first sign of it."""
     slack_us = CLOCK_US + evidence.skew_us
     for order in evidence.ended:
-        heard_us = min([order.admitted_us] + [line["at_us"] for lines in order.actions.values() for line in lines])
-        if not order.sent_us - slack_us <= order.counts_from_us <= heard_us + slack_us:
-            yield f"{order}: sent at {order.sent_us} and first heard of at {heard_us}, but the record is {order.record}"
+        if not order.sent_us - slack_us <= order.counts_from_us <= order.heard_us + slack_us:
+            yield f"{order}: sent at {order.sent_us} and first heard of at {order.heard_us}, but the record is {order.record}"
 
 
 class Frontier:

@@ -6,6 +6,8 @@ import subprocess
 import tomllib
 import urllib.request
 
+OPERATOR = "operator"  # The name of the token that `unidose init` writes.
+
 
 class Deployment:
     def __init__(self, binary, folder):
@@ -13,6 +15,7 @@ class Deployment:
         listing = json.loads(self.command("nodes", "--json"))
         self.config = tomllib.loads((folder / "unidose.toml").read_text())
         self.token = listing["token"]
+        self.tokens = {OPERATOR: self.token}  # By name. A revoked one stays, so that clients go on using it.
         self.tls = ssl.create_default_context(cafile=listing["ca"])
         self.nodes = {node["name"]: node for node in listing["nodes"]}
         self.replicas = [node for node in listing["nodes"] if node["role"] == "replica"]
@@ -20,11 +23,14 @@ class Deployment:
 
     def command(self, verb, *args):
         """Runs `unidose VERB DIR ARGS` and returns what it printed."""
-        argv = [self.binary, verb, str(self.folder), *map(str, args)]
-        done = subprocess.run(argv, capture_output=True, text=True)
-        if done.returncode:
-            raise RuntimeError(f"unidose {verb} failed: {done.stderr.strip()}")
-        return done.stdout
+        return _run([self.binary, verb, self.folder, *map(str, args)])
+
+    def issue_token(self, name):
+        argv = [self.binary, "token", "issue", self.folder, name, "--hospital", "*", "--role", "ordering,reading"]
+        self.tokens = self.tokens | {name: _run(argv).strip()}
+
+    def revoke_token(self, name):
+        _run([self.binary, "token", "revoke", self.folder, name])
 
     def ask(self, replica, path):
         """Returns the body of a replica's 200, or None."""
@@ -42,3 +48,10 @@ class Deployment:
         def follows(replica):
             return json.loads(self.ask(replica, "/v1/status") or "{}").get("role") != "leader"
         return [r["name"] for r in sorted((r for r in self.replicas if r["cell"] == cell), key=follows)]
+
+
+def _run(argv):
+    done = subprocess.run(argv, capture_output=True, text=True)
+    if done.returncode:
+        raise RuntimeError(f"unidose {argv[1]} failed: {done.stderr.strip()}")
+    return done.stdout

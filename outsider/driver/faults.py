@@ -13,6 +13,8 @@ from .ward import HOSPITALS
 SYSTEMS = ["formulary", "cabinet", "billing", "register"]
 # Twice the time for which a shim may be silent before its calls are in doubt.
 NOTICE_S = 2
+# Well past the 3 s for which a cell that starts waits for its witnesses.
+FENCED_S = 8
 
 
 class Faults:
@@ -102,6 +104,58 @@ class Faults:
             self._machine.start(old, *behind)
             time.sleep(3)
         self._machine.resume(*holders)
+
+    def shutdown(self):
+        """Stops a whole cell cleanly, with orders in flight, and starts it again."""
+        replicas = self._replicas()
+        self._machine.stop(*replicas)
+        with self._outage(replicas):
+            self._linger()
+        self._machine.start(*replicas)
+
+    def upgrade(self):
+        """Follows the runbook's rolling upgrade, the leader first. It excuses nothing."""
+        replicas = self._replicas()
+        self._machine.install_other_build()
+        with self._outage(replicas[:1]):
+            for name in replicas + ["shim-" + system for system in SYSTEMS]:
+                self._machine.stop(name)
+                self._machine.start(name)
+                self._machine.await_ready()
+                self._linger()
+
+    def amnesia(self, damage):
+        """Damages all five disks while the shims run. Later it puts the true ones back, as the runbook says."""
+        replicas = self._replicas()
+        self._prepare(damage, replicas)
+        self._machine.kill(*replicas)
+        with self._outage(replicas), self._machine.disks_kept_safe(*replicas):
+            self._damage(damage, replicas)
+            self._machine.remove_markers(*replicas)
+            time.sleep(NOTICE_S)  # The calls that the shims had forwarded end meanwhile.
+            start_us = now_us()
+            self._machine.start(*replicas)
+            time.sleep(FENCED_S)
+            statuses = [self._deployment.ask(self._deployment.nodes[name], "/v1/status") for name in replicas]
+            self._machine.kill(*replicas)
+            self._line["fenced"] = {"start_us": start_us, "end_us": now_us(),
+                                    "statuses": [json.loads(status) for status in statuses if status]}
+            self._machine.remove_markers(*replicas)
+        self._machine.start(*replicas)
+
+    def revoke(self, whom="nobody"):
+        """Issues a token, and revokes it while it is in use: in peace, or while the leader and one more are paused."""
+        sender = f"guest-{now_us()}"
+        self._deployment.issue_token(sender)
+        self._linger()
+        behind = self._replicas()[:2] if whom == "leader" else []
+        self._machine.pause(*behind)
+        self._linger()
+        start_us = now_us()
+        self._deployment.revoke_token(sender)
+        self._line["revoked"] = {"sender": sender, "start_us": start_us, "end_us": now_us()}
+        self._linger()
+        self._machine.resume(*behind)
 
     def shim(self, system, damage="keep", company=None):
         """Kills a shim, alone or in the same instant as the leader."""

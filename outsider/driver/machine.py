@@ -1,5 +1,6 @@
 """A deployment's nodes as processes of this machine, with their disks and markers."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -7,6 +8,8 @@ import time
 from pathlib import Path
 
 READY_WITHIN_S = 60
+# What is added to the executable's name for another build of the same rules.
+OTHER_BUILD = "-stripped"
 # No fault here damages a file or a replica's memory, so no node has cause to say these words of the runbook's.
 ALARMS = ["setting the disk aside", "was outvoted"]
 
@@ -15,11 +18,28 @@ class Machine:
     def __init__(self, deployment):
         self.deployment = deployment
         self._processes = {}
+        self._builds = [deployment.binary, deployment.binary + OTHER_BUILD]
 
     def start(self, *names):
         for name in names:
             with open(self.deployment.folder / f"{name}.log", "a") as log:
-                self._processes[name] = subprocess.Popen(self.deployment.nodes[name]["command"], stdout=log, stderr=log)
+                argv = [self._builds[0], *self.deployment.nodes[name]["command"][1:]]
+                self._processes[name] = subprocess.Popen(argv, stdout=log, stderr=log)
+
+    def install_other_build(self):
+        self._builds.reverse()
+
+    def stop(self, *names):
+        """Stops nodes cleanly."""
+        self._signal(signal.SIGTERM, names)
+        for name in names:
+            try:
+                status = self._processes[name].wait(READY_WITHIN_S)
+            except subprocess.TimeoutExpired:
+                raise RuntimeError(f"{name} still ran {READY_WITHIN_S} s after SIGTERM") from None
+            del self._processes[name]
+            if status:
+                raise RuntimeError(f"{name} ended with {status} on SIGTERM")
 
     def kill(self, *names):
         self._signal(signal.SIGKILL, names)
@@ -50,6 +70,17 @@ class Machine:
         for name in names:
             shutil.rmtree(self._disk(name))
             shutil.copytree(self._backup(name), self._disk(name))
+
+    @contextlib.contextmanager
+    def disks_kept_safe(self, *names):
+        """Copies stopped nodes' disks, and afterwards puts them back."""
+        safe = self.deployment.folder / "safe"
+        for name in names:
+            shutil.copytree(self._disk(name), safe / name)
+        yield
+        for name in names:
+            shutil.rmtree(self._disk(name))
+            (safe / name).rename(self._disk(name))
 
     def remove_markers(self, *names):
         """Does to stopped nodes what a reboot would."""

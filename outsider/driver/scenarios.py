@@ -48,6 +48,10 @@ SCENARIOS = {
                        "hang shim all", "restart cabinet 7"], init=["--ordering", "total"], settings=SHORT),
     "moves": Scenario(["move b", "crash 2 wipe", "move a leaders", "shim cabinet wipe", "move b leaders", "blackout",
                        "move a", "freeze 1", "move b leaders"], init=["--cells", "2"]),
+    # Without settle, a call that a clean stop left in doubt would never end.
+    "upgrades": Scenario(["upgrade", "shutdown", "crash 2 wipe", "upgrade", "blackout", "shutdown"],
+                         settings={"settle": "false"}),
+    "fences": Scenario(["revoke", "amnesia rollback", "revoke leader", "crash 2 rollback", "amnesia wipe", "blackout"]),
     "peak": Scenario(["crash 1", "crash 2 wipe", "freeze 1", "shim cabinet wipe leader", "restart cabinet",
                       "blackout rollback"], rate=3000),
     # By the first fault the log has begun to use its files again.

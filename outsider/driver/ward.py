@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from .deployment import OPERATOR
 from .doors import Doors
 from .record import Journal, now_us
 
@@ -34,6 +35,7 @@ class Ward:
         self._pool = ThreadPoolExecutor(CLIENTS)
 
     def start(self):
+        self._deployment.issue_token("ward-" + self._prefix)  # With two senders, placed_by can be wrong.
         self._clients = [self._pool.submit(self._client) for _ in range(CLIENTS)]
 
     def finish(self):
@@ -132,10 +134,12 @@ class Ward:
         replicas = self._deployment.replicas
         home = self._homes.get(request["hospital"]) if self._random.random() < 0.8 else None
         replica = self._random.choice([r for r in replicas if home in (None, r["cell"])])
-        token = "not-a-token" if flaw == "token" else self._deployment.token
+        tokens = self._deployment.tokens
+        sender = OPERATOR if self._stopping.is_set() else self._random.choice(list(tokens))
+        token = "not-a-token" if flaw == "token" else tokens[sender]
         start_us = now_us()
         status, body = doors.send(replica, token, door, op, request, self._random.choice([0, 1, 3, 3]))
-        self._history.write(op=op, door=door, replica=replica["name"], cell=replica["cell"], flaw=flaw,
+        self._history.write(op=op, door=door, replica=replica["name"], cell=replica["cell"], sender=sender, flaw=flaw,
                             request=request, start_us=start_us, end_us=now_us(), http=status, body=body)
         if status == 200 and not isinstance(body, str):
             self._homes[request["hospital"]] = replica["cell"]
