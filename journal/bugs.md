@@ -581,3 +581,9 @@ A task that was woken and then failed at a tick stayed in the queue of tasks to 
 emptied. Its memory was kept for reuse. If the entry that ended the halt also admitted a task, that task was then in the queue under the old position,
 could never be taken out, and was run for ever. A replica runs its tasks before each batch of commands, so only a halt for too many incidents,
 raised by the tick itself, could have led to this. A task now leaves the queue as it ends (`TestATaskThatEndsJustAsItsCellHaltsLeavesNothingBehind`).
+
+## Two ways to spoil a move
+
+A `State` and a `History` of one name were refused only if one task claimed both. Otherwise they worked until their tenant moved, when a page took one for
+a copy of the other, and the value was lost (`TestAStateAndAHistoryOfOneNameBothMove`). And a note or a rejection's reason could be of any length, though a record
+has to fit in a page. Each is now a fault above 32 KiB (`TestNotesAndReasonsAreBounded`).

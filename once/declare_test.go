@@ -89,3 +89,18 @@ func TestAReplyThatLacksAnInnerFieldIsNotTakenForFalse(t *testing.T) {
 		}
 	}
 }
+
+// A record is sent whole, so one that was too long could be neither shown nor moved.
+func TestNotesAndReasonsAreBounded(t *testing.T) {
+	long := strings.Repeat("x", 33<<10)
+	for _, rules := range []func(*once.Task, transfer) error{
+		func(t *once.Task, _ transfer) error { t.Note("memo", long); return nil },
+		func(*once.Task, transfer) error { return once.Reject(long) },
+	} {
+		c := bank(t, rules)
+		c.submit("1", transfer{"a", "b", 5})
+		if record := c.record("1"); record.Reason != engine.ReasonFault {
+			t.Errorf("the task is %s", record.Result)
+		}
+	}
+}

@@ -92,3 +92,28 @@ func TestStateMovesWithItsTenantEvenIfNoRecordIsLeft(t *testing.T) {
 	wantMemo(a, "k1", "newer")
 	wantMemo(a, "k9", "old")
 }
+
+func TestAStateAndAHistoryOfOneNameBothMove(t *testing.T) {
+	namesake := once.NewHistory[int]("memos")
+	app := once.App[edit]{
+		Plan: func(p *once.Plan, e edit) {
+			if e.Value == "event" {
+				namesake.Claim(p, e.Key, "")
+			} else {
+				notebook.Plan(p, e)
+			}
+		},
+		Run: func(t *once.Task, e edit) error {
+			if e.Value == "event" {
+				namesake.Add(t, e.Key, "", 1)
+				return nil
+			}
+			return notebook.Run(t, e)
+		},
+	}
+	a, b := startAs(t, "a", app), startAs(t, "b", app)
+	a.submit("1", edit{"k", "event"})
+	a.submit("2", edit{"k", "kept"})
+	move(a, b, func() {})
+	wantMemo(b, "k", "kept")
+}

@@ -150,6 +150,9 @@ func (p *program[R]) Run(task *engine.Task) engine.Outcome {
 		slog.Error("the rules returned an error that is not from Reject", "position", task.Position, "type", fmt.Sprintf("%T", err))
 		task.Misused("the rules returned an error that is not from Reject")
 	}
+	if len(rejected.reason) > maxValueBytes {
+		task.Misused("the reason for a rejection takes over 32 KiB")
+	}
 	return engine.Outcome{Result: engine.Rejected, Reason: rejected.reason}
 }
 

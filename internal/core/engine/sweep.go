@@ -45,7 +45,9 @@ func (v *View) sweep(page *wire.Page, room int) {
 
 // addValue returns the bytes that it added to the page.
 func (v *View) addValue(page *wire.Page, claim Claim) int {
-	if slices.ContainsFunc(page.Values, func(sent *wire.StoredValue) bool { return sent.State == claim.State && string(sent.Key) == claim.Key }) {
+	if slices.ContainsFunc(page.Values, func(sent *wire.StoredValue) bool {
+		return sent.State == claim.State && string(sent.Key) == claim.Key && sent.History == claim.History
+	}) {
 		return 0
 	}
 	value := v.get(string(appendStateKey(nil, page.Move.Tenant, claim)))
