@@ -89,7 +89,7 @@ type Incident struct {
 }
 
 func (a *App[R]) rules(recordFields []string) *rules[R] {
-	r := &rules[R]{App: a, done: a.Done, recordFields: recordFields, sharesMemory: sharesMemory(reflect.TypeFor[R]())}
+	r := &rules[R]{App: a, done: a.Done, recordFields: recordFields, references: referencesIn(reflect.TypeFor[R]())}
 	if r.done == "" {
 		r.done = "done"
 	}

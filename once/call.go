@@ -113,7 +113,7 @@ func (c *Call[Q, A]) Wait(t *Task) (reply A, err error) {
 		t.task.Misused("the rules can no longer read the reply to " + c.Name())
 		return reply, ErrNotYet
 	}
-	if c.reply.sharesMemory {
+	if c.reply.references.anySet(t.replies[index]) {
 		t.decoded &^= 1 << index
 	}
 	return *t.replies[index].(*A), nil

@@ -23,8 +23,8 @@ type rules[R any] struct {
 	done  string
 	// recordFields are the names that a note can't have.
 	recordFields []string
-	// sharesMemory is said of R.
-	sharesMemory bool
+	// references are those of R.
+	references references
 }
 
 func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }

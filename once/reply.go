@@ -13,9 +13,9 @@ import (
 
 // A replyShape is the fields of a reply, or of an object inside one, and their JSON names.
 type replyShape struct {
-	names        []string
-	fields       []jsonField
-	sharesMemory bool
+	names      []string
+	fields     []jsonField
+	references references
 }
 
 func shapeOf[A any]() (shape replyShape) {
@@ -24,7 +24,7 @@ func shapeOf[A any]() (shape replyShape) {
 		panic(fmt.Sprintf("once: a reply must be a struct, which %v is not", reply))
 	}
 	shape = shapeOfStruct(reply)
-	shape.sharesMemory = sharesMemory(reply)
+	shape.references = referencesIn(reply)
 	return shape
 }
 

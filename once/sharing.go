@@ -10,18 +10,37 @@ import (
 // two replicas would go on to make different calls. So the application is never given such
 // a value twice: it is decoded again.
 
-// sharesMemory reports whether a copy of a value can be used to change the original.
-func sharesMemory(kind reflect.Type) bool {
+// references has the path to each field of a type by which a copy of a value could change
+// the original.
+type references [][]int
+
+func referencesIn(kind reflect.Type) (paths references) {
 	switch kind.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface:
-		return true
+		return references{nil}
 	case reflect.Array:
-		return sharesMemory(kind.Elem())
+		if referencesIn(kind.Elem()) != nil {
+			return references{nil}
+		}
 	case reflect.Struct:
-		for field := range kind.Fields() {
-			if kind != reflect.TypeFor[time.Time]() && sharesMemory(field.Type) {
-				return true
+		for i := 0; i < kind.NumField() && kind != reflect.TypeFor[time.Time](); i++ {
+			for _, path := range referencesIn(kind.Field(i).Type) {
+				paths = append(paths, append([]int{i}, path...))
 			}
+		}
+	}
+	return paths
+}
+
+// anySet takes a pointer to a value. Most leave such fields nil, and need no second decoding.
+func (paths references) anySet(pointer any) bool {
+	for _, path := range paths {
+		field := reflect.ValueOf(pointer).Elem()
+		for _, i := range path {
+			field = field.Field(i)
+		}
+		if !field.IsZero() {
+			return true
 		}
 	}
 	return false
@@ -35,6 +54,6 @@ func (p *program[R]) lend() R {
 			panic("once: a request that was decoded before can't be decoded again")
 		}
 	}
-	p.lent = p.rules.sharesMemory
+	p.lent = p.rules.references.anySet(&p.request)
 	return p.request
 }
