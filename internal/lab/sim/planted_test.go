@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -216,8 +217,13 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("it builds the product once for each bug: ask for it with -plant")
 	}
+	// Most of a bug's time goes to building it, which keeps few cores busy.
+	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/6))
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			turns <- struct{}{}
+			defer func() { <-turns }()
 			output, _ := exec.Command(bug.build(t), "sim", "--seed=1", fmt.Sprint("--seeds=", plantedSeeds), "--max-failures=1").CombinedOutput()
 			failure := firstFailure.FindSubmatch(output)
 			if failure == nil {
