@@ -6,7 +6,7 @@ Found by `spec/rejoin.pml`, in the design (variant `STALE_VOTES`). C stands in t
 their disks while the vote is on its way, so no poll hears of term 2. C stands in term 2 again and counts the old
 vote, while M gives a new one to D, and each finds a third. The rule that closes it: a vote counts only for the life
 of the candidate that *asked* for it, not for whichever life the voter has heard from last.
-The code had this bug too. The simulator did not reach it, so `TestAVoteGoesOnlyToTheLifeThatAskedForIt` holds it.
+The code had this bug too. The simulator did not reach it, so `TestAVoteGoesOnlyToTheIncarnationThatAskedForIt` holds it.
 
 ## Forgetting a follower's match left Raft in a joint configuration
 
@@ -364,7 +364,8 @@ and `AVoidFailsAnOrderThatIsPastItsDeadline`.
 ## Two wrong clocks erased the cell
 
 Two replicas were 8 days fast while two others were paused, so the wrong clocks were the median of the three that the leader heard.
-The cell's time never went back, so every record expired and every new order was too old. The time now moves with monotonic clocks, and
+The cell's time never went back, so every record expired, an undated order was dispensed twice, and every new order was too old, while
+`/readyz` said ok. Likewise three clocks that were 10 hours fast for one second hid a dose and stopped deadlines. The time now moves with monotonic clocks, and
 a majority that is over an hour away halts the cell. The tests are `TwoClocksEightDaysFastChangeNothingWhileTwoOtherReplicasArePaused`,
 `ThreeClocksTenHoursOffHaltTheCellUntilTheyAreMended` and, with real processes, `WrongClocksExpireNothingAndAMajorityOfThemHaltsTheCell`.
 
@@ -517,7 +518,7 @@ fails only when the rules wait for a call that was never made and no other is ou
 `TestAStrandedCallThatWasNotWaitedForSaysNothingOfLaterOnes`). The pharmacy was not affected, because it waits for the cabinet.
 
 In the same runs, the simulator wrongly demanded three copies of an entry that was committed before a restore, which had itself taken
-the other copies away. It now makes that demand of every entry after the newest checkpoint on the restored disks.
+the other copies away. It now excuses only the entries in the newest checkpoint on the restored disks, and not new ones that take their place.
 
 ## A failed sync at start-up passed for a damaged disk
 
@@ -587,3 +588,8 @@ raised by the tick itself, could have led to this. A task now leaves the queue a
 A `State` and a `History` of one name were refused only if one task claimed both. Otherwise they worked until their tenant moved, when a page took one for
 a copy of the other, and the value was lost (`TestAStateAndAHistoryOfOneNameBothMove`). And a note or a rejection's reason could be of any length, though a record
 has to fit in a page. Each is now a fault above 32 KiB (`TestNotesAndReasonsAreBounded`).
+## Abridging made a receipt of an error
+
+Found in a review of changed tests. `reconcile` abridges a logged reply that is too long, and gives it a `ref` of its own. It did so for any
+reply that had a `ref`, even a null one. So `{"ref": null, "error": "..."}` from billing or the register counted as done if the error was over
+60 KiB long, though a short one was refused. Only a `ref` that is text is now replaced (`TestAbridgingMakesNoReceiptOfAnError`).

@@ -66,6 +66,9 @@ func fit(a *app.Definition, call string, logged []byte, maxBytes int) (reply []b
 			continue // Not even a ref is added, since rules may take one for proof that the call was done.
 		}
 		if isRef {
+			if _, isText := strictjson.Text(value); !isText {
+				continue // Nor is a ref such as null made into a good one.
+			}
 			name, fields["ref"] = "logged_ref", manualRef+call
 		}
 		if len(value) <= maxKeptBytes && strictjson.Check(value) == nil {

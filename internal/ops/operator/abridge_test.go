@@ -15,6 +15,7 @@ func TestALoggedReplyIsAbridgedOnlyIfItMustBeAndNeverGuessedAt(t *testing.T) {
 	for logged, want := range map[string]string{
 		`{"ref":"r",` + plain + `,"note":"short"}`:                       `{"ref":"r",` + plain + `,"note":"short"}`,
 		`{"ref":"r",` + plain + `,"note":` + long + `}`:                  abridged,
+		`{` + plain + `,"note":` + long + `}`:                            `{` + plain + `}`,
 		`{"ref":"r",` + plain + `,"note":` + deep + `}`:                  abridged,
 		`{"ref":"r",` + plain + `,"note":"` + "\xff" + `"}`:              abridged,
 		`{"ref":` + long + `,` + plain + `}`:                             `{"ref":"manual:` + call + `",` + plain + `}`,

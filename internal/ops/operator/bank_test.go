@@ -71,8 +71,16 @@ func TestAnAbridgedReplyKeepsEveryFieldThatItsCallDeclaresOrIsNotUsed(t *testing
 			t.Errorf("%.60q gave %.60q, want %q", logged, got, want)
 		}
 	}
-	if got := usableReply(Pharmacy, "a:1:h1:o1:billing:1", []byte(`{"error":`+long+`}`)); got != nil {
-		t.Errorf("abridging made a receipt of an error: %s", got)
+}
+
+func TestAbridgingMakesNoReceiptOfAnError(t *testing.T) {
+	long := `"` + strings.Repeat("x", maxResolvedBytes) + `"`
+	for _, call := range []string{"a:1:h1:o1:billing:1", "a:1:h1:o1:register:1"} {
+		for _, ref := range []string{``, `"ref":null,`, `"ref":7,`} {
+			if got := usableReply(Pharmacy, call, []byte(`{`+ref+`"error":`+long+`}`)); got != nil {
+				t.Errorf("an error with %q became %s", ref, got)
+			}
+		}
 	}
 }
 
