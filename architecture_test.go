@@ -90,6 +90,16 @@ func TestTheAuditAndTheStandinsAreNotBuiltOnTheRules(t *testing.T) {
 			}
 		}
 	}
+	// The stand-ins' server keeps the action log and answers settle. It is given its
+	// configuration, which names the application, and may come no nearer to the rules than that.
+	for path := range load(t, module+"internal/ops/standin").Imports {
+		name, ours := strings.CutPrefix(path, module)
+		for _, to := range []string{"internal/core/engine", "pharmacy"} {
+			if ours && (name == to || reaches(t, name, to)) && (name != "internal/setup/config" || to == "pharmacy") {
+				t.Errorf("internal/ops/standin is built on %s, through %s", to, name)
+			}
+		}
+	}
 }
 
 func TestTheSimulatorAndTheTestKitKnowNoPharmacy(t *testing.T) {

@@ -51,6 +51,5 @@ Seeds 1 to 10,000 pass, in under four minutes on twelve cores. They hold 483,568
 through 6,601 moves and 1,158 restores.
 
 At first three of them failed. After an outage of the whole cell, a slow clock made the outage seem short, and the replica with that clock
-then refused a request with the right date for good, as too new. A replica now also asks the clocks that it hears (`mayBePast`). That is not a
-whole cure. The simulator excuses such a refusal from a replica whose own clock is wrong, if a second clock has been wrong too, or if
-`ahead` is under a second. The three seeds pass without that excuse too.
+then refused a request with the right date for good, as too new. That refusal is now final only if three clocks agree on it (`mayBePast`).
+The simulator still excuses it from a replica whose own clock is wrong if `ahead` is under a second, and when three wrong clocks have set the cell's time.

@@ -75,6 +75,8 @@ type counter struct {
 	door     http.Handler
 	token    string
 	recorder *trail.Recorder
+	// tokens each have one role, for the store "t" alone.
+	tokens map[access.Role]string
 }
 
 func openCounter(t *testing.T) *counter {
@@ -85,6 +87,12 @@ func openCounter(t *testing.T) *counter {
 	c.recorder = trail.NewRecorder("a1", c)
 	initErr := access.Init(definition, dir)
 	token, tokenErr := access.Token(dir)
+	c.tokens = map[access.Role]string{}
+	for _, role := range []access.Role{access.Reading, access.Submitting} {
+		var err error
+		c.tokens[role], err = access.Issue(definition, dir, role.Name(definition), []string{"t"}, []access.Role{role})
+		tokenErr = errors.Join(tokenErr, err)
+	}
 	keeper, loadErr := access.Load(definition, dir)
 	h, err := host.New(&config.Deployment{App: definition}, config.Replica{}, c, keeper)
 	if err := errors.Join(initErr, tokenErr, loadErr, err); err != nil {
@@ -190,5 +198,16 @@ func TestTheSecondCallToASystemIsDoubtedResolvedAndContradictedByItsName(t *test
 	incidents := c.ask("GET /v1/incidents", "", http.StatusOK, call, `"kind":"`+engine.DifferentReply+`"`, `"store":"t","sale_id":"1","item":"hat","amended":false}`)
 	if strings.Contains(incidents, "cash") {
 		t.Errorf("the request's kind hides the incident's: %s", incidents)
+	}
+}
+
+func TestAReadOfTheStateNeedsTheReadingRoleAndTheTenant(t *testing.T) {
+	c := openCounter(t)
+	for _, table := range []string{"sold", "sales"} {
+		c.token = c.tokens[access.Reading]
+		c.ask("GET /v1/stores/t/state/"+table+"/hat", "", http.StatusOK)
+		c.ask("GET /v1/stores/other/state/"+table+"/hat", "", http.StatusForbidden)
+		c.token = c.tokens[access.Submitting]
+		c.ask("GET /v1/stores/t/state/"+table+"/hat", "", http.StatusForbidden)
 	}
 }

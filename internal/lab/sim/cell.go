@@ -26,9 +26,9 @@ type cell struct {
 	exported uint64
 	// missedRecords says that one may have ended and expired within a single flush, as after a stall.
 	missedRecords bool
-	// inherited is the furthest entry that a restored disk knew to be committed. It was
-	// checked before the restore, which has taken its other copies away.
-	inherited uint64
+	// inherited is the newest checkpoint on a restored disk. Its entries were checked
+	// before the restore, which has taken their other copies away.
+	inherited *wire.Checkpoint
 	// restored says that it has been given old or blank disks, more than it can survive.
 	restored bool
 	// forgetful says that it ever was, so that its positions no longer count its tasks.
@@ -95,7 +95,10 @@ func processesOf(replicas ...*replicaNode) (processes []*process) {
 // All that clients and shims are told rests on such entries. A lost disk may have
 // held the entry, so it counts, unless its marker has passed it off as current.
 func (c *cell) checkDurable(index uint64) {
-	if c.applied = max(c.applied, index); index <= c.inherited {
+	c.applied = max(c.applied, index)
+	// Replicas that lack an inherited entry may put a new one, of a later term, in its place.
+	replaced := func(r *replicaNode) bool { return r.disk.term(index) > c.inherited.GetTerm() }
+	if index <= c.inherited.GetIndex() && c.count(replaced) == 0 {
 		return
 	}
 	for _, witness := range c.replicas {

@@ -209,7 +209,7 @@ func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal,
 	t := &r.cell.time
 	// A replica whose own clock is wrong goes by its peers', whose readings come too late
 	// for a limit of under a second.
-	unaided := t.wrong[r] && (len(t.wrong) > 2 || w.setup.ahead < time.Second)
+	unaided := t.wrong[r] && refusal == engine.TooNew && w.setup.ahead < time.Second
 	if unaided || len(t.wrong) > 2 && (t.misfounded || r.cell.hadGap()) {
 		return
 	}

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"errors"
-	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -132,12 +132,17 @@ func (w *world) newProbe(tenant string) *job {
 	return w.newJob(w.load.Probe(at))
 }
 
-// served allows that a request drawn at random may rightly be refused or rejected.
+// served allows that a request drawn at random may rightly be rejected, or be refused for
+// the dates that it names.
 func (w *world) served(probe *job) bool {
-	if w.load.Probe == nil {
-		return probe.status != http.StatusFailedDependency
+	if w.load.Probe != nil {
+		return probe.record != nil && probe.record.succeeded()
 	}
-	return probe.record != nil && probe.record.succeeded()
+	if probe.record != nil {
+		return probe.record.State != engine.Failed
+	}
+	plan := probe.program.Plan()
+	return plan.Validity != engine.Validity{} || !plan.Undated && time.Unix(0, plan.DatedNS).Sub(probe.sentAt).Abs() > w.setup.ahead
 }
 
 // demandAgreement waits until all replicas have taken a checkpoint of the final
@@ -194,9 +199,31 @@ func (w *world) checkOutcomes() {
 		}
 		w.reached[strings.TrimSpace("task "+j.record.State+" "+j.record.Reason)]++
 		// With a longer chain, the traffic alone can make a backlog that outlasts the deadline.
-		queued := w.load.Chain > 1 && j.record.Reason == "deadline"
+		queued := w.load.Chain > 1 && j.record.Reason == "deadline" && w.waitedInAMovingQueue(j.record)
 		if w.setup.minority && j.record.State == engine.Failed && !queued {
 			w.fail("task %s failed as %s, though only a minority of replicas was hurt", j.ID, j.record.Reason)
 		}
 	}
+}
+
+// waitedInAMovingQueue reports whether, all through a task's wait, tasks ahead of it kept
+// ending without failure. A deadline that is met in a stall has no such excuse.
+func (w *world) waitedInAMovingQueue(late *record) bool {
+	// That is enough for a few elections, and for one task's calls.
+	longestPause := 5*time.Second + time.Duration(len(w.calls()))*200*ms
+	moments := []int64{late.AdmittedMs, late.EndedMs}
+	for _, j := range w.jobs {
+		r := j.record
+		if r != nil && r.Cell == late.Cell && r.Position < late.Position && r.State != engine.Failed && late.AdmittedMs < r.EndedMs && r.EndedMs < late.EndedMs {
+			moments = append(moments, r.EndedMs)
+		}
+	}
+	slices.Sort(moments)
+	for i := range moments[1:] {
+		if moments[i+1]-moments[i] > longestPause.Milliseconds() {
+			return false
+		}
+	}
+	w.reached["task waited out its deadline in a moving queue"]++
+	return true
 }

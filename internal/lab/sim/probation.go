@@ -38,7 +38,7 @@ type silence struct {
 // the engine says so, and at the latest when one call has had all of its time.
 func (c *cell) checkProbation(e *engine.Engine) {
 	decisive, known := c.w.decisive()
-	// A restored cell replays ticks that are long past, and demandFence lets it make no call at all.
+	// A restored cell replays ticks that are long past, and may make no call at all until its fence is lifted.
 	if !known || c.restored || e.Ticks() <= c.checkedTick {
 		return
 	}

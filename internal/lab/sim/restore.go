@@ -139,7 +139,9 @@ func (r *restoration) strike() (seen uint64) {
 		node.losePower()
 		if old := r.disks[node]; old != nil {
 			node.disk, node.diskLost, node.passedAsCurrent = old, true, false
-			c.inherited = max(c.inherited, old.checkpoint.GetIndex())
+			if old.checkpoint.GetIndex() > c.inherited.GetIndex() {
+				c.inherited = old.checkpoint
+			}
 			lacking := func(other *replicaNode) bool {
 				return r.disks[other] != nil && r.disks[other].newest() < old.checkpoint.GetIndex()
 			}
@@ -241,8 +243,11 @@ func (r *restoration) liftFence() {
 			node.start()
 		}
 	}
-	// By then every request is over, and every late shim has been heard.
-	w.run(10 * time.Second)
+	forwards := len(w.forwarded)
+	w.run(10 * time.Second) // By then every request is over, and every late shim has been heard.
+	if len(w.forwarded) > forwards {
+		w.fail("%d calls went out for a fenced cell", len(w.forwarded)-forwards)
+	}
 	act := &wire.Act{Id: w.random.Uint64(), By: "operator", Why: "restored", Kind: &wire.Act_Unfence{Unfence: &wire.Fence{}}}
 	w.demandNo(func() string {
 		if c.count(func(node *replicaNode) bool { return node.status().Halt != "" }) == 0 {
