@@ -593,3 +593,10 @@ has to fit in a page. Each is now a fault above 32 KiB (`TestNotesAndReasonsAreB
 Found in a review of changed tests. `reconcile` abridges a logged reply that is too long, and gives it a `ref` of its own. It did so for any
 reply that had a `ref`, even a null one. So `{"ref": null, "error": "..."}` from billing or the register counted as done if the error was over
 60 KiB long, though a short one was refused. Only a `ref` that is text is now replaced (`TestAbridgingMakesNoReceiptOfAnError`).
+
+## Late heartbeats made an outage seem longer than it was
+
+Found by the simulator, at seed 2470 of ce3ed71, with no wrong clock. An outage is measured by what each wall clock gained on the cell during it.
+The last tick before one outage had three readings that had been delayed, so those clocks seemed to gain more than they had. The cell thus made up
+an old lag of 0.6 s in a step, and the doses that it had dated by the lagging time would have stopped counting that much early. A clock's lead is
+now smoothed, so that one late reading hardly lowers it (`TestLateReadingsJustBeforeAnOutageDoNotMakeItSeemLonger`).

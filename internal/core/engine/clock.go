@@ -48,6 +48,7 @@ func (e *Engine) keepTime(entry *wire.Entry) {
 		slewMS := min(max(majorityOffsetMS(k), -maxSlewMS), maxSlewMS)
 		nowMS += slewMS
 		moveAgainstClocks(k, slewMS)
+		noteLeads(k, elapsedMS)
 	}
 	k.MajorityOffsetMs = majorityOffsetMS(k)
 
@@ -103,6 +104,7 @@ func readClocks(k *wire.Timekeeping, clocksMS []int64, nowMS int64) {
 func moveAgainstClocks(k *wire.Timekeeping, byMS int64) {
 	for _, clock := range k.Clocks {
 		clock.OffsetMs -= byMS
+		clock.OffsetBeforeGapMs -= byMS
 	}
 }
 

@@ -102,6 +102,20 @@ func TestHowAnOutageOfTwentyMinutesIsMadeUpFor(t *testing.T) {
 	}
 }
 
+func TestLateReadingsJustBeforeAnOutageDoNotMakeItSeemLonger(t *testing.T) {
+	const lag = 5 * time.Second
+	c := et.New(t)
+	c.TickWith(0, rightClocks)
+	c.Outage(minute, et.Clocks{-lag, 0, 0})
+	c.TickWith(0, rightClocks)
+	wantLead(t, c, -lag, "")
+
+	// Tasks are dated by the time that lags, so to make up the lag now would age them.
+	c.TickWith(0, et.Clocks{0, -lag, -lag, -lag, 0})
+	c.Outage(minute, rightClocks)
+	wantLead(t, c, -lag, "")
+}
+
 func TestAnOutageThatFewerThanThreeClocksBearOutFailsWaitingOrdersAndAgesNoDose(t *testing.T) {
 	c := et.New(t)
 	c.Dispense(c.Order("o1", "ann", "aspirin"))

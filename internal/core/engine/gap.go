@@ -22,8 +22,20 @@ func (e *Engine) openGap() {
 	if k.Gap = wire.Timekeeping_OUTAGE; e.state.Ticks == 0 {
 		k.Gap = wire.Timekeeping_FOUNDING
 	}
+}
+
+// noteLeads keeps each clock's lead over the cell, by which the next gap will be measured.
+// A reading that was delayed on its way is too low, and would make that gap seem longer
+// than it was. So a lead falls only slowly, unless the clock has plainly been set back.
+func noteLeads(k *wire.Timekeeping, elapsedMS int64) {
 	for _, clock := range k.Clocks {
-		clock.OffsetBeforeGapMs = clock.OffsetMs
+		switch fallMS := clock.OffsetBeforeGapMs - clock.OffsetMs; {
+		case !clock.Heard:
+		case fallMS > toleranceMS:
+			clock.OffsetBeforeGapMs = clock.OffsetMs
+		default:
+			clock.OffsetBeforeGapMs -= min(fallMS, elapsedMS/4)
+		}
 	}
 }
 
@@ -59,6 +71,7 @@ func endGap(k *wire.Timekeeping, stepMS int64) {
 			clock.OffsetMs = clock.OffsetBeforeGapMs // It ran on through the gap, like the rest.
 		}
 	}
+	noteLeads(k, 0)
 }
 
 // outageMS returns how long the gap lasted, and how much of that three clocks bear out.

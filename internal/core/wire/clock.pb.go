@@ -177,7 +177,7 @@ type WallClock struct {
 	Heard bool `protobuf:"varint,1,opt,name=heard,proto3" json:"heard,omitempty"`
 	// How far it is ahead of the cell's time, as last heard.
 	OffsetMs int64 `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
-	// Its offset when the latest gap began.
+	// Its offset outside a gap, with delayed readings smoothed over. It stands still during one.
 	OffsetBeforeGapMs int64 `protobuf:"zigzag64,3,opt,name=offset_before_gap_ms,json=offsetBeforeGapMs,proto3" json:"offset_before_gap_ms,omitempty"`
 	// An operator has confirmed the time against it, and it is still over an hour off.
 	Overruled     bool `protobuf:"varint,4,opt,name=overruled,proto3" json:"overruled,omitempty"`
