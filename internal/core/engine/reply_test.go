@@ -53,6 +53,26 @@ func TestAForgedReplyIsFoundOutByTheTrueOne(t *testing.T) {
 	wantIncidents(t, c, 1, engine.DifferentReply)
 }
 
+func TestADoubtWaitsForAPersonIfItsSystemIgnoresSettle(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	c.WantSent("cabinet", "o1")
+	awaitSettle(c)
+	c.WantSent("cabinet", "settle o1")
+	for range 10 {
+		c.Open("cabinet", et.Settle)
+		c.TimeOut()
+		for _, vote := range c.Epoch("cabinet").Stream {
+			if len(vote.Request) > 0 {
+				t.Fatalf("%s was made, though nothing was proven", vote.Call)
+			}
+		}
+		c.Want("o1", "in_doubt")
+	}
+	resolveAs(t, c, c.Call("cabinet", "o1", 1), et.Released)
+	c.Want("o1", "dispensed")
+}
+
 func TestRepeatedVoidsStopACallUntilAPersonResolvesIt(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
