@@ -198,7 +198,7 @@ func (b plantedBug) build(t *testing.T) string {
 	if err := errors.Join(err, os.WriteFile(edited, b.edit(t), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "larchfield.example/unidose/cmd/unidose-lab").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-ldflags=-s -w", "-overlay", overlay, "-o", binary, "larchfield.example/unidose/cmd/unidose-lab").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	return binary
