@@ -600,3 +600,10 @@ Found by the simulator, at seed 2470 of ce3ed71, with no wrong clock. An outage 
 The last tick before one outage had three readings that had been delayed, so those clocks seemed to gain more than they had. The cell thus made up
 an old lag of 0.6 s in a step, and the doses that it had dated by the lagging time would have stopped counting that much early. A clock's lead is
 now smoothed, so that one late reading hardly lowers it (`TestLateReadingsJustBeforeAnOutageDoNotMakeItSeemLonger`).
+
+## A planted bug that no longer did harm
+
+"A record that comes back is copied again" went uncaught for 10,000 seeds. It used to double a patient's doses, because charts were
+rebuilt from the moved records. Now that state moves as state, it only wastes a slot, which no client can see. The planted bug is now
+the same harm in the new mechanism: a chart that arrives is added to the old one. `TestResendsAndDoseLimitsHoldThereAndBackAgain`
+catches the old edit.

@@ -91,6 +91,9 @@ func TestResendsAndDoseLimitsHoldThereAndBackAgain(t *testing.T) {
 	if doses := a.Doses("ann", a.LastPosition()).Doses; len(doses) != 4 {
 		t.Errorf("the doses are %v", doses)
 	}
+	if inA, inB := a.Export(0).Last, b.Export(0).Last; inA != 4 || inB != 4 {
+		t.Errorf("the cells have filed %d and %d records, so some that came back were copied again", inA, inB)
+	}
 	a.Place(a.Order("fifth", "ann", "saline"), et.Free)
 	a.Want("fifth", "rejected dose_limit")
 	if inA, inB := len(a.Export(0).Records), len(b.Export(0).Records); inA != 3 || inB != 2 {
