@@ -588,6 +588,7 @@ raised by the tick itself, could have led to this. A task now leaves the queue a
 A `State` and a `History` of one name were refused only if one task claimed both. Otherwise they worked until their tenant moved, when a page took one for
 a copy of the other, and the value was lost (`TestAStateAndAHistoryOfOneNameBothMove`). And a note or a rejection's reason could be of any length, though a record
 has to fit in a page. Each is now a fault above 32 KiB (`TestNotesAndReasonsAreBounded`).
+
 ## Abridging made a receipt of an error
 
 Found in a review of changed tests. `reconcile` abridges a logged reply that is too long, and gives it a `ref` of its own. It did so for any
@@ -607,3 +608,11 @@ now smoothed, so that one late reading hardly lowers it (`TestLateReadingsJustBe
 rebuilt from the moved records. Now that state moves as state, it only wastes a slot, which no client can see. The planted bug is now
 the same harm in the new mechanism: a chart that arrives is added to the old one. `TestResendsAndDoseLimitsHoldThereAndBackAgain`
 catches the old edit.
+
+## A busy system took the blame for a slow cell
+
+Found by `outsider/run aged --seed 732702980` at 116b660, with eleven deployments sharing one machine. The cell acknowledged
+about 450 of its 3,000 orders a second even before the first fault, so orders waited out their deadline, and 5,156 of them failed
+as `cabinet_unavailable`. Nothing had touched the cabinet. A late order named whichever system it was waiting for, even one that
+was only working through the backlog. It now names a system only if that system is out of reach, and otherwise fails as `deadline`
+(`TestAnOrderThatWaitsOutItsDeadlineDoesNotBlameASystemThatIsMerelyBusy`).

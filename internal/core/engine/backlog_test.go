@@ -19,6 +19,10 @@ type backlog struct {
 	orders int
 }
 
+const hourMS = 3_600_000
+
+var backlogStart = time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)
+
 func (*backlog) Get(string) ([]byte, error)  { return nil, nil }
 func (*backlog) Next(string) (string, error) { return "", nil }
 
@@ -53,19 +57,22 @@ func (b *backlog) order() *pharmacytest.Record {
 	return record
 }
 
-func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
+func newBacklog(t *testing.T) *backlog {
 	b := &backlog{t: t}
 	b.Engine, _ = engine.Restore("a", pharmacytest.Rules, b, nil)
-	const hourMS = 3_600_000
 	b.Begin(&wire.Entry{
-		TickMs:   time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli(),
+		TickMs:   backlogStart.UnixMilli(),
 		Settings: &wire.Settings{MaxInFlight: 24, WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, CallTicks: 9},
 	})
 	b.End()
 	for _, system := range []string{"formulary", "cabinet", "billing"} {
 		b.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1}}})
 	}
+	return b
+}
 
+func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
+	b := newBacklog(t)
 	b.tick(100)
 	for range 18 {
 		if record := b.order(); record.State != pharmacy.Pending {
@@ -80,6 +87,19 @@ func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
 	b.tick(1)
 	if record := b.order(); record.Reason != "billing_unavailable" {
 		t.Errorf("with billing closed for three seconds, the next order is %s: %s", record.State, record.Reason)
+	}
+}
+
+func TestAnOrderThatWaitsOutItsDeadlineDoesNotBlameASystemThatIsMerelyBusy(t *testing.T) {
+	b := newBacklog(t)
+	for range 7 {
+		b.order() // The seventh finds no room at billing.
+	}
+	b.Begin(&wire.Entry{TickMs: backlogStart.UnixMilli() + hourMS})
+	b.End()
+	record, err := pharmacytest.DecodeRecord(b.Record("h7", "o"))
+	if err != nil || record.Reason != "deadline" {
+		t.Errorf("the order ended as %+v, with error %v", record, err)
 	}
 }
 

@@ -98,7 +98,7 @@ func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
 	switch {
 	case task.Result != "" || !task.canFail():
 		return pending // Rules that are not deterministic went on after all.
-	case task.waitsForSystem != nil:
+	case task.waitsForSystem != nil && e.outOfReach(task.waitsForSystem):
 		return task.waitsForSystem.unavailable()
 	case task.blocked():
 		return Outcome{Failed, "blocked"}

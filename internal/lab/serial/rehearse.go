@@ -27,7 +27,7 @@ func Rehearse(application *app.Definition, window time.Duration, submissions []S
 				first[i] = story
 			}
 			if err == nil && story != first[i] {
-				err = fmt.Errorf("went differently when the same tasks were run again, so the rules or a stand-in are not deterministic. %s, and must not change a reply.\nThe first time, it %s.\nLater, it %s", rulesHint, first[i], story)
+				err = fmt.Errorf("went differently when the same tasks were run again, so the rules or a stand-in are not deterministic. %s.\nThe first time, it %s.\nLater, it %s", rulesHint, first[i], story)
 			}
 			if err != nil {
 				shown, _ := application.Show(nil, s.Request)
