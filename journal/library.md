@@ -59,6 +59,7 @@ value, and a tenant that returns to a cell must not find the keys that it delete
 | 979efe2 | fail closed and security, before the library | 15.7, 16.0, 16.3 | 21 |
 | 792896d | the first typed API | 25.5, 26.9, 21.1 | 30 |
 | d27c245 | programs and replies are reused, and a last pass is skipped | 21.2, 20.7, 19.7 | 23 |
+| 0afe049 | the library as finished | 20.3, 20.2, 19.5 | not counted |
 
 We first blamed allocations, and removed seven of them. The rest is spread thinly: a task and its program grew by about 700 bytes,
 all of it cold by the time that a reply comes, and each step passes through a typed wrapper. [Benchmarks](../docs/benchmarks.md) has
