@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 import time
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -69,7 +70,11 @@ SCENARIOS = {
 
 def play(scenario, binary, folder, seed):
     """Plays a scenario in a new deployment under folder, and leaves its record in folder/record."""
-    deployment = _deploy(scenario, binary, folder / "deployment")
+    with _reserved_ports(200) as base_port:
+        return _play(scenario, _deploy(scenario, binary, folder / "deployment", base_port), folder, seed)
+
+
+def _play(scenario, deployment, folder, seed):
     machine, record = Machine(deployment), folder / "record"
     write_setup(deployment, record)
     try:
@@ -112,8 +117,8 @@ def _attack(scenario, machine, record, seed):
                 ward.finish()
 
 
-def _deploy(scenario, binary, folder):
-    subprocess.run([binary, "init", folder, "--base-port", str(_free_ports(200)), *scenario.init],
+def _deploy(scenario, binary, folder, base_port):
+    subprocess.run([binary, "init", folder, "--base-port", str(base_port), *scenario.init],
                    check=True, capture_output=True)
     config = Path(folder, "unidose.toml")
     text = config.read_text()
@@ -124,13 +129,21 @@ def _deploy(scenario, binary, folder):
     return Deployment(binary, folder)
 
 
-def _free_ports(count):
-    """Returns the first of a run of free ports, below those that the kernel hands out."""
+@contextmanager
+def _reserved_ports(count):
+    """Yields the first of a run of free ports, below those that the kernel hands out.
+
+    The nodes' ports are free until they start and whenever they are down. So a UDP socket, which
+    is in no node's way, tells the scenarios that run side by side that the run is taken.
+    """
     while True:
         base = random.randrange(10_000, 32_000, count)
-        try:
-            for port in range(base, base + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return base
-        except OSError:
-            continue
+        with socket.socket(type=socket.SOCK_DGRAM) as reservation:
+            try:
+                reservation.bind(("127.0.0.1", base))
+                for port in range(base, base + count):
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError:
+                continue
+            yield base
+            return
