@@ -616,3 +616,19 @@ about 450 of its 3,000 orders a second even before the first fault, so orders wa
 as `cabinet_unavailable`. Nothing had touched the cabinet. A late order named whichever system it was waiting for, even one that
 was only working through the backlog. It now names a system only if that system is out of reach, and otherwise fails as `deadline`
 (`TestAnOrderThatWaitsOutItsDeadlineDoesNotBlameASystemThatIsMerelyBusy`).
+
+Two things remain open. The cell's own outage closes every epoch, so a deadline that falls just then still names a healthy system, and some of
+the 5,156 may have been of that kind. Asking that the system be out of reach for 3 s would narrow this, but would hide a real outage
+from anyone who sets a short deadline.
+
+And in the same run no new order was acknowledged for 10.1 s while two replicas were paused, which breaks the rule `serves`. About 90,000 orders were
+waiting by then. We think that the machine was stalling, because the load generator, which waits for no answer, sent its own orders late. We did not record
+the machine's state, and have not reproduced it:
+
+| run of `aged`, all with that seed | acknowledged before any fault, a second | lateness of the generator then, p90 of each 2 s | `serves` |
+| --- | --: | --: | --- |
+| 116b660, beside ten other deployments and a build | 450 | 13 to 219 ms | broken |
+| 20517a3, beside eight others, at a load average of 100 | 2,900 | not measured | kept |
+| 0705173, confined to four cores | 2,900 | 4 to 11 ms | kept |
+
+So a lack of processors alone did not bring it back. A slow disk that all five replicas share is the next thing to try.
