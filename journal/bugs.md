@@ -632,3 +632,10 @@ the machine's state, and have not reproduced it:
 | 0705173, confined to four cores | 2,900 | 4 to 11 ms | kept |
 
 So a lack of processors alone did not bring it back. A slow disk that all five replicas share is the next thing to try.
+
+## A fast clock that was mended made an outage seem shorter
+
+Found by the simulator, at seed 165214241052991 of 0705173. One clock was 139 s fast and was mended while the whole cell was off. It had thus
+gained 139 s less than the outage lasted, and only three clocks were heard, so the cell believed it and stayed that far behind. Nothing expired early.
+A clock that led the cell while three others agreed with the cell now counts with its whole offset. The time that this adds is not borne out by
+three clocks' gains, so it ages no dose (`TestAFastClockThatIsMendedDuringAnOutageDoesNotMakeItSeemShorter`).

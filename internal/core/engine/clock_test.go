@@ -116,6 +116,14 @@ func TestLateReadingsJustBeforeAnOutageDoNotMakeItSeemLonger(t *testing.T) {
 	wantLead(t, c, -lag, "")
 }
 
+func TestAFastClockThatIsMendedDuringAnOutageDoesNotMakeItSeemShorter(t *testing.T) {
+	c := et.New(t)
+	c.TickWith(0, rightClocks)
+	c.TickWith(0, et.Clocks{2 * minute, 0, 0, 0, 0})
+	c.Outage(6*minute, et.Clocks{0, 0, 0})
+	wantLead(t, c, 0, "")
+}
+
 func TestAnOutageThatFewerThanThreeClocksBearOutFailsWaitingOrdersAndAgesNoDose(t *testing.T) {
 	c := et.New(t)
 	c.Dispense(c.Order("o1", "ann", "aspirin"))

@@ -81,7 +81,7 @@ func endGap(k *wire.Timekeeping, stepMS int64) {
 // is useless if only three are heard and a wrong one says that time went backwards. Such
 // a clock has shown itself to be one of the two, so the rest are asked without it.
 func outageMS(k *wire.Timekeeping) (lengthMS, provenMS int64, known bool) {
-	var lengths []int64
+	var lengths, likely []int64
 	backwards := 0
 	for _, clock := range k.Clocks {
 		switch length := outageByClockMS(clock); {
@@ -90,17 +90,32 @@ func outageMS(k *wire.Timekeeping) (lengthMS, provenMS int64, known bool) {
 			backwards++
 		default:
 			lengths = append(lengths, max(0, length))
+			if wasFast(k, clock) {
+				length = clock.OffsetMs // It may have been mended meanwhile, and so have gained too little.
+			}
+			likely = append(likely, max(0, length))
 		}
 	}
 	slices.Sort(lengths)
+	slices.Sort(likely)
 	switch {
 	case backwards >= majority || backwards+len(lengths) < majority:
 		return 0, 0, false
 	case len(lengths) < majority:
-		return lengths[0], 0, true
+		return likely[0], 0, true
 	}
-	provenMS = lengths[len(lengths)-majority]
-	return provenMS, provenMS, true
+	return likely[len(likely)-majority], lengths[len(lengths)-majority], true
+}
+
+// wasFast reports whether the clock led the cell before the gap, while three others agreed with the cell.
+func wasFast(k *wire.Timekeeping, clock *wire.WallClock) bool {
+	agreeing := 0
+	for _, other := range k.Clocks {
+		if abs(other.OffsetBeforeGapMs) <= toleranceMS {
+			agreeing++
+		}
+	}
+	return clock.OffsetBeforeGapMs > toleranceMS && agreeing >= majority
 }
 
 // outageByClockMS leaves out the lead that a clock had before the gap, unless the clock

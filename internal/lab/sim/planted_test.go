@@ -92,7 +92,7 @@ var plantedBugs = []plantedBug{
 	{"the middle one of three clocks measures an outage", "internal/core/engine/gap.go",
 		"lengths[len(lengths)-majority]", "lengths[len(lengths)/2]"},
 	{"one clock's word for an outage ages doses", "internal/core/engine/gap.go",
-		"return lengths[0], 0, true", "return lengths[0], lengths[0], true"},
+		"return likely[0], 0, true", "return lengths[0], lengths[0], true"},
 	{"a restarted cell believes that no time has passed", "internal/core/engine/gap.go",
 		"stepMS, provenMS, known := outageMS(k)", "stepMS, provenMS, known := int64(0), int64(0), true"},
 	{"a new leader asks the wall clocks for the time", "internal/core/replica/peers.go",
