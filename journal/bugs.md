@@ -639,3 +639,10 @@ Found by the simulator, at seed 165214241052991 of 0705173. One clock was 139 s 
 gained 139 s less than the outage lasted, and only three clocks were heard, so the cell believed it and stayed that far behind. Nothing expired early.
 A clock that led the cell while three others agreed with the cell now counts with its whole offset. The time that this adds is not borne out by
 three clocks' gains, so it ages no dose (`TestAFastClockThatIsMendedDuringAnOutageDoesNotMakeItSeemShorter`).
+## The simulator demanded a refusal that three replicas can't give
+
+Seed 135358217149389 of 0705173 made no progress on an order that was dated nine minutes ahead. Only three replicas had been healed, and
+two of their clocks were 17 minutes fast, so the order got 503 for a minute. That is by design: a refusal is final only if three clocks say
+that the date is too far ahead. The simulator now lets such an order wait while two replicas are broken, if it is early by the true time,
+has no record, has had a 503 from a healed replica, and a healed replica's clock takes it to be timely. It still demands a final answer
+once all five are healed.

@@ -63,6 +63,8 @@ type job struct {
 	// status is that of the latest attempt, and record the latest up to the final one.
 	status int
 	record *record
+	// putOffBy has the replicas that have answered it with 503 since the healing began.
+	putOffBy []*replicaNode
 	// final says that its client has no more reason to resend it.
 	final bool
 	// dropped says that its client has been told never to send it again.
@@ -138,6 +140,10 @@ func (w *world) put(j *job, r *replicaNode, wait time.Duration, done func()) {
 			j.final = true
 		case http.StatusTooManyRequests:
 			w.reached["request refused as overload"]++
+		case http.StatusServiceUnavailable:
+			if w.healed && !slices.Contains(j.putOffBy, r) {
+				j.putOffBy = append(j.putOffBy, r)
+			}
 		}
 		done()
 	})

@@ -28,7 +28,7 @@ func (w *world) finish() {
 	if w.setup.healThreeFirst {
 		if left := w.healThree(); left != nil {
 			w.reached["progress demanded of three replicas"]++
-			w.demandService(w.unfinished, left)
+			w.demandService(func() string { return w.unfinishedWithout(left) }, left)
 		}
 	}
 	w.healAll()
@@ -67,9 +67,12 @@ func (w *world) unrest() string {
 }
 
 // unfinished names something that a client still waits for, if there is any.
-func (w *world) unfinished() string {
+func (w *world) unfinished() string { return w.unfinishedWithout(nil) }
+
+// unfinishedWithout is unfinished for a world in which some replicas are still broken.
+func (w *world) unfinishedWithout(broken []*replicaNode) string {
 	for _, j := range w.jobs {
-		if !j.final {
+		if !j.final && !w.refusalNeeds(broken, j) {
 			return "task " + j.ID + " is not final"
 		}
 	}
@@ -80,6 +83,24 @@ func (w *world) unfinished() string {
 		return "a request has no answer"
 	}
 	return ""
+}
+
+// refusalNeeds reports whether a job is truly too early, and is rightly answered 503 until
+// the broken replicas are back. A final refusal takes three clocks that say so, and one of
+// the only three is so fast that it does not. The refusal is demanded once all are healed.
+func (w *world) refusalNeeds(broken []*replicaNode, j *job) bool {
+	if len(broken) == 0 || j.record != nil {
+		return false
+	}
+	plan := j.program.Plan()
+	dueNS := plan.Validity.NotBeforeNS
+	if !plan.Undated {
+		dueNS = max(dueNS, plan.DatedNS)
+	}
+	early := time.Unix(0, dueNS).Sub(w.clock().Add(w.setup.ahead))
+	healed := func(r *replicaNode) bool { return !slices.Contains(broken, r) }
+	deniesIt := func(r *replicaNode) bool { return healed(r) && r.clockError >= early }
+	return early > 0 && j.cell.count(deniesIt) > 0 && slices.ContainsFunc(j.putOffBy, healed)
 }
 
 func (r *replicaNode) unrest() string {
