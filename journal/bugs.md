@@ -646,3 +646,10 @@ two of their clocks were 17 minutes fast, so the order got 503 for a minute. Tha
 that the date is too far ahead. The simulator now lets such an order wait while two replicas are broken, if it is early by the true time,
 has no record, has had a 503 from a healed replica, and a healed replica's clock takes it to be timely. It still demands a final answer
 once all five are healed.
+
+## The simulated operator ignored a call that five true voids had stopped
+
+Seed 216266529412461 of b185072 failed with "task o28 is not final". The register's shims were killed again and again, and the register
+truly voided five attempts at one call. The call then stayed in doubt as `repeated_voids`, which is by design, but the simulated operator
+never resolved it. The operator now resolves such a call as void, and the incident is allowed, only if the simulated system itself voided
+that attempt and at least five of that call's attempts in all. Any other `repeated_voids` incident still fails the run.

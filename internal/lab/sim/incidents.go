@@ -109,7 +109,7 @@ func (c *cell) furthest() *engine.Engine {
 }
 
 // demandIncidents wants one, in its tenant's cell, for each wrong guess that is proven,
-// and none anywhere for anything but a wrong guess.
+// and none anywhere for anything but a wrong guess or voids that were truly repeated.
 func (w *world) demandIncidents(guesses map[string]guess, proven func(call string) bool) {
 	if w.err != nil {
 		return
@@ -118,10 +118,10 @@ func (w *world) demandIncidents(guesses map[string]guess, proven func(call strin
 	for _, c := range w.cells {
 		e := c.furthest()
 		for _, incident := range e.Incidents() {
-			if !guesses[incident.Call].wrong {
+			if !guesses[incident.Call].wrong && !w.trulyRepeatedVoids(incident) {
 				w.fail("cell %s has the incident %s, though nobody was wrong", c.name, incident.Id)
 			}
-			if tenant, _, _ := engine.ParseCall(incident.Call); w.homeOf(tenant) == c {
+			if tenant, _, _ := engine.ParseCall(incident.Call); w.homeOf(tenant) == c && !w.trulyRepeatedVoids(incident) {
 				raised[incident.Call]++
 			}
 			w.countIncident(incident)

@@ -29,6 +29,8 @@ type system struct {
 	// replies counts those that it has sent, good or bad, and repliedTo has their calls.
 	replies   int
 	repliedTo map[string]bool
+	// voided has the attempts that it has answered as void when asked to settle them.
+	voided map[string]bool
 }
 
 func newSystem(w *world, described systemSetup) *system {
@@ -39,7 +41,7 @@ func newSystem(w *world, described systemSetup) *system {
 			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
 		},
 	}}
-	s.spoiled, s.repliedTo = map[string]*spoiled{}, map[string]bool{}
+	s.spoiled, s.repliedTo, s.voided = map[string]*spoiled{}, map[string]bool{}, map[string]bool{}
 	s.process = w.newProcess(described.name, s)
 	for i := range described.shims {
 		shim := &shimNode{system: s, journals: [][]byte{nil}}
@@ -146,6 +148,7 @@ func (s *system) settle(from *connection, call string) {
 		s.settlers[call] = append(s.settlers[call], from)
 	case answer.Void:
 		w.reached["settled as void"]++
+		s.voided[call] = true
 		from.reply(call, nil)
 		// This is the worst moment for a dead sender's bytes to turn up.
 		for _, c := range s.connections {
