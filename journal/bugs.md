@@ -273,6 +273,7 @@ fields that it wanted and ignored the rest. Each door is now an allow-list, as [
 | `7^ORSYS` after `7^EPIC`, a second FHIR system, and a next dose under one ORC-2 each got a success and no dose. | The namespace, the other order numbers and the period are kept and compared. | `TestASecondHL7OrFHIRDoseUnderOneIDIsRefusedAsTaken` |
 | A JSON order with `"unit": "mg"` was dispensed. | An unknown member is refused. | `TestWhateverIsNotAFieldOfAnOrderIsRefusedByName` |
 | HAPI could not parse our AE for 2.7 and later. | MSA-3, which 2.7 withdrew, is left empty. | `TestHAPIParsesEveryKindOfHL7ACKInEveryVersion` |
+
 ## An old key was good for ten years
 
 Found in a review of 8cd06f5. With a key that `unidose keys` had replaced, a stranger posed as the cabinet's shim and reported a live
@@ -311,6 +312,7 @@ Each was reproduced at 8cd06f5. The design is in [fence](fence.md).
 | On five restored or empty disks the cell served within 2 s, and a shim forwarded one call id twice. | Nothing compared the shims' memory with the cell's. | Witnesses, the roll call and the fence. | `TestACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt` |
 | One undecodable entry from a peer made the other four set their disks aside. | Any failure to decode passed for damage. | Such an entry is refused on receipt, and bytes that pass their checksum are never damage. | `TestAnUndecodableEntryFromAPeerCostsNoDisk`, `TestAnUndecodableCheckpointIsNotTakenForDamage` |
 | Setting a disk aside deleted the one set aside before. So did a crash half way through. | There was one folder, which was emptied first. | The earlier one is renamed. | `TestADiskThatIsSetAsideDoesNotDestroyTheOneBefore` |
+
 ## A revoked token kept working, and nobody knew who had read a chart
 
 A token that was revoked on the operator's machine still dispensed, because each replica followed only its own file. Tokens are now
@@ -319,6 +321,7 @@ in every message, and so in every archive. It can now show a certificate: `TestA
 
 Reads, exports and refusals were recorded nowhere, and a record did not name its sender. There is now a [trail](trail.md):
 `TestTheTrailSaysWhoDidWhatAtEveryDoorAndAfterAMove`.
+
 ## Proof of an incident was thrown away
 
 A pharmacist voided a call that the cabinet had performed, so two doses left it and the record showed one. In another run
@@ -373,6 +376,7 @@ a majority that is over an hour away halts the cell. The tests are `TwoClocksEig
 
 Found by the simulator, before it was released. The step made the waiting orders late but woke none of them, and the next tick failed one
 while it was still looking at its lane. Confirming a time now wakes every task. The test is `SettingARunningCellBackFailsItsWaitingOrdersAtOnce`.
+
 ## Strangers, or one token, could stop orders
 
 The design and the figures are in [floods](floods.md). Each is a case of `TestNoFloodKeepsAnHonestClientOut`.
@@ -400,6 +404,7 @@ An independent test of keys, tokens and the ports found these. None released a w
 At 2,048 open incidents a cell halts until one is closed. But `unidose incidents` answered 503 during any halt, so the operator could
 not learn which call to close. The trail was refused too. Both had been written to work during a halt, and lost that when reads came to be
 refused unless they say otherwise. Both now say so. `ACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt` reads them from a halted cell.
+
 ## Found while asserting the cores' invariants
 
 **A task failed, and its call went out all the same.** A tick runs a late task once more, to learn what it is waiting for, on the
@@ -416,6 +421,7 @@ that restarted. They are now matched to their epoch by its number. Test: `TestAn
 several calls to one system could meet it. Test: `TestALateReplyIsReadAsThatOfItsOwnCall`.
 
 **A witness that lied could make positions wrap round** when the fence was lifted. Test: `TestAWitnessCannotMakePositionsWrapRound`.
+
 ## One odd reply could stop a cell, and some proof was still thrown away
 
 Somebody who wrote none of the fixes above attacked 0521736 with stand-ins of their own, written from the contract. Each row was
@@ -451,6 +457,7 @@ These gaps were looked at and left:
 Found by the simulator, at seed 2016 of fb6a301. The replica's last checkpoint had the same index as one in the restored cell's new log. Three
 peers' heartbeats reached it before they had seen that it was on another history, so it stopped as diverged, and never testified. Digests are
 now compared only within one stretch. Test: `TestOnlyADigestFromTheSameStretchShowsDivergence`.
+
 ## A cell that had lost only its last entry was not fenced
 
 A restored cell's new leader begins with Raft's empty entry, and the engine counted that as part of the old leader's stretch of the
@@ -526,6 +533,7 @@ Found by one run of `TestAReplicaWhoseSyncFailsAsItStartsStopsAndKeepsItsDisk` o
 was opening, Pebble panicked as it cleaned up, and the store takes a panic there for damage. So a good disk was about to be set aside.
 We had made a folder's failed sync fatal for this very reason. Now every failed write or sync of Pebble's is. The panic depends on
 timing, so the test does not fail every time without the fix.
+
 ## A build with another list of calls misread what was on the disk
 
 Records held their calls, and checkpoints their epochs, by place in `App.Calls`. After a build that added, removed or reordered a call, old
@@ -548,6 +556,7 @@ compared stored bytes, so a build that added a field refused every resend of an 
 
 With that, the program changes only in `pharmacy/`. The tests do not: the engine's and the configuration's use the real pharmacy as their
 fixture, and script or list its four systems. To free them, `enginetest` needs rules of its own. That has not been done.
+
 ## Rules that changed a slice or a map made replicas disagree
 
 A task kept its decoded request and replies from one run of the rules to the next. Rules that added a fee to a line of the request added it again in
@@ -639,6 +648,7 @@ Found by the simulator, at seed 165214241052991 of 0705173. One clock was 139 s 
 gained 139 s less than the outage lasted, and only three clocks were heard, so the cell believed it and stayed that far behind. Nothing expired early.
 A clock that led the cell while three others agreed with the cell now counts with its whole offset. The time that this adds is not borne out by
 three clocks' gains, so it ages no dose (`TestAFastClockThatIsMendedDuringAnOutageDoesNotMakeItSeemShorter`).
+
 ## The simulator demanded a refusal that three replicas can't give
 
 Seed 135358217149389 of 0705173 made no progress on an order that was dated nine minutes ahead. Only three replicas had been healed, and
@@ -649,7 +659,7 @@ once all five are healed.
 
 ## The simulated operator ignored a call that five true voids had stopped
 
-Seed 216266529412461 of b185072 failed with "task o28 is not final". The register's shims were killed again and again, and the register
+Seed 216266529412461 of 0705173 failed with "task o28 is not final". The register's shims were killed again and again, and the register
 truly voided five attempts at one call. The call then stayed in doubt as `repeated_voids`, which is by design, but the simulated operator
 never resolved it. The operator now resolves such a call as void, and the incident is allowed, only if the simulated system itself voided
 that attempt and at least five of that call's attempts in all. Any other `repeated_voids` incident still fails the run.
