@@ -649,6 +649,9 @@ gained 139 s less than the outage lasted, and only three clocks were heard, so t
 A clock that led the cell while three others agreed with the cell now counts with its whole offset. The time that this adds is not borne out by
 three clocks' gains, so it ages no dose (`TestAFastClockThatIsMendedDuringAnOutageDoesNotMakeItSeemShorter`).
 
+A review found that our first version also counted clocks that had not been heard since an earlier outage. A cell that lagged then took its one right
+clock for a fast one, made up the lag in a step, and failed a waiting order early (`TestClocksUnheardSinceAnOutageDoNotMakeARightClockSeemFast`).
+
 ## The simulator demanded a refusal that three replicas can't give
 
 Seed 135358217149389 of 0705173 made no progress on an order that was dated nine minutes ahead. Only three replicas had been healed, and

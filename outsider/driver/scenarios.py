@@ -137,7 +137,7 @@ def _reserved_ports(count):
     is in no node's way, tells the scenarios that run side by side that the run is taken.
     """
     while True:
-        base = random.randrange(10_000, 32_000, count)
+        base = random.randrange(10_000, 16_000, count)  # Some kernels begin at 16,384.
         with socket.socket(type=socket.SOCK_DGRAM) as reservation:
             try:
                 reservation.bind(("127.0.0.1", base))

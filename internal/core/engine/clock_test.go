@@ -124,6 +124,16 @@ func TestAFastClockThatIsMendedDuringAnOutageDoesNotMakeItSeemShorter(t *testing
 	wantLead(t, c, 0, "")
 }
 
+func TestClocksUnheardSinceAnOutageDoNotMakeARightClockSeemFast(t *testing.T) {
+	const lag = 10 * minute
+	c := et.New(t)
+	c.TickWith(0, rightClocks)
+	c.Outage(2*lag, et.Clocks{-lag, -lag, 0})
+	wantLead(t, c, -lag, "")
+	c.Outage(time.Second, et.Clocks{0, 0, 0})
+	wantLead(t, c, -lag, "")
+}
+
 func TestAnOutageThatFewerThanThreeClocksBearOutFailsWaitingOrdersAndAgesNoDose(t *testing.T) {
 	c := et.New(t)
 	c.Dispense(c.Order("o1", "ann", "aspirin"))

@@ -29,6 +29,7 @@ func (e *Engine) openGap() {
 // than it was. So a lead falls only slowly, unless the clock has plainly been set back.
 func noteLeads(k *wire.Timekeeping, elapsedMS int64) {
 	for _, clock := range k.Clocks {
+		clock.Guessed = clock.Guessed && !clock.Heard
 		switch fallMS := clock.OffsetBeforeGapMs - clock.OffsetMs; {
 		case !clock.Heard:
 		case fallMS > toleranceMS:
@@ -68,7 +69,7 @@ func endGap(k *wire.Timekeeping, stepMS int64) {
 	k.Gap = wire.Timekeeping_NONE
 	for _, clock := range k.Clocks {
 		if clock.OffsetMs -= stepMS; !clock.Heard {
-			clock.OffsetMs = clock.OffsetBeforeGapMs // It ran on through the gap, like the rest.
+			clock.OffsetMs, clock.Guessed = clock.OffsetBeforeGapMs, true // It ran on through the gap, like the rest.
 		}
 	}
 	noteLeads(k, 0)
@@ -111,7 +112,7 @@ func outageMS(k *wire.Timekeeping) (lengthMS, provenMS int64, known bool) {
 func wasFast(k *wire.Timekeeping, clock *wire.WallClock) bool {
 	agreeing := 0
 	for _, other := range k.Clocks {
-		if abs(other.OffsetBeforeGapMs) <= toleranceMS {
+		if !other.Guessed && abs(other.OffsetBeforeGapMs) <= toleranceMS {
 			agreeing++
 		}
 	}

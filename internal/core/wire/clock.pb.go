@@ -180,7 +180,9 @@ type WallClock struct {
 	// Its offset outside a gap, with delayed readings smoothed over. It stands still during one.
 	OffsetBeforeGapMs int64 `protobuf:"zigzag64,3,opt,name=offset_before_gap_ms,json=offsetBeforeGapMs,proto3" json:"offset_before_gap_ms,omitempty"`
 	// An operator has confirmed the time against it, and it is still over an hour off.
-	Overruled     bool `protobuf:"varint,4,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	Overruled bool `protobuf:"varint,4,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	// It has not been heard since the last gap, so its offsets are a guess.
+	Guessed       bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +241,13 @@ func (x *WallClock) GetOffsetBeforeGapMs() int64 {
 func (x *WallClock) GetOverruled() bool {
 	if x != nil {
 		return x.Overruled
+	}
+	return false
+}
+
+func (x *WallClock) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
 	}
 	return false
 }
@@ -358,12 +367,13 @@ const file_clock_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06OUTAGE\x10\x01\x12\f\n" +
-	"\bFOUNDING\x10\x02\"\x8d\x01\n" +
+	"\bFOUNDING\x10\x02\"\xa7\x01\n" +
 	"\tWallClock\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\bR\x05heard\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12/\n" +
 	"\x14offset_before_gap_ms\x18\x03 \x01(\x12R\x11offsetBeforeGapMs\x12\x1c\n" +
-	"\toverruled\x18\x04 \x01(\bR\toverruled\":\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\x12\x18\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\":\n" +
 	"\n" +
 	"Correction\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +

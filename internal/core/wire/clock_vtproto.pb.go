@@ -103,6 +103,9 @@ func (this *WallClock) EqualVT(that *WallClock) bool {
 	if this.Overruled != that.Overruled {
 		return false
 	}
+	if this.Guessed != that.Guessed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -266,6 +269,16 @@ func (m *WallClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Guessed {
+		i--
+		if m.Guessed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Overruled {
 		i--
@@ -434,6 +447,9 @@ func (m *WallClock) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.OffsetBeforeGapMs))
 	}
 	if m.Overruled {
+		n += 2
+	}
+	if m.Guessed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -787,6 +803,26 @@ func (m *WallClock) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overruled = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guessed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1286,6 +1322,26 @@ func (m *WallClock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Overruled = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guessed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
