@@ -651,6 +651,7 @@ three clocks' gains, so it ages no dose (`TestAFastClockThatIsMendedDuringAnOuta
 
 A review found that our first version also counted clocks that had not been heard since an earlier outage. A cell that lagged then took its one right
 clock for a fast one, made up the lag in a step, and failed a waiting order early (`TestClocksUnheardSinceAnOutageDoNotMakeARightClockSeemFast`).
+With two such clocks, a mended fast one can still make an outage seem short. The cell can't tell the two cases apart, and errs on the side that expires nothing.
 
 ## The simulator demanded a refusal that three replicas can't give
 
