@@ -165,3 +165,6 @@ func (e *Engine) ClockOffset(id uint64) (offsetMS int64, wrong bool) {
 	}
 	return offsetMS, abs(offsetMS) > toleranceMS
 }
+
+// Timekeeping is what the cell knows of its clocks. The caller must not change it.
+func (e *Engine) Timekeeping() *wire.Timekeeping { return e.state.Timekeeping }

@@ -100,11 +100,14 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 // claim notes a task's claims. It reports false if nobody can know what the task read.
 func (s *serialRun) claim(plan *engine.Plan, at time.Time) (certain bool) {
 	atTheEdge := func(earlier time.Time) bool {
-		return s.Window-s.Shorter <= at.Sub(earlier) && at.Sub(earlier) <= s.Window+s.Longer
+		// The serial run makes no corrections, so it ends an entry that one has sheltered.
+		age := s.Corrections.Age(earlier.UnixMicro(), at.UnixMicro())
+		inDoubt := s.Longer+s.Shorter > 0 || age < at.Sub(earlier)
+		return inDoubt && s.Window-s.Shorter <= at.Sub(earlier) && age <= s.Window+s.Longer
 	}
 	for _, claim := range plan.Claims {
 		claim.Tag = ""
-		if claim.History && s.Longer+s.Shorter > 0 && slices.ContainsFunc(s.claimed[claim], atTheEdge) {
+		if claim.History && slices.ContainsFunc(s.claimed[claim], atTheEdge) {
 			return false
 		}
 		s.claimed[claim] = append(s.claimed[claim], at)

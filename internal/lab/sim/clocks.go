@@ -7,6 +7,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/correction"
 	"larchfield.example/unidose/internal/lab/workload"
 )
 
@@ -28,13 +29,16 @@ type timeWatch struct {
 	misfounded bool
 	// longOff says that the cell was off for so long that it may need its operator.
 	longOff bool
-	// confirmed says that the operator has tried to set the time.
-	confirmed bool
+	// told says that the operator has tried to set the time, and confirmed that it may have been wrong then.
+	told, confirmed bool
 
 	// applied is the furthest entry that was checked, and lead is how far the cell's time
 	// was ahead of the true one then.
 	applied uint64
 	lead    time.Duration
+	// nowMS is the cell's time at that entry, and corrections are all that it had made by then.
+	nowMS       int64
+	corrections correction.Spans
 	// worstError is the most that it was off, either way, while the cell was not halted.
 	worstError time.Duration
 	// leastLead is the least by which a task's admitted_at followed its first sending.
@@ -138,7 +142,8 @@ func (c *cell) checkTime(r *replicaNode) {
 	if r.last.Applied <= t.applied || r.tampered || e.AllTicks() == 0 {
 		return
 	}
-	t.applied, t.lead = r.last.Applied, time.UnixMilli(e.NowMS()).Sub(w.clock())
+	c.checkCorrections(e, t.nowMS)
+	t.applied, t.nowMS, t.lead = r.last.Applied, e.NowMS(), time.UnixMilli(e.NowMS()).Sub(w.clock())
 	if e.Halt() == engine.HaltClock {
 		w.reached["entries applied while halted for the clock"]++
 		// A new cell must wait for three clocks that agree.
@@ -190,7 +195,7 @@ func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal,
 	// A replica whose own clock is wrong goes by its peers', whose readings come too late
 	// for a limit of under a second.
 	unaided := t.wrong[r] && refusal == engine.TooNew && w.setup.ahead < time.Second
-	if unaided || len(t.wrong) > 2 && (t.misfounded || r.cell.hadGap()) {
+	if unaided || r.cell.mayMisjudgeDates() {
 		return
 	}
 	if refusal == engine.TooNew && datedAt.Before(sentAt.Add(w.setup.ahead)) {
@@ -199,6 +204,29 @@ func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal,
 	if refusal == engine.TooOld && w.clock().Sub(datedAt) < w.setup.window-clocksAgree && w.setup.retention > day {
 		w.fail("%s refused task %s as too old, and it is not", r, j.ID)
 	}
+}
+
+// mayMisjudgeDates reports whether three wrong clocks may have set the cell's time.
+func (c *cell) mayMisjudgeDates() bool {
+	return len(c.time.wrong) > 2 && (c.time.misfounded || c.hadGap())
+}
+
+// unheardClock names a healed replica whose clock, as it is now, the last tick did not carry.
+// Until there is none, a cell that may misjudge dates can rightly refuse a new task.
+func (w *world) unheardClock(broken []*replicaNode) string {
+	for _, c := range w.cells {
+		if !c.mayMisjudgeDates() {
+			continue
+		}
+		clocks := c.furthest().Timekeeping().Clocks
+		for i, r := range c.replicas {
+			heard := i < len(clocks) && clocks[i].Heard && (time.Duration(clocks[i].OffsetMs)*ms+c.time.lead-r.clockError).Abs() < 500*ms
+			if !heard && !slices.Contains(broken, r) {
+				return "no tick carries the clock of " + r.name
+			}
+		}
+	}
+	return ""
 }
 
 // mayBeWrong reports whether the cell can have been left with a time that is not the true one.
@@ -219,7 +247,7 @@ func (w *world) attendToClocks() {
 }
 
 func (w *world) confirmTime(c *cell, stated time.Time, done func(*replica.Answer)) {
-	c.time.confirmed = c.time.confirmed || c.mayBeWrong()
+	c.time.told, c.time.confirmed = true, c.time.confirmed || c.mayBeWrong()
 	confirm := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: stated.UnixMilli()}}
 	act := &wire.Act{Id: w.random.Uint64(), By: "operator", Why: "the clock on the wall", Kind: confirm}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}}
@@ -235,16 +263,14 @@ func (w *world) confirmTime(c *cell, stated time.Time, done func(*replica.Answer
 // allowForWrongTime relaxes the audit only for the cells that had an excuse, and only by
 // as much as their time was seen to be off.
 func (w *world) allowForWrongTime(evidence *workload.Evidence) {
-	var worst, unproven time.Duration
+	var worst time.Duration
 	for _, c := range w.cells {
 		if c.mayBeWrong() {
 			worst = max(worst, c.time.worstError)
 		}
-		if c.time.anySlow && c.hadGap() {
-			unproven = w.skipped + w.now // An outage that three clocks do not bear out ages no entry.
-		}
 	}
-	evidence.WrongBy, evidence.Longer = worst, unproven+2*worst
+	evidence.WrongBy, evidence.Longer = worst, 2*worst
+	w.allowForCorrections(evidence)
 	if slices.ContainsFunc(w.cells, func(c *cell) bool { return len(c.time.fast) > 2 }) {
 		evidence.Longer += min(w.setup.window, w.now)/1000 + ms // The slew toward fast clocks ages no entry.
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -137,7 +138,7 @@ func (r *replicaNode) unrest() string {
 // where it could rightly grow too old to be admitted.
 func (w *world) demandService(pending func() string, broken []*replicaNode) {
 	const tries = 5
-	w.demandNo(pending)
+	w.demandNo(func() string { return cmp.Or(pending(), w.unheardClock(broken)) })
 	for _, tenant := range w.probed() {
 		for try := 1; w.err == nil; try++ {
 			probe := w.newProbe(w.tenant(tenant))

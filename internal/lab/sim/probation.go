@@ -44,12 +44,13 @@ func (c *cell) checkProbation(e *engine.Engine) {
 	}
 	c.checkedTick = e.Ticks()
 	tasks := c.w.tasksInFlight(c, e)
+	callers := slices.Concat(tasks, c.w.droppedInFlight(c, e))
 	for i, spec := range c.w.calls() {
 		s := c.w.system(engine.SystemOf(spec.Name))
 		if spec.Harmless || c.w.defersEvery(tasks, i) || i == decisive && !s.spec.Settle {
 			continue
 		}
-		onItsWay := slices.ContainsFunc(tasks, func(t task) bool { return s.repliedTo[c.w.attemptID(t.Task, i)] && t.Calls[i].Binding != nil })
+		onItsWay := slices.ContainsFunc(callers, func(t task) bool { return s.repliedTo[c.w.attemptID(t.Task, i)] && t.Calls[i].Binding != nil })
 		if onItsWay {
 			delete(c.silences, s)
 			continue

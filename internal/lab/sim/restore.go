@@ -309,7 +309,14 @@ func (c *cell) attendToStranded() {
 		}
 	})
 	c.closeUnexplained()
-	w.after(time.Second, c.attendToStranded)
+	w.after(100*ms, func() {
+		// The tasks of one lane come into doubt one at a time, so who finds one soon looks again.
+		pause := 900 * ms
+		if len(doubts) > 0 {
+			pause = 0
+		}
+		w.after(pause, c.attendToStranded)
+	})
 }
 
 // closeUnexplained closes the incident of each displaced task whose rules no longer reach a

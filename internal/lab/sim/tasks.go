@@ -64,10 +64,19 @@ type task struct {
 }
 
 // tasksInFlight lists a cell's in position order.
-func (w *world) tasksInFlight(c *cell, e *engine.Engine) (tasks []task) {
+func (w *world) tasksInFlight(c *cell, e *engine.Engine) []task {
+	return w.tasksOf(c, e, func(j *job) bool { return !j.final })
+}
+
+// droppedInFlight lists those that the cell still runs, though their clients have dropped them.
+func (w *world) droppedInFlight(c *cell, e *engine.Engine) []task {
+	return w.tasksOf(c, e, func(j *job) bool { return j.dropped })
+}
+
+func (w *world) tasksOf(c *cell, e *engine.Engine, wanted func(*job) bool) (tasks []task) {
 	for _, j := range w.jobs {
 		record := &wire.Task{}
-		if !j.final && record.UnmarshalVT(e.Record(j.Tenant, j.ID)) == nil && record.Cell == c.name && record.Result == "" && w.matches(j, record) {
+		if wanted(j) && record.UnmarshalVT(e.Record(j.Tenant, j.ID)) == nil && record.Cell == c.name && record.Result == "" && w.matches(j, record) {
 			tasks = append(tasks, task{record, j})
 		}
 	}
