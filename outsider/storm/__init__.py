@@ -1,0 +1,1 @@
+"""Random, overlapping faults of the network, the outside systems and the disks, on top of driver/ and checker/."""

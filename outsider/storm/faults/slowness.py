@@ -1,0 +1,81 @@
+"""Slow disks, links and processors. An order that conflicts with others may wait out its deadline, but a canary may not."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from driver.record import now_us
+
+from ..network import between
+from ..watchers import new_order
+
+
+class SlowFaults:
+    def slow_disks(self, sync_s):
+        with self._slow_syncs(self._replicas(), float(sync_s)), self._slowness(20):
+            time.sleep(20)
+            self._expect_no_doubt()
+
+    def slow_restart(self, sync_s):
+        """The whole cell crashes and starts on slow disks, while the register's shim stays down."""
+        replicas = self._replicas()
+        self._line["excuses"] = ["register", "majority"]
+        self._machine.kill(*replicas, "shim-register")
+        self._machine.start(*replicas)
+        with self._slow_syncs(replicas, float(sync_s)):
+            until = time.monotonic() + 35
+            while self._place(new_order("h001", f"slow-{now_us()}"), 0) not in (200, 202):
+                if time.monotonic() > until:
+                    self._found("serves", "five replicas on slow disks admitted no order within 35 s of their start")
+                    break
+                time.sleep(0.5)
+        self._machine.start("shim-register")
+
+    def hung_disk(self, count, *company):
+        """The syncs of the leader and count - 1 others take 10 s. It excuses nothing."""
+        self._meanwhile(company, 0)
+        victims = self._replicas()[:int(count)]
+        with self._slow_syncs(victims, 10), self._outage(victims):
+            time.sleep(12)
+
+    def slow_links(self, ms):
+        nodes = self._replicas() + self._shims
+        self._network.delay(between(nodes, nodes), int(ms) / 1000)
+        with self._slowness(20):
+            time.sleep(30)
+        self._network.heal()
+
+    def crawl(self, period_s):
+        """Each replica runs for 20 ms in each period."""
+        def hold_back(pid, stall_s, until):
+            while time.monotonic() < until:
+                for sent, lasts_s in (signal.SIGSTOP, stall_s), (signal.SIGCONT, 0.02):
+                    os.kill(pid, sent)
+                    time.sleep(lasts_s)
+        with self._slowness(25), ThreadPoolExecutor(5) as pool:
+            for n, name in enumerate(self._replicas()):
+                pool.submit(hold_back, self._machine.pid(name), float(period_s) - 0.02 + n * 0.007, time.monotonic() + 35)
+
+    @contextlib.contextmanager
+    def _slowness(self, within_s):
+        """The cell must get through at least half of the canaries of the first seconds, while it is still slow."""
+        line, start_us = self._line, now_us()
+        line["excuses"].append("slow")
+        yield
+        line["slow"] = {"start_us": start_us, "end_us": now_us(), "within_s": within_s}
+
+    @contextlib.contextmanager
+    def _slow_syncs(self, names, sync_s):
+        tracers = [subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(self._machine.pid(name)), "-e", "trace=fsync,fdatasync",
+                                     "-e", f"inject=fsync,fdatasync:delay_exit={int(sync_s * 1e6)}"], stderr=subprocess.DEVNULL) for name in names]
+        try:
+            yield
+            if any(tracer.poll() is not None for tracer in tracers):
+                raise OSError("strace could not slow the disks")
+        finally:
+            for tracer in tracers:
+                tracer.kill()
+                tracer.wait()
