@@ -11,8 +11,11 @@ import (
 
 // failingSyncs returns a strace that fails each thread's syncs, from that one on.
 func (c *cell) failingSyncs(from int, target ...string) *exec.Cmd {
+	if _, err := exec.LookPath("strace"); err != nil && os.Getenv("CI") != "" {
+		c.t.Fatalf("CI may not skip a test for want of a tool: %v", err)
+	}
 	if exec.Command("strace", "-o", os.DevNull, "true").Run() != nil {
-		c.t.Skip("it needs strace")
+		c.t.Skip("it needs strace, and leave to trace")
 	}
 	const syncs = "fsync,fdatasync"
 	args := []string{"-fqq", "-o", os.DevNull, "-e", "trace=" + syncs, "-e", "inject=" + syncs + ":error=EIO:when=" + strconv.Itoa(from) + "+"}
