@@ -44,7 +44,7 @@ type applier struct {
 
 func (r *Replica) apply() {
 	a, from := &r.applier, r.applier.index
-	for bytes := 0; a.index < r.status.GetCommit() && !a.unwritten.full() && r.effects.Stop == nil; {
+	for bytes := 0; a.index < r.status.GetCommit() && !a.unwritten.full() && r.Err() == nil; {
 		if bytes > maxApplyBytes {
 			r.effects.More = true
 			break
@@ -75,7 +75,7 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 	}
 	entry, err := r.applier.decoder.Decode(committed.Data)
 	if err != nil {
-		r.effects.Stop = fmt.Errorf("%w: entry %d: %w", ErrUndecodable, committed.GetIndex(), err)
+		r.fail(fmt.Errorf("%w: entry %d: %w", ErrUndecodable, committed.GetIndex(), err))
 		return 0
 	}
 	r.engine.Begin(entry)

@@ -38,12 +38,12 @@ func (r *Replica) applyNext() (bytes int) {
 	if decided == nil {
 		return 0
 	}
-	for a.index < decided.Index && r.effects.Stop == nil {
+	for a.index < decided.Index && r.Err() == nil {
 		bytes += r.applyEntry(r.log.entry(a.index + 1))
 	}
-	if r.effects.Stop == nil && r.engine.Digest() != decided.Value {
-		r.effects.Stop = fmt.Errorf("%w: build %016x decided entries %d to %d, and this is build %016x",
-			engine.ErrDecidedDifferently, build, next.GetIndex(), decided.Index, r.Build)
+	if r.Err() == nil && r.engine.Digest() != decided.Value {
+		r.fail(fmt.Errorf("%w: build %016x decided entries %d to %d, and this is build %016x",
+			engine.ErrDecidedDifferently, build, next.GetIndex(), decided.Index, r.Build))
 	}
 	return bytes
 }

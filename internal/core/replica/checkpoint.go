@@ -129,8 +129,8 @@ func (r *Replica) pollDigests(own *wire.Digest) poll {
 func (r *Replica) compareDigests() {
 	for _, own := range r.applier.digests {
 		if p := r.pollDigests(own); p.agreeing >= quorum && p.commonest != own.Value {
-			r.effects.Stop = fmt.Errorf("%w: digest %016x at entry %d, where three peers have %016x",
-				ErrDiverged, own.Value, own.Index, p.commonest)
+			r.fail(fmt.Errorf("%w: digest %016x at entry %d, where three peers have %016x",
+				ErrDiverged, own.Value, own.Index, p.commonest))
 		}
 	}
 }

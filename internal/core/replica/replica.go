@@ -116,6 +116,7 @@ type Replica struct {
 	inspector wire.EntryDecoder
 
 	effects Effects
+	failure error
 	// announced says that the last Flush put off applying.
 	announced bool
 }
@@ -168,20 +169,19 @@ func (r *Replica) Advance(now time.Duration, clock time.Time) {
 // Flush does all the work that is due, and returns what the shell must now do.
 // The effects are valid until the next call of any method.
 func (r *Replica) Flush() Effects {
-	r.watchLeader()
-	r.drainRaft()
-	r.learnCommit()
-	if !r.announce() {
-		r.work()
+	if r.Err() == nil {
+		r.watchLeader()
+		r.drainRaft()
+		r.learnCommit()
+		if !r.announce() {
+			r.work()
+		}
+	}
+	if err := r.Err(); err != nil {
+		return Effects{Stop: err}
 	}
 	effects := r.effects
 	r.effects.reset()
-	if err := r.engine.Err(); err != nil {
-		return Effects{Stop: err}
-	}
-	if effects.Stop != nil {
-		return Effects{Stop: effects.Stop}
-	}
 	return effects
 }
 
@@ -200,7 +200,9 @@ func (r *Replica) announce() bool {
 }
 
 func (r *Replica) work() {
-	r.apply()
+	if r.apply(); r.Err() != nil {
+		return
+	}
 	r.serveClients()
 	heartbeat := r.now >= r.heartbeatAt
 	if heartbeat {

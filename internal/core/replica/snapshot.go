@@ -48,7 +48,7 @@ func (r *Replica) SnapshotReceived(from uint64, offer *wire.SnapshotOffer, check
 	r.election.leaderHeardAt = r.now
 	// What we waited for may have happened in the entries that we now skip.
 	r.cancelAll()
-	if r.effects.Stop = install(); r.effects.Stop == nil {
-		r.effects.Stop = r.restore(checkpoint)
+	if r.fail(install()); r.Err() == nil {
+		r.fail(r.restore(checkpoint))
 	}
 }

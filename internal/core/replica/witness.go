@@ -82,6 +82,6 @@ func (r *Replica) watchForks() {
 		}
 	}
 	if lasting >= quorum {
-		r.effects.Stop = fmt.Errorf("%w, up to entry %d and position %d", ErrOutlived, r.applier.index, r.engine.LastPosition())
+		r.fail(fmt.Errorf("%w, up to entry %d and position %d", ErrOutlived, r.applier.index, r.engine.LastPosition()))
 	}
 }

@@ -25,6 +25,9 @@ const (
 type Loop struct {
 	// Stalls has the loop's own, and its node adds the rest.
 	Stalls *stall.Log
+	// Failure, if set before Run, returns why the core can't go on. No socket or event then
+	// reaches the core, not even in the same turn, and that is the error that Run returns.
+	Failure func() error
 	// restedAt is when the latest turn ended.
 	restedAt time.Time
 
@@ -91,24 +94,37 @@ func (l *Loop) takeTurn(ready []*Socket) (more bool) {
 		}
 		l.advance()
 		for _, socket := range ready {
-			socket.attend()
+			if l.sound() {
+				socket.attend()
+			}
 		}
-		for range len(l.events) {
+		for waiting := len(l.events); waiting > 0 && l.sound(); waiting-- {
 			(<-l.events)()
 		}
-		more, l.err = l.flush()
+		if l.sound() {
+			more, l.err = l.flush()
+		}
 		l.restedAt = time.Now()
 		l.Stalls.Note(stall.Loop, began, l.restedAt)
 	}
 	return more || l.err != nil
 }
 
-// Call runs an event and waits for it. It reports false if the loop has stopped.
+func (l *Loop) sound() bool {
+	if l.err == nil && l.Failure != nil {
+		l.err = l.Failure()
+	}
+	return l.err == nil
+}
+
+// Call runs an event and waits for it. It reports false if the loop has stopped, or if the core
+// failed during the event, whose findings must then not be used.
 func (l *Loop) Call(event func()) bool {
 	done := make(chan struct{})
 	l.Post(func() {
-		event()
-		close(done)
+		if event(); l.sound() {
+			close(done)
+		}
 	})
 	select {
 	case <-done:

@@ -107,6 +107,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.publish(false)
 	stopwatch := startStopwatch()
 	n.loop = loop.New(func() { n.core.Advance(stopwatch.read()) }, n.flush)
+	n.loop.Failure = n.core.Err
 	n.loop.Stalls.QuietGap = deployment.Timing.QuietGap()
 	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx)) })
 	n.workers.Go(n.writeLog)
@@ -164,6 +165,9 @@ func (n *Node) witnesses() (names []string) {
 // flush carries out the core's effects, and waits for none of them.
 func (n *Node) flush() (more bool, err error) {
 	effects := n.core.Flush()
+	if effects.Stop != nil {
+		return false, effects.Stop
+	}
 	n.readRevocations()
 	if effects.Log != nil {
 		n.logWrites <- effects.Log
@@ -192,7 +196,7 @@ func (n *Node) flush() (more bool, err error) {
 	}
 	n.logChanges(status)
 	n.logRefusals(effects.Refused)
-	return effects.More, effects.Stop
+	return effects.More, nil
 }
 
 func (n *Node) logChanges(status replica.Status) {
