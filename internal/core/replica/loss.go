@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+
+	"go.etcd.io/raft/v3"
 )
 
 // The ways in which a disk can be known to have lost what its replica once promised.
@@ -54,6 +56,31 @@ func (r *Replica) Vouch() error {
 	if r.trust.loss != "" {
 		return &LostDiskError{r.trust.loss}
 	}
+	if !r.trust.trusted && !r.termIsConfirmed() {
+		r.leapTerms()
+	}
 	r.becomeTrusted()
 	return nil
+}
+
+// termLeap is far more terms than a cell's elections ever use.
+const termLeap = 1 << 32
+
+// leapTerms guards against an operator who is wrong. Old disks could win a term that their
+// lost history had used, and Raft takes two entries with one term and index for the same. The
+// leap is random, since one backup may be restored twice.
+func (r *Replica) leapTerms() {
+	r.node.AdoptTerm(r.ID%Size+1, r.node.BasicStatus().GetTerm()+termLeap+r.random.Uint64N(termLeap))
+}
+
+// termIsConfirmed reports whether this replica follows a leader in the term that three trusted
+// peers are in. No later term can have been won then, and a leap would only depose that leader.
+func (r *Replica) termIsConfirmed() bool {
+	agreeing := 0
+	for _, peer := range r.heard() {
+		if peer.heartbeat.Trusted && peer.heartbeat.Term == r.status.GetTerm() {
+			agreeing++
+		}
+	}
+	return agreeing >= quorum && r.status.Lead != raft.None
 }

@@ -30,7 +30,9 @@ func TestAVoteGoesOnlyToTheIncarnationThatAskedForIt(t *testing.T) {
 		if err := voter.Vouch(); err != nil {
 			t.Fatal(err)
 		}
-		ask := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(uint64(candidate)), To: &voter.ID, Term: new(uint64(1))}
+		voter.Flush()
+		voter.LogWritten()
+		ask := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(uint64(candidate)), To: &voter.ID, Term: new(voter.Status().Term + 1)}
 		asked, _ := proto.Marshal(ask) // It has no field that can fail.
 		voter.FromPeer(candidate, &wire.PeerMessage{Incarnation: askingIncarnation, Raft: [][]byte{asked}})
 		voter.Flush()

@@ -141,7 +141,9 @@ func New(config Config, saved Saved) (*Replica, error) {
 		return nil, fmt.Errorf("starting raft: %w", err)
 	}
 	r.status = r.node.BasicStatus()
-	r.trust = newTrust(saved)
+	if r.trust = newTrust(saved); r.trust.inherited.GetVouched() {
+		r.leapTerms()
+	}
 	// The disk may be a sync ahead of its marker. Nothing may rest on that sync
 	// until a marker covers it, or the older disk would pass for current.
 	r.log.dirty = r.log.dirty || r.trust.trusted

@@ -2178,9 +2178,11 @@ func (x *LogFrame) GetEntries() []*LogFrame_Entry {
 
 // Marker counts the syncs of one incarnation of a replica.
 type Marker struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Syncs         uint64                 `protobuf:"varint,2,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Syncs       uint64                 `protobuf:"varint,2,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	// An operator left it, and not the replica.
+	Vouched       bool `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2227,6 +2229,13 @@ func (x *Marker) GetSyncs() uint64 {
 		return x.Syncs
 	}
 	return 0
+}
+
+func (x *Marker) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
 }
 
 type LogFrame_Entry struct {
@@ -2514,10 +2523,11 @@ const file_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"@\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"Z\n" +
 	"\x06Marker\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\x12\x18\n" +
+	"\avouched\x18\x03 \x01(\bR\avouchedB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once

@@ -37,10 +37,12 @@ func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	if !known || core == nil || node.tampered || node.cell.time.confirmed {
 		return p.Program.Run(task)
 	}
+	// While a snapshot is restored, the core still shows its old engine. That one's time is
+	// earlier, and it may have no settings.
 	call, e := task.Calls[decisive], core.Engine()
 	madeBefore := made(call)
 	outcome := p.Program.Run(task)
-	if !madeBefore && made(call) && !call.Stranded && e.NowMS() >= task.AdmittedMs+e.Settings().DeadlineMs {
+	if !madeBefore && made(call) && !call.Stranded && e.NowMS() >= task.AdmittedMs+e.Settings().GetDeadlineMs() {
 		node.w.fail("task %s made its decisive call after its deadline", task.Id)
 	}
 	return outcome

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 func TestNoOrderFailsBeforeItsDeadline(t *testing.T) {
@@ -36,6 +37,30 @@ func TestAnOrderSentToAPausedCellHasItsWholeDeadline(t *testing.T) {
 		}
 		s.expectAFullDeadline(o)
 	})
+}
+
+// A hasty program makes every call at once, as other rules might when they restore a snapshot.
+type hasty struct{ engine.Program }
+
+func (hasty) Run(task *engine.Task) (outcome engine.Outcome) {
+	for _, call := range task.Calls {
+		call.Stage = wire.Call_BOUND
+	}
+	return outcome
+}
+
+func TestTheCheckOfDeadlinesBearsACallMadeWhileABlankReplicaRestoresASnapshot(t *testing.T) {
+	w := newWorld(1, defaultSetup(), nil)
+	blank, task := w.cells[0].replicas[0], &engine.Task{}
+	blank.start()
+	task.AdmittedMs = dawn.UnixMilli()
+	for range w.calls() {
+		task.Calls = append(task.Calls, &wire.Call{})
+	}
+	punctualProgram{hasty{}, &punctualRules{node: blank, core: blank.core}}.Run(task)
+	if w.err != nil {
+		t.Error(w.err)
+	}
 }
 
 // expectAFullDeadline follows an order that can't be admitted before now, and can't finish.

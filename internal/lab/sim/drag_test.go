@@ -151,6 +151,12 @@ func TestALeaderThatTurnsSlowJustAfterItTookTheLeadLosesItAsSoonAsAnyOther(t *te
 	setup := defaultSetup()
 	setup.hop = 200 * us
 	play(t, setup, func(s scene) {
+		if best := s.cell.replicas[4]; s.cell.leader() == best {
+			mend := s.isolate(best.process)
+			s.awaitSuccessor(best, time.Second)
+			mend()
+			s.wait(time.Minute) // That change of leader is forgotten.
+		}
 		best := s.layOutZones()
 		s.expect(s.cell.leader() != best, "it led from the start, which shows nothing")
 		s.expect(s.until(6*time.Second, func() bool { return s.cell.leader() == best }), "%s leads", s.cell.leader())

@@ -141,9 +141,7 @@ func (r *restoration) strike() (seen uint64) {
 		node.losePower()
 		if old := r.disks[node]; old != nil {
 			node.disk, node.diskLost, node.passedAsCurrent = old, true, false
-			if old.checkpoint.GetIndex() > c.inherited.GetIndex() {
-				c.inherited = old.checkpoint
-			}
+			c.inherit(old)
 			lacking := func(other *replicaNode) bool {
 				return r.disks[other] != nil && r.disks[other].newest() < old.checkpoint.GetIndex()
 			}
@@ -181,6 +179,13 @@ func (r *restoration) strike() (seen uint64) {
 		}
 	}
 	return seen
+}
+
+// inherit notes the checkpoint of a restored disk.
+func (c *cell) inherit(old *disk) {
+	if old.checkpoint.GetIndex() > c.inherited.GetIndex() {
+		c.inherited = old.checkpoint
+	}
 }
 
 // forget has the checks start afresh, since the cell's new history will use the same

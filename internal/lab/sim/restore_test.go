@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // restoreAfterAnOrder cuts the power of the whole cell, and gives some replicas the disks
@@ -27,6 +28,15 @@ func (s scene) restoreAfterAnOrder(restored []*replicaNode) *order {
 		r.disk, r.diskLost, r.passedAsCurrent = backups[i], true, false
 	}
 	return o
+}
+
+// loseEveryShimsMemory leaves a restored cell unable to tell that it has forgotten.
+func (s scene) loseEveryShimsMemory() {
+	for _, shim := range s.shims() {
+		shim.crash()
+		shim.memory = nil
+		shim.start()
+	}
 }
 
 func TestACellThatKeptOneDiskHasForgottenNothingAndIsNotFenced(t *testing.T) {
@@ -50,12 +60,7 @@ func TestAReplicaThatReturnsToARestoredCellIsAWitnessAndThenStops(t *testing.T) 
 	s.cell.forget()
 	survivor.outlived = true
 
-	// With every shim's disk lost too, the cell can't tell.
-	for _, shim := range s.shims() {
-		shim.crash()
-		shim.memory = nil
-		shim.start()
-	}
+	s.loseEveryShimsMemory()
 	for _, r := range restored {
 		r.start()
 		r.do(func() { _ = r.core.Vouch() })
@@ -135,4 +140,73 @@ func TestACellThatHasForgottenASingleEntryIsFenced(t *testing.T) {
 	s.cell.forget()
 	s.start()
 	s.await("the cell is fenced", func() bool { return leader.status().Halt == engine.Fenced })
+}
+
+func TestRestoredDisksThatAreVouchedForWinNoTermOfTheLostHistory(t *testing.T) {
+	for name, startVouched := range map[string]func(*replicaNode){
+		"while they run": func(r *replicaNode) {
+			r.start()
+			r.do(func() { _ = r.core.Vouch() })
+		},
+		"before they start": func(r *replicaNode) {
+			r.marker = &wire.Marker{Incarnation: r.disk.head.Marker.Incarnation, Syncs: r.disk.head.Marker.Syncs, Vouched: true}
+			r.start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) { s.restoreBesideUnappliedEntries(startVouched) })
+		})
+	}
+}
+
+// restoreBesideUnappliedEntries has a survivor return with entries of the lost history that it
+// has not applied, so that it knows of no fork.
+func (s scene) restoreBesideUnappliedEntries(startVouched func(*replicaNode)) {
+	replicas := s.cell.leaderFirst()
+	restored, survivor := replicas[:3], replicas[3]
+	survivor.slowness.checkpoint = time.Hour
+	var backups []*disk
+	for _, r := range restored {
+		backups = append(backups, r.disk.clone())
+	}
+	restored[0].crash()
+	s.awaitSuccessor(restored[0], time.Second)
+	s.wait(time.Second)
+	lostTerm := s.term()
+
+	survivor.checkpointWrite, survivor.slowness = nil, slowness{}
+	for _, r := range replicas {
+		r.losePower()
+	}
+	replicas[4].disk, replicas[4].diskLost, replicas[4].passedAsCurrent = blankDisk(), true, false
+	s.cell.forget()
+	s.loseEveryShimsMemory()
+	for i, r := range restored {
+		r.disk, r.diskLost, r.passedAsCurrent = backups[i], true, false
+		s.cell.inherit(backups[i])
+		startVouched(r)
+	}
+	s.await("the cell serves", func() bool { return restored[0].status().Serving })
+	s.awaitDispensed(s.placed(plainDrug))
+	s.wait(2 * time.Second)
+
+	survivor.start()
+	s.await("the survivor serves", func() bool { return survivor.status().Serving })
+	s.wait(2 * time.Second) // Its checkpoints are compared with the others'.
+	s.expect(s.term() > lostTerm, "term %d was won twice", lostTerm)
+}
+
+func TestANeedlessVouchDeposesNoLeader(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		r, term := s.cell.leaderFirst()[1], s.term()
+		r.losePower()
+		r.drag.late = 100 * ms // It hears its peers long before its rejoin is committed.
+		r.start()
+		s.await("it has a leader", func() bool { return r.status().Leader != 0 })
+		s.wait(30 * ms)
+		s.expect(!r.status().Trusted, "it needs no vouch")
+		r.vouch()
+		s.wait(time.Second)
+		s.expect(s.reached["replica trusted by a vouch"] == 1 && s.term() == term, "the term rose from %d to %d", term, s.term())
+	})
 }

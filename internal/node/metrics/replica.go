@@ -70,7 +70,7 @@ func collectReplica(s scrape, v *health.Report) {
 		s.gauge("replica_cost_seconds", "How long a commit and a round trip to the shims would take if the replica led.", float64(us)/1e6, "at", end)
 	}
 	s.flag("replica_leading", "Whether the replica claims to lead its cell.", v.Role == replica.Leader)
-	s.gauge("replica_term", "The Raft term. It rises with each election.", float64(v.Term))
+	s.gauge("replica_term", "The Raft term. It rises with each election, and leaps at a vouch.", float64(v.Term))
 	s.gauge("replica_applied_index", "The last log entry that the replica has applied.", float64(v.Applied))
 	for _, peer := range v.Replicas {
 		s.gauge("clock_offset_seconds", "How far that replica's wall clock is ahead of the cell's time.", float64(peer.ClockOffsetMS)/1000, "replica", peer.Name)

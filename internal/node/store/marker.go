@@ -40,10 +40,10 @@ func newMarker(dir, name string) *marker {
 func (m *marker) read() *wire.Marker {
 	contents, _ := os.ReadFile(m.path) // Unreadable is as good as absent.
 	counts, sameBoot := bytes.CutPrefix(contents, m.boot)
-	if m.boot == nil || !sameBoot || len(counts) != 16 {
+	if m.boot == nil || !sameBoot || len(counts) != 17 {
 		return nil
 	}
-	return &wire.Marker{Incarnation: binary.BigEndian.Uint64(counts), Syncs: binary.BigEndian.Uint64(counts[8:])}
+	return &wire.Marker{Incarnation: binary.BigEndian.Uint64(counts), Syncs: binary.BigEndian.Uint64(counts[8:]), Vouched: counts[16] != 0}
 }
 
 // write removes the marker if given nil. An error must stop the replica, since a
@@ -64,11 +64,15 @@ func (m *marker) write(marker *wire.Marker) (err error) {
 		}
 	}
 	contents := binary.BigEndian.AppendUint64(bytes.Clone(m.boot), marker.Incarnation)
-	_, err = m.file.WriteAt(binary.BigEndian.AppendUint64(contents, marker.Syncs), 0)
+	contents = append(binary.BigEndian.AppendUint64(contents, marker.Syncs), 0)
+	if marker.Vouched {
+		contents[len(contents)-1] = 1
+	}
+	_, err = m.file.WriteAt(contents, 0)
 	return err
 }
 
-// Vouch leaves the marker that a trusted replica would have, for one that is not
+// Vouch leaves the operator's word in a marker, for a replica that is not
 // running. It vouches for the disk as it is now, and for no copy of another age.
 func Vouch(options Options) error {
 	s, saved, err := Open(options)
@@ -80,8 +84,9 @@ func Vouch(options Options) error {
 		err = &replica.LostDiskError{Loss: saved.Loss()}
 	case s.marker.boot == nil:
 		err = errors.New("no marker can be kept here; start the replica, and vouch for it while it runs")
-	default:
-		err = s.marker.write(saved.Head.Marker)
+	case saved.Marker == nil: // Otherwise the disk is proved current already.
+		onDisk := saved.Head.Marker
+		err = s.marker.write(&wire.Marker{Incarnation: onDisk.GetIncarnation(), Syncs: onDisk.GetSyncs(), Vouched: true})
 	}
 	return errors.Join(err, s.Close())
 }
