@@ -46,15 +46,17 @@ func wantFHIR(t *testing.T, what string, got answer, status int, mentions ...str
 	}
 }
 
-func TestAnUndatedFHIROrderIsOneOrderAtEveryReplicaAndDoor(t *testing.T) {
+func TestAFHIROrderIsOneOrderAtEveryReplicaAndDoor(t *testing.T) {
 	c := startCell(t)
 	order := newOrder("o_1", "p1", "d0003", 2)
-	order.OrderedAt = ""
+	undated := order
+	undated.OrderedAt = ""
+	wantFHIR(t, "a new order with no date", c.caller.create("a1", undated), 422, "authoredOn")
 	var first answer // The audit reads no FHIR, so it is told only that the order was sent.
 	c.record("order", order, func() answer { first = c.caller.create("a1", order); return answer{} })
 	wantFHIR(t, "creating it", first, 201, `"completed"`)
 
-	time.Sleep(time.Second) // A resend would now be given a later date.
+	wantFHIR(t, "no date, under its id", c.caller.create("a2", undated), 422, "authoredOn")
 	if again := c.caller.create("a2", order, "If-None-Exist", "identifier=o_1"); again.status != 200 || !bytes.Equal(again.body, first.body) {
 		t.Errorf("the answer was %v and is now %v", first, again)
 	}
@@ -77,20 +79,17 @@ func TestAnUndatedFHIROrderIsOneOrderAtEveryReplicaAndDoor(t *testing.T) {
 	wantFHIR(t, "a deletion", c.caller.send("a4", http.MethodDelete, fhirBase+location, nil), 404, "not-supported")
 	wantFHIR(t, "XML", c.caller.create("a4", order, "Content-Type", "application/fhir+xml"), 415)
 
-	order.OrderedAt = insist(func() answer { return c.caller.get("a5", order) }).record().OrderedAt.Format(time.RFC3339)
-	c.attempts[0].Request = order
 	if got := c.caller.place("a5", order); got.status != 200 || got.record().Position != 1 {
 		t.Errorf("the same order through the JSON door: %v", got)
 	}
 	c.auditAllAcknowledged()
 }
 
-// fhirSender places undated orders one after another until told to stop. It takes
+// fhirSender places orders one after another until told to stop. It takes
 // each to the next replica until it has been acknowledged twice.
 func (c *cell) fhirSender(name, token string, acknowledged *atomic.Int64, stop *atomic.Bool) {
 	for n := 0; !stop.Load(); n++ {
 		order := newOrder(fmt.Sprint(name, "-", n), fmt.Sprint("p", name, "-", n), "d0003", 1)
-		order.OrderedAt = ""
 		startUS, turn := time.Now().UnixMicro(), n
 		atNext := func(method, path string, body []byte, bearer string) answer {
 			return insist(func() answer {
@@ -107,7 +106,6 @@ func (c *cell) fhirSender(name, token string, acknowledged *atomic.Int64, stop *
 			return
 		}
 		// The audit reads no FHIR, so it gets the record, with the FHIR answer's times.
-		order.OrderedAt = record.record().OrderedAt.Format(time.RFC3339)
 		c.mu.Lock()
 		c.attempts = append(c.attempts, history.Attempt{
 			Op: "order", Request: order, DueUS: startUS, StartUS: startUS, EndUS: endUS, HTTP: record.status, Body: record.body,
@@ -117,7 +115,7 @@ func (c *cell) fhirSender(name, token string, acknowledged *atomic.Int64, stop *
 	}
 }
 
-func TestUndatedFHIROrdersDispenseOnceWhileLeadersDieUnderLoad(t *testing.T) {
+func TestFHIROrdersDispenseOnceWhileLeadersDieUnderLoad(t *testing.T) {
 	var token string
 	c := startCell(t, func(d *config.Deployment) { token = trustIssuer(t, d, "h900")(access.Submitting, time.Hour) })
 	traffic := c.play()

@@ -147,9 +147,6 @@ func (s *cell) auditDispensed(t *testing.T, attempts []history.Attempt) {
 		if json.Unmarshal(records[id].Body, &record) != nil || record.State != "dispensed" {
 			t.Fatalf("%s was not dispensed: %v", id, records[id])
 		}
-		if attempt.Request.OrderedAt == "" {
-			attempt.Request.OrderedAt = record.OrderedAt
-		}
 		switch shown := (httpAnswer{Body: attempt.Body}).resource(); {
 		case shown.ResourceType == "":
 		case sendAgain(attempt.HTTP):

@@ -34,8 +34,8 @@ func TestCurlAndFHIRKitClientResendAcrossALeaderKill(t *testing.T) {
 		"curl-fhir": func(at config.Replica, order history.Request) httpAnswer {
 			return s.curl("POST", fhirBase(at)+"/MedicationRequest", medicationRequest(order), "If-None-Exist: "+ifNoneExist(order))
 		},
-		"kit":         withKit,
-		"kit-undated": withKit,
+		"kit":        withKit,
+		"second-kit": withKit,
 	}
 
 	// With the cabinet held still, every order is in flight when the leader dies.
@@ -52,9 +52,6 @@ func TestCurlAndFHIRKitClientResendAcrossALeaderKill(t *testing.T) {
 	for name, send := range senders {
 		for i := range 3 {
 			order := fhirOrder(fmt.Sprint(name, i))
-			if name == "kit-undated" {
-				order.OrderedAt = ""
-			}
 			orders = append(orders, order)
 			attemptAt := func(at config.Replica) httpAnswer {
 				attempt := timed(order, func() httpAnswer { return send(at, order) })
@@ -100,42 +97,35 @@ func TestCurlAndFHIRKitClientResendAcrossALeaderKill(t *testing.T) {
 }
 
 func TestFiftyConcurrentConditionalFHIRCreatesDispenseOnce(t *testing.T) {
-	for _, id := range []string{"dated", "undated"} {
-		t.Run(id, func(t *testing.T) {
-			s, order := startCell(t, slackTiming), fhirOrder(id)
-			if id == "undated" {
-				order.OrderedAt = ""
-			}
-			attempts := make([][]history.Attempt, 50)
-			var clients sync.WaitGroup
-			for i := range attempts {
-				url := fhirBase(s.replicas()[i%config.CellSize]) + "/MedicationRequest"
-				clients.Go(func() {
-					insist(func() httpAnswer {
-						attempt := timed(order, func() httpAnswer {
-							return s.curl("POST", url, medicationRequest(order), "If-None-Exist: "+ifNoneExist(order))
-						})
-						attempts[i] = append(attempts[i], attempt)
-						return httpAnswer{Status: attempt.HTTP}
-					})
+	s, order := startCell(t, slackTiming), fhirOrder("o1")
+	attempts := make([][]history.Attempt, 50)
+	var clients sync.WaitGroup
+	for i := range attempts {
+		url := fhirBase(s.replicas()[i%config.CellSize]) + "/MedicationRequest"
+		clients.Go(func() {
+			insist(func() httpAnswer {
+				attempt := timed(order, func() httpAnswer {
+					return s.curl("POST", url, medicationRequest(order), "If-None-Exist: "+ifNoneExist(order))
 				})
-			}
-			clients.Wait()
-
-			all, statuses := slices.Concat(attempts...), map[int]int{}
-			for _, attempt := range all {
-				statuses[attempt.HTTP]++
-			}
-			// The one 201 can be missing only if an attempt was left without a final answer.
-			if created := statuses[201]; created+statuses[200] != 50 || created > 1 || created == 0 && len(all) == 50 {
-				t.Errorf("got %v, want one 201 and 200 for the rest", statuses)
-			}
-			if released, err := history.Read[history.Action](s.cabinetLog(t)); err != nil || len(released) != 1 {
-				t.Errorf("the cabinet acted %d times: %v", len(released), err)
-			}
-			s.auditDispensed(t, all)
+				attempts[i] = append(attempts[i], attempt)
+				return httpAnswer{Status: attempt.HTTP}
+			})
 		})
 	}
+	clients.Wait()
+
+	all, statuses := slices.Concat(attempts...), map[int]int{}
+	for _, attempt := range all {
+		statuses[attempt.HTTP]++
+	}
+	// The one 201 can be missing only if an attempt was left without a final answer.
+	if created := statuses[201]; created+statuses[200] != 50 || created > 1 || created == 0 && len(all) == 50 {
+		t.Errorf("got %v, want one 201 and 200 for the rest", statuses)
+	}
+	if released, err := history.Read[history.Action](s.cabinetLog(t)); err != nil || len(released) != 1 {
+		t.Errorf("the cabinet acted %d times: %v", len(released), err)
+	}
+	s.auditDispensed(t, all)
 }
 
 func (s *cell) cabinetLog(t *testing.T) string {

@@ -18,10 +18,13 @@ import (
 
 func hl7Time(at time.Time) string { return at.Format("20060102150405.000-0700") }
 
-// undatedRDE is an order for two of a listed drug, for a patient of its own.
-func (s *cell) undatedRDE(id string) string {
-	return fmt.Sprintf("MSH|^~\\&|cpoe|%s|unidose||%s|%s|RDE^O11|1|P|2.5.1\rPID|1||p-%[4]s\rPV1|1|I|c1\rORC|NW|%[4]s\rRXE||d0003||||||||2\r",
-		fhirHospital, hl7Time(time.Now()), s.token, id)
+// began is the date of the orders that are made afresh for each sending.
+var began = time.Now().Truncate(time.Second)
+
+// rde is an order for two of a listed drug, for a patient of its own.
+func (s *cell) rde(id string) string {
+	return fmt.Sprintf("MSH|^~\\&|cpoe|%s|unidose||%s|%s|RDE^O11|1|P|2.5.1\rPID|1||p-%[4]s\rPV1|1|I|c1\rORC|NW|%[4]s|||||||%[5]s\rRXE||d0003||||||||2\r",
+		fhirHospital, hl7Time(time.Now()), s.token, id, hl7Time(began))
 }
 
 // ackOf sends a message on a connection of its own, until it gets a code other than
@@ -56,7 +59,7 @@ func TestHAPIParsesEveryKindOfHL7ACKInEveryVersion(t *testing.T) {
 		for _, version := range []string{"2.3", "2.3.1", "2.4", "2.5", "2.5.1", "2.6", "2.7", "2.8", "2.8.1"} {
 			for _, k := range kinds {
 				name := k.name + "-" + version
-				message := strings.Replace(strings.NewReplacer(k.edits...).Replace(s.undatedRDE(name)), "|P|2.5.1", "|P|"+version, 1)
+				message := strings.Replace(strings.NewReplacer(k.edits...).Replace(s.rde(name)), "|P|2.5.1", "|P|"+version, 1)
 				wanted, files = append(wanted, fmt.Sprintln(name, version, k.code)), append(files, filepath.Join(dir, name))
 				sending.Go(func() {
 					if err := os.WriteFile(filepath.Join(dir, name), []byte(s.ackOf(t, message, k.code)), 0o600); err != nil {
@@ -72,7 +75,8 @@ func TestHAPIParsesEveryKindOfHL7ACKInEveryVersion(t *testing.T) {
 		kind{"dispensed", "AA", nil},
 		kind{"rejected", "AE", []string{"d0003", "d0099"}},
 		kind{"unit", "AE", []string{"|2\r", "|2|mg\r"}},
-		kind{"two-errors", "AE", []string{"|2\r", "|2\rORC|NW|a\\F\\b\rRXE||d0003||||||||2\r"}},
+		kind{"undated", "AE", []string{"|||||||" + hl7Time(began), ""}},
+		kind{"two-errors", "AE", []string{"|2\r", "|2\rORC|NW|a\\F\\b|||||||" + hl7Time(began) + "\rRXE||d0003||||||||2\r"}},
 		kind{"not-due", "AE", []string{"|2\r", "|2\rTQ1|1||||||" + hl7Time(time.Now().Add(time.Hour)) + "\r"}},
 		kind{"type", "AE", []string{"RDE^O11", "ADT^A01"}},
 		kind{"token", "AE", []string{s.token, "guess"}},

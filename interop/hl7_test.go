@@ -27,9 +27,7 @@ import (
 
 // An hl7Message is one RDE, and every sending of it.
 type hl7Message struct {
-	orders []history.Request
-	// undated leaves out ORC-9.
-	undated  bool
+	orders   []history.Request
 	sendings []hl7Sending
 }
 
@@ -46,17 +44,14 @@ func (m *hl7Message) text(token string) string {
 		first.Hospital, time.Now().Format("20060102150405.000-0700"), token, first.Patient, first.Cabinet)
 	for _, o := range m.orders {
 		at := strings.NewReplacer("-", "", ":", "", "T", "", "Z", "+0000").Replace(o.OrderedAt)
-		if m.undated {
-			at = ""
-		}
 		text += fmt.Sprintf("ORC|NW|%s|||||||%s\nRXE||%s||||||||%d\n", o.OrderID, at, o.Drug, o.Quantity)
 	}
 	return text
 }
 
-// newHL7Message makes message n. Some are undated, and some have an unlisted drug.
+// newHL7Message makes message n. Some have an unlisted drug.
 func newHL7Message(n int) *hl7Message {
-	m := &hl7Message{undated: n%3 == 0}
+	m := &hl7Message{}
 	for i, drug := range []string{"d0003", "d0001", "d0099"}[:1+n%5/2] {
 		m.orders = append(m.orders, history.Request{
 			Hospital: "h1", OrderID: fmt.Sprintf("o%d-%d", n, i), Patient: fmt.Sprint("p", n), Cabinet: fmt.Sprint("c", n%4),
@@ -195,11 +190,6 @@ func (s *cell) checkHL7(t *testing.T, m *hl7Message) (attempts []history.Attempt
 		if (record.State == client.Dispensed) == unlisted {
 			t.Errorf("%s is %s", order.OrderID, record.State)
 		}
-		if m.undated {
-			var stored history.Request
-			must(t, json.Unmarshal(body, &stored))
-			order.OrderedAt = stored.OrderedAt
-		}
 		for _, sent := range m.sendings {
 			attempt := history.Attempt{Op: "order", Request: order, StartUS: sent.start.UnixMicro(), EndUS: sent.end.UnixMicro()}
 			if sent.code != "" && sent.code != "AR" {
@@ -217,7 +207,7 @@ func (s *cell) checkHL7(t *testing.T, m *hl7Message) (attempts []history.Attempt
 func TestMLLPSendCannotReuseAnOrderID(t *testing.T) {
 	s := startCell(t)
 	port := s.tunnel(t, s.replicas()[0].Ports["mllp"], func() {})
-	for n := range 2 { // undated, and dated
+	for n := range 2 {
 		m := newHL7Message(n)
 		first := m.send(t, port, s.token)
 		m.orders[0].Quantity++

@@ -34,10 +34,10 @@ func (s *cell) wantReleases(t *testing.T, want int) {
 	}
 }
 
-// undatedRequest is the order of undatedRDE, with an identifier of the given system.
-func undatedRequest(id, system string) object {
+// requestLikeRDE is the order of rde, with an identifier of the given system.
+func requestLikeRDE(id, system string) object {
 	order := fhirOrder(id)
-	order.OrderedAt = ""
+	order.OrderedAt = began.UTC().Format(time.RFC3339)
 	request, identifier := medicationRequest(order), object{"value": id}
 	if system != "" {
 		identifier["system"] = system
@@ -48,17 +48,17 @@ func undatedRequest(id, system string) object {
 
 func TestASecondHL7OrFHIRDoseUnderOneIDIsRefusedAsTaken(t *testing.T) {
 	s := startCell(t, slackTiming)
-	numbered := func(numbers string) string { return strings.Replace(s.undatedRDE("7"), "NW|7", "NW|"+numbers, 1) }
+	numbered := func(numbers string) string { return strings.Replace(s.rde("7"), "NW|7|", "NW|"+numbers, 1) }
 	s.wantACK(t, "the first", numbered("7^EPIC|1"), "AA", "")
 	s.wantACK(t, "its resend", numbered("7^EPIC|1"), "AA", "")
-	s.wantCreate(t, "its resend through FHIR", undatedRequest("7", ""), http.StatusOK, "completed")
+	s.wantCreate(t, "its resend through FHIR", requestLikeRDE("7", ""), http.StatusOK, "completed")
 	s.wantACK(t, "another application's", numbered("7^ORSYS|1"), "AE", "|taken|")
 	s.wantACK(t, "the next filler number", numbered("7^EPIC|2"), "AE", "|taken|")
 	s.wantACK(t, "the next time", numbered("7^EPIC|1")+"TQ1|1||||||"+hl7Time(time.Now()), "AE", "|taken|")
 
-	s.wantCreate(t, "the first", undatedRequest("8", "urn:ehr"), http.StatusCreated, "urn:ehr")
-	s.wantACK(t, "its resend through HL7", s.undatedRDE("8"), "AA", "")
-	s.wantCreate(t, "another system's", undatedRequest("8", "urn:theatre"), http.StatusUnprocessableEntity, "taken")
+	s.wantCreate(t, "the first", requestLikeRDE("8", "urn:ehr"), http.StatusCreated, "urn:ehr")
+	s.wantACK(t, "its resend through HL7", s.rde("8"), "AA", "")
+	s.wantCreate(t, "another system's", requestLikeRDE("8", "urn:theatre"), http.StatusUnprocessableEntity, "taken")
 	for system, want := range map[string]int{"urn:ehr": 1, "urn:theatre": 0} {
 		found := insist(func() httpAnswer {
 			return s.curl("GET", fhirBase(s.replicas()[0])+"/MedicationDispense?identifier="+system+"%7C8", nil)
@@ -70,19 +70,31 @@ func TestASecondHL7OrFHIRDoseUnderOneIDIsRefusedAsTaken(t *testing.T) {
 	s.wantReleases(t, 2)
 }
 
+func TestAnHL7OrFHIROrderWithNoDateIsRefusedEvenUnderADatedOnesID(t *testing.T) {
+	s := startCell(t, slackTiming)
+	s.wantACK(t, "the dated order", s.rde("dated"), "AA", "")
+	for _, id := range []string{"dated", "new"} {
+		s.wantACK(t, id, strings.Replace(s.rde(id), "|||||||"+hl7Time(began), "", 1), "AE", "ORC-9")
+		request := requestLikeRDE(id, "")
+		delete(request, "authoredOn")
+		s.wantCreate(t, id, request, http.StatusUnprocessableEntity, "authoredOn")
+	}
+	s.wantReleases(t, 1)
+}
+
 func TestAnHL7OrFHIRDoseIsReleasedOnlyWhileItIsDue(t *testing.T) {
 	s := startCell(t, slackTiming)
 	tomorrow, earlier := time.Now().Add(24*time.Hour), time.Now().Add(-time.Hour)
-	s.wantACK(t, "due tomorrow", s.undatedRDE("a")+"TQ1|1||||||"+hl7Time(tomorrow), "AE", "|not_due|a||TQ1-7")
-	s.wantACK(t, "ended", s.undatedRDE("b")+"TQ1|1|||||||"+hl7Time(earlier), "AE", "|expired|b||TQ1-8")
+	s.wantACK(t, "due tomorrow", s.rde("a")+"TQ1|1||||||"+hl7Time(tomorrow), "AE", "|not_due|a||TQ1-7")
+	s.wantACK(t, "ended", s.rde("b")+"TQ1|1|||||||"+hl7Time(earlier), "AE", "|expired|b||TQ1-8")
 	// A sender three hours east of UTC, whose times have no offset.
 	east := func(at time.Time) string { return at.UTC().Add(3 * time.Hour).Format("20060102150405") }
-	fields := strings.Split(s.undatedRDE("g"), "|")
+	fields := strings.Split(s.rde("g"), "|")
 	fields[6] = east(time.Now())
-	lapsed := strings.Replace(strings.Join(fields, "|"), "NW|g", "NW|g|||||||"+hl7Time(earlier), 1) + "TQ1|1|||||||" + east(earlier)
+	lapsed := strings.Replace(strings.Join(fields, "|"), hl7Time(began), hl7Time(earlier), 1) + "TQ1|1|||||||" + east(earlier)
 	s.wantACK(t, "ended before it was sent", lapsed, "AE", "|expired|g||TQ1-8")
 	timed := func(id string, timing object) object {
-		request := undatedRequest(id, "")
+		request := requestLikeRDE(id, "")
 		request["dosageInstruction"] = []object{{"timing": timing}}
 		return request
 	}
@@ -92,9 +104,9 @@ func TestAnHL7OrFHIRDoseIsReleasedOnlyWhileItIsDue(t *testing.T) {
 
 	end := time.Now().Add(5 * time.Second)
 	ending := "TQ1|1||ONCE|||||" + hl7Time(end)
-	s.wantACK(t, "due now", s.undatedRDE("e")+ending, "AA", "")
+	s.wantACK(t, "due now", s.rde("e")+ending, "AA", "")
 	time.Sleep(time.Until(end.Add(2 * time.Second)))
-	s.wantACK(t, "its resend, after its end", s.undatedRDE("e")+ending, "AA", "")
-	s.wantACK(t, "a new order, after its end", s.undatedRDE("f")+ending, "AE", "|expired|")
+	s.wantACK(t, "its resend, after its end", s.rde("e")+ending, "AA", "")
+	s.wantACK(t, "a new order, after its end", s.rde("f")+ending, "AE", "|expired|")
 	s.wantReleases(t, 1)
 }

@@ -360,8 +360,8 @@ cabinet's log. Each field was allowed on its own. What was missing was to hold i
 
 An order dated almost a day ago was released, and seconds later no longer counted: 8 units went out against a limit of 4. One replica's
 slow clock did the same to undated FHIR orders. And an order whose cabinet call was proven void a day later made a new attempt, whose dose
-would have counted for nothing. Doses now count from `admitted_at`, the engine dates undated orders, and a late order fails. See
-[time](time.md), and the tests `AnOrderDatedAlmostADayAgoCountsFromWhenItWasAdmitted`, `AnUndatedOrderGetsTheCellsTimeAndItsResendIsKnown`
+would have counted for nothing. Doses now count from `admitted_at`, the engine dated undated orders until [they were refused](bugs/F1-undated-resend.md), and a late order fails. See
+[time](time.md), and the tests `AnOrderDatedAlmostADayAgoCountsFromWhenItWasAdmitted`
 and `AVoidFailsAnOrderThatIsPastItsDeadline`.
 
 ## Two wrong clocks erased the cell

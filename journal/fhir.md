@@ -10,15 +10,14 @@ naming each element at fault. Nothing is stored but the order, and what we show 
 | Which order? | The identifier's value, so all doors share one set of ids. | An id of our making: a plain create that is resent would dispense twice. The first of several: a resend may shuffle them. Value and system: the same order through HL7 would be another. A second system under one value is refused as taken: see [intake](intake.md). |
 | Conditional create? | Every create is one. Admission decides, in the log, and tells one request that it was first. | Search and then create: fifty at once all find nothing. |
 | The same id, but different? | 422. | FHIR's 200 with the old resource. 39 of the 40 published examples share an identifier, and 38 prescribers would be told that theirs was filled. |
-| No `authoredOn`? | Date it on arrival. If the id is taken, place it again with the first one's date, and let admission compare the rest. | Midnight, or any rounding: a resend can cross the boundary. |
+| No `authoredOn`? | Refused. | Dating it on arrival, as we did at first: see [F1](bugs/F1-undated-resend.md). Midnight, or any rounding: a resend can cross the boundary. |
 | A date alone? | Refused. | Any time that we picked would move the 24 hours of the dose limit. |
 | Which cabinet? | `dispenseRequest.performer`, R4's intended dispenser. | An extension: every sender would need code for it. |
 | How many? | `dispenseRequest.quantity`, whole, in a unit from a short list. | Working it out from the dosage is a clinical judgement. "Units" is not on the list, because of insulin. |
 | Rejected? | 422, with the reason as a code. | 201 with status `stopped`: `fhir-kit-client` and its like report any 2xx as success. An unfinished order is a 202, and a client must look at that. |
 | An unknown search parameter? | 400. | FHIR lets us ignore it, and `status=completed` would then return declined doses. |
 
-**What is weaker here.** A record can be forgotten because a resend of it is by then too old. An undated request never grows old,
-so one that is resent after the retention is a new order. `fhir.require_authored_on` closes that. And with no `fhir.drug_system`, a
+**What is weaker here.** With no `fhir.drug_system`, a
 code goes to the formulary whatever its system.
 
 **The library.** We use samply/golang-fhir-models for the types. Its release is from 2022, as is the last one of google/fhir/go,

@@ -12,16 +12,15 @@ with one ORC-2 in a message are refused, or the second would pass for a resend.
 **The hospital** is MSH-4, or what a site's table says. The token is checked against the hospital after mapping.
 
 **`ordered_at`** is part of an order, so a resend must repeat it, and MSH-7 changes. We take ORC-9, then ORC-15. With
-neither, the cell dates the order when it admits it, and the engine compares only the other fields of a resend. MSH-7 still
-decides whether such an order is too old, or a message replayed after the 7 days of retention would look new. One hole remains, an undated order
-resent that late with a fresh MSH-7. A changed ORC-9 is refused as `taken`: it could be tomorrow's dose under an old id, and AA would drop it.
+neither, the order is refused. At first the cell dated it, which [released a second dose](bugs/F1-undated-resend.md).
+A changed ORC-9 is refused as `taken`: it could be tomorrow's dose under an old id, and AA would drop it.
 
 **Time zones.** A time's own offset, then the site's zone, then MSH-7's offset, then UTC. The site's zone comes before
 MSH-7's because a resend across a change of clocks would otherwise move the order by an hour. A replica's own zone is never
 used. A date with no time is refused.
 
-**Several orders.** All are checked before any is placed. They are admitted one by one, so positions follow the message,
-and then awaited. If one may not have been admitted, those after it are held back. The one code is AR while any order
+**Several orders.** All are checked before any is placed. They are admitted one by one, and then awaited.
+Their positions follow the formulary's answers, and not the message. If one may not have been admitted, those after it are held back. The one code is AR while any order
 is unsettled, since a sender stops at AE; otherwise AE if any did not dispense. The rejected alternative, AA if any
 dispensed, hides an empty drawer. A field is never guessed: two PIDs or two RXEs for one order are refused, and an RXE's
 missing quantity is not taken from the RXO.

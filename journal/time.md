@@ -12,8 +12,7 @@ A dose that is in doubt for a day and then found performed still counts from its
 related orders, so none passes without it. We considered counting it from the day it was found, but the drawer nearly always opened
 when the call was made, and two records could then no longer be checked against each other.
 
-An undated order gets the cell's time inside the engine, which replaced a read and a second attempt at the front door. An undated
-HL7 order is still refused if its MSH-7 is too old. Without that, a replayed archive would be dispensed again.
+The engine once gave an undated order the cell's time. Such an order is now refused, because [its resend never grew old](bugs/F1-undated-resend.md).
 
 ## Why the median of the clocks was not enough
 

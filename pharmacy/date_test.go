@@ -1,6 +1,7 @@
 package pharmacy_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,36 +9,29 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 )
 
-func TestAnUndatedOrderGetsTheCellsTimeAndItsResendIsKnown(t *testing.T) {
-	c := et.New(t)
-	dated := c.Order("o1", "ann", "aspirin")
-	undated := dated
-	undated.Undated, undated.OrderedAt = true, ""
-	c.Dispense(undated)
-	if record := c.Lookup("o1"); record.Order != dated || !record.AdmittedAt.Equal(c.Now) {
-		t.Errorf("the record is %+v", record)
-	}
-
-	c.Tick(time.Hour)
-	redated := c.Order("o1", "ann", "aspirin")
-	resent := redated
-	resent.Undated = true
-	if c.Offer(undated).Record == nil || c.Offer(resent).Record == nil || c.Offer(dated).Record == nil {
-		t.Error("a resend did not get the record")
-	}
-	undated.Quantity++
-	if c.Offer(undated).Refusal != engine.Taken || c.Offer(redated).Refusal != engine.Taken {
-		t.Error("a different order passed for a resend")
+func TestAnOrderWithNoDateIsNeverARequest(t *testing.T) {
+	undated := et.New(t).Order("o1", "ann", "aspirin")
+	undated.OrderedAt = ""
+	if _, err := undated.Request(); err == nil || !strings.Contains(err.Error(), "ordered_at") {
+		t.Errorf("got %v", err)
 	}
 }
 
-func TestAnUndatedMessageThatIsReplayedAfterRetentionIsTooOld(t *testing.T) {
+func TestAResendHasTheSameInstantAndIsTooOldAfterRetention(t *testing.T) {
 	c := et.New(t)
-	message := c.Order("o1", "ann", "aspirin")
-	message.Undated = true
-	c.Dispense(message)
+	first := c.Order("o1", "ann", "aspirin")
+	respelt := first
+	respelt.OrderedAt = c.Now.In(time.FixedZone("", 3600)).Format(time.RFC3339)
+	c.Dispense(first)
+	c.Tick(time.Hour)
+	if c.Offer(first).Record == nil || c.Offer(respelt).Record == nil {
+		t.Error("a resend did not get the record")
+	}
+	if c.Offer(c.Order("o1", "ann", "aspirin")).Refusal != engine.Taken {
+		t.Error("an order of another date passed for a resend")
+	}
 	c.Tick(et.Retention)
-	if got := c.Offer(message).Refusal; got != engine.TooOld {
+	if got := c.Offer(first).Refusal; got != engine.TooOld {
 		t.Errorf("the replay got refusal %d", got)
 	}
 }

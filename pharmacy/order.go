@@ -18,9 +18,6 @@ type Order struct {
 	Drug      string `json:"drug"`
 	Quantity  int64  `json:"quantity"`
 	OrderedAt string `json:"ordered_at"`
-	// Undated says that the sender gave the order no time, so the cell gives it its own.
-	// OrderedAt is then empty, or is when the message was sent, which a resend may change.
-	Undated bool `json:"-"`
 	Origin
 	Validity Validity `json:"-"`
 	// Lapsed says that the order had ended when its message was sent, by the sender's own clock.
@@ -65,7 +62,7 @@ func (o Order) Request() (Request, error) {
 // Request is how other packages name the type of App's requests.
 type Request = order
 
-// Order undoes Order.Request, once the cell has given the order a date.
+// Order undoes Order.Request.
 func (o order) Order(hospital, orderID string) Order {
 	return Order{
 		Hospital: hospital, OrderID: orderID, Patient: o.patient, Cabinet: o.cabinet, Drug: o.drug,
@@ -77,28 +74,20 @@ func (o order) Order(hospital, orderID string) Order {
 type order struct {
 	patient, cabinet, drug string
 	quantity               int64
-	// orderedAt is as the client wrote it. An undated order has none until it is admitted.
+	// orderedAt is as the client wrote it.
 	orderedAt   string
 	orderedAtNS int64
-	// sentAtNS is when the message of an undated order says that it was sent, if
-	// saysSent. A pointer would have the library decode the order again for each run of the rules.
-	sentAtNS int64
-	saysSent bool
-	origin   Origin
-	validity Validity
-	lapsed   bool
+	origin      Origin
+	validity    Validity
+	lapsed      bool
 
 	sendersClockNS int64
 }
 
 func (o *order) AppendBinary(to []byte) ([]byte, error) {
-	var sentAtNS *int64
-	if o.saysSent {
-		sentAtNS = &o.sentAtNS
-	}
 	encoded, err := (&stored.Order{
 		Patient: o.patient, Cabinet: o.cabinet, Drug: o.drug, Quantity: o.quantity,
-		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS, SentAtNs: sentAtNS,
+		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS,
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
 		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS, Lapsed: o.lapsed, SendersClockNs: o.sendersClockNS,
 	}).MarshalVT()
@@ -110,7 +99,7 @@ func (o *order) UnmarshalBinary(encoded []byte) error {
 	err := s.UnmarshalVTUnsafe(encoded)
 	*o = order{
 		patient: s.Patient, cabinet: s.Cabinet, drug: s.Drug, quantity: s.Quantity,
-		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs, sentAtNS: s.GetSentAtNs(), saysSent: s.SentAtNs != nil,
+		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs,
 		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Occurrence: s.Occurrence},
 		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs}, lapsed: s.Lapsed, sendersClockNS: s.SendersClockNs,
 	}
@@ -134,7 +123,7 @@ func (o order) check() error {
 
 func (o order) isResentBy(p order) bool {
 	return o.patient == p.patient && o.cabinet == p.cabinet && o.drug == p.drug &&
-		o.quantity == p.quantity && o.sameDate(p) && o.sameOrigin(p)
+		o.quantity == p.quantity && o.orderedAtNS == p.orderedAtNS && o.sameOrigin(p)
 }
 
 // maxPriceCents keeps every amount within an int64.

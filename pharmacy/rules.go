@@ -27,7 +27,6 @@ var App = &once.App[order]{
 	Done:  Dispensed,
 	Check: order.check,
 	Same:  order.isResentBy,
-	Stamp: (*order).stamp,
 	Amend: chartExtraDose,
 	Parse: parse,
 	Show:  show,

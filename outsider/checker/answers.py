@@ -63,6 +63,9 @@ def refusals(evidence):
             elif attempt.get("flaw"):
                 if order.record or claim.state not in ("refused", "unknown"):
                     yield f"{order}: a bad order was let in: {attempt}"
+            elif attempt["op"] == "order" and not attempt["request"]["ordered_at"]:
+                if claim.state not in ("refused", "unknown"):
+                    yield f"{order}: an order with no date was not refused: {attempt}"
             elif claim.state == "refused" and not _has_aged(evidence, attempt) and not evidence.may_be_revoked(attempt):
                 yield f"{order}: a good request was refused: {attempt}"
             elif claim.state == "taken" and (not order.record or order.is_(attempt["request"])):
@@ -76,8 +79,9 @@ def refusals(evidence):
 def finishes(evidence):
     """Once all is mended, every order that was sent ends, unless it was refused."""
     for order in evidence.orders.values():
-        excused = any(claim.state == "refused" or claim.attempt.get("flaw") for claim in order.sendings)
-        if not order.record and (_was_admitted(order) or order.sendings and not excused):
+        dated = [claim for claim in order.sendings if claim.attempt["request"]["ordered_at"]]
+        excused = any(claim.state == "refused" or claim.attempt.get("flaw") for claim in dated)
+        if not order.record and (_was_admitted(order) or dated and not excused):
             yield f"{order}: never ended"
     if not any(order.record["state"] == "dispensed" for order in evidence.ended):
         yield "nothing was dispensed, so the record shows nothing"

@@ -39,7 +39,7 @@ class Order:
         """Says whether a request is this order, and not another under the same id."""
         fields = ("patient", "cabinet", "drug", "quantity")
         return (all(request[name] == self.record[name] for name in fields)
-                and (not request["ordered_at"] or instant_us(request["ordered_at"]) == self.ordered_us))
+                and bool(request["ordered_at"]) and instant_us(request["ordered_at"]) == self.ordered_us)
 
     @cached_property
     def sendings(self):

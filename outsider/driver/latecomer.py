@@ -16,7 +16,7 @@ def latecomer(deployment, replica, folder, history, stopping):
         if order := _acknowledged(loads):
             door, op, request = random.choice([
                 ("json", "order", order), ("json", "order", order), ("stream", "order", order), ("fhir", "order", order),
-                ("hl7", "order", order | {"ordered_at": None}),
+                ("hl7", "order", order | {"ordered_at": None}), ("hl7", "order", order),
                 ("json", "order", order | {"quantity": order["quantity"] + 1}),
                 ("json", "get", {"hospital": order["hospital"], "order_id": order["order_id"]}),
                 ("json", "doses", {"hospital": order["hospital"], "patient": order["patient"]})])

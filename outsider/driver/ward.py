@@ -63,7 +63,7 @@ class Ward:
         return {"hospital": pick(HOSPITALS), "order_id": f"{self._prefix}-{number}",
                 "patient": f"{self._prefix}-p{number // 100}-{pick('abc')}",
                 "cabinet": f"{self._prefix}-k{number // 700}-{pick('ab')}",
-                "drug": pick(DRUGS), "quantity": pick([1, 2, 3, 5]), "ordered_at": pick([ordered_at] * 15 + [None])}
+                "drug": pick(DRUGS), "quantity": pick([1, 2, 3, 5]), "ordered_at": ordered_at}
 
     def _recent(self):
         return self._random.choice(self._orders[-self._random.choice([1, 3, 30, 1000]):])
@@ -92,12 +92,13 @@ class Ward:
 
     def _conflict(self, doors):
         order = self._recent()
-        change = self._random.choice([{"quantity": order["quantity"] + 1}, {"drug": "d0001"}, {"patient": "other"}])
+        change = self._random.choice([{"quantity": order["quantity"] + 1}, {"drug": "d0001"}, {"patient": "other"},
+                                      {"ordered_at": None}])
         self._send(doors, order | change)
 
     def _misbehave(self, doors):
         flaw, change = self._random.choice([
-            ("token", {}), ("quantity", {"quantity": 1001}), ("torn", {"torn": True}),
+            ("token", {}), ("quantity", {"quantity": 1001}), ("torn", {"torn": True}), ("undated", {"ordered_at": None}),
             ("too_old", {"ordered_at": "2020-01-01T00:00:00Z"}), ("too_new", {"ordered_at": "2099-01-01T00:00:00Z"})])
         self._send(doors, self._new_order() | change, flaw)
 

@@ -23,7 +23,6 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 	if err != nil {
 		return err
 	}
-	order.Undated = order.OrderedAt == ""
 	record, err := d.service.Place(r.Context(), grant, order.Order, once.PreferredWait(r))
 	switch {
 	case errors.Is(err, once.ErrNotDue):

@@ -32,7 +32,7 @@ var elements = []element{
 	honoured("medicationReference", "The drug. It must be a contained Medication.").of(reference),
 	honoured("subject", "The patient.").of(patientID),
 	harmless("encounter"), harmless("supportingInformation"),
-	honoured("authoredOn", "`ordered_at`."),
+	honoured("authoredOn", "`ordered_at`. It is required."),
 	harmless("requester"), harmless("performer"), harmless("performerType"), harmless("recorder"),
 	honoured("reasonCode", aNote).of(coded),
 	harmless("reasonReference"), harmless("instantiatesCanonical"), harmless("instantiatesUri"),

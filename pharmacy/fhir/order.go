@@ -37,7 +37,7 @@ type translation struct {
 	settings settings.FHIR
 }
 
-// A translated request is an order, with no OrderedAt if it has no authoredOn.
+// A translated request is an order, and the elements that set its period.
 type translated struct {
 	pharmacy.Order
 	period intake.Period
@@ -248,9 +248,7 @@ func (t *translation) amount(q r4.Quantity, path string) intake.Amount {
 
 func (t *translation) orderedAt() string {
 	if t.AuthoredOn == nil {
-		if t.settings.RequireAuthoredOn {
-			t.Malformed(authoredOnPath, "is required")
-		}
+		t.Malformed(authoredOnPath, "is required, since only its date can show that a late resend is not a new order")
 		return ""
 	}
 	if _, err := time.Parse(time.RFC3339, *t.AuthoredOn); err != nil || len(*t.AuthoredOn) > len(time.RFC3339Nano) {

@@ -112,6 +112,7 @@ var flawed = map[edit]string{
 	{"Patient/p1", "Group/p1"}: ".subject",
 	{`"Patient/p1"`, `"Patient/p1","identifier":{"value":"p2"}`}: ".subject",
 	{authoredOn, `"authoredOn":"2027-01-04"`}:                    ".authoredOn",
+	{authoredOn + ",", ""}:                                       ".authoredOn",
 	{performer + ",", ""}:                                        ".dispenseRequest.performer",
 	adding(performer, `"numberOfRepeatsAllowed":1`):              ".dispenseRequest.numberOfRepeatsAllowed",
 	adding(performer, `"initialFill":{"quantity":{"value":1}}`):  ".dispenseRequest.initialFill",
@@ -147,10 +148,6 @@ func TestSettingsNarrowWhatIsTaken(t *testing.T) {
 	}
 	if _, err := orderOf(good, settings.FHIR{DrugSystem: "urn:rx"}); err == nil {
 		t.Error("took a code of another system")
-	}
-	undated := edit{authoredOn + ",", ""}.body()
-	if _, err := orderOf(undated, settings.FHIR{RequireAuthoredOn: true}); err == nil {
-		t.Error("took an undated order")
 	}
 }
 

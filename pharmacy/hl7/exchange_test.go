@@ -48,14 +48,10 @@ func TestORC15DatesAnOrderThatHasNoORC9(t *testing.T) {
 	}
 }
 
-func TestAnOrderWithNoTimeIsPlacedAsUndated(t *testing.T) {
-	f := newFixture(t)
-	f.exchange(t, edit(message("d1"), "20270104083000", "", "083100", "083000"))
-	undated := usualOrder
-	undated.Undated = true
-	if !slices.Equal(f.placed, []pharmacy.Order{undated}) {
-		t.Errorf("placed %v", f.placed)
-	}
+func TestAnOrderWithNoDateIsRefusedWhateverTheSiteSays(t *testing.T) {
+	newFixture(t).wantRefusal(t, with("ORC-9", ""), "ORC-9 or ORC-15) is required")
+	newFixture(t, settings.Site{Facility: "h1", RequireOrderedAt: false}).wantRefusal(t, with("ORC-9", `""`), "ORC-9")
+	newFixture(t, settings.Site{Facility: "h1", Fields: map[string][]string{"ordered_at": {}}}).wantRefusal(t, with(), "ordered_at")
 }
 
 func TestASiteChangesTheMapping(t *testing.T) {

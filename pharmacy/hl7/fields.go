@@ -16,10 +16,10 @@ func (r *reading) findFields() *problem {
 		}
 		from := r.site.sources[name]
 		f, p := from.find(r.scope)
-		switch optional := name == "unit" || name == "ordered_at" && !r.site.requireOrderedAt; {
+		switch {
 		case p != nil:
 			return p
-		case f.where == "" && !optional:
+		case f.where == "" && name != "unit":
 			return final(missingField, "malformed", from.name+" is required")
 		case f.repeated && name != "patient":
 			return final(badField, "malformed", from.name+" must not be repeated")

@@ -47,7 +47,7 @@ var segments = []segmentRules{
 		harmless(6, 6, "response flag"),
 		honoured(7, "quantity/timing", "See TQ below.", (*reading).timing).of(whole),
 		otherNumber(8, "parent order"),
-		honoured(9, "time of transaction", "`ordered_at`.", nil),
+		honoured(9, "time of transaction", "`ordered_at`. It or ORC-15 is required.", nil),
 		harmless(10, 14, "entered by, verified by, prescriber, enterer's location, telephone"),
 		honoured(15, "effective time", "When the dose is due. Also `ordered_at`, for want of ORC-9.", (*reading).start),
 		harmless(16, 24, "reason, entering organization and device, action by, notice, ordering facility"),

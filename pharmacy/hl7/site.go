@@ -21,7 +21,6 @@ type site struct {
 	sources                map[string]source
 	// controls and statuses are the values of ORC-1 and ORC-5 that release a dose.
 	controls, statuses []string
-	requireOrderedAt   bool
 	readsOutcomes      bool
 	vocabularies       intake.Vocabularies
 }
@@ -54,7 +53,7 @@ func newSite(setting settings.Site) (s *site, err error) {
 	s = &site{
 		hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, "P"), sources: map[string]source{},
 		controls: setting.OrderControls, statuses: append([]string{"IP", "SC"}, setting.OrderStatuses...),
-		requireOrderedAt: setting.RequireOrderedAt, readsOutcomes: setting.ReadsOutcomes,
+		readsOutcomes: setting.ReadsOutcomes,
 	}
 	if len(s.controls) == 0 {
 		s.controls = []string{"NW"}
@@ -67,7 +66,7 @@ func newSite(setting settings.Site) (s *site, err error) {
 	fields := settings.UsualFields()
 	maps.Copy(fields, setting.Fields)
 	for field, texts := range fields {
-		from := source{name: field + " (" + strings.Join(texts, " or ") + ")"}
+		from := source{name: field + " (" + cmp.Or(strings.Join(texts, " or "), "the site's fields give it no place") + ")"}
 		for _, text := range texts {
 			path, err := er7.ParsePath(text)
 			if err != nil {

@@ -15,8 +15,7 @@ import (
 // sameMoment is how far after MSH-7 a start time is still "now" in any time zone.
 const sameMoment = 5 * time.Minute
 
-// readDate leaves an order with no time for the cell to date. It passes on MSH-7, so that
-// a message that is replayed after its record was forgotten is too old to be admitted.
+// readDate never dates an order by MSH-7, which an interface engine renews with each resend.
 func (r *reading) readDate() {
 	sent := r.scope.Header().Field(7)
 	var err error
@@ -24,9 +23,6 @@ func (r *reading) readDate() {
 		r.Malformed("MSH-7", err.Error())
 	}
 	text, name := r.text("ordered_at"), r.site.sources["ordered_at"].name
-	if r.order.Undated = text == ""; r.order.Undated {
-		text, name = sent, "MSH-7, for want of "+name+","
-	}
 	orderedAt, err := er7.ParseTime(text, r.zoneOf(name, text))
 	if err != nil {
 		r.Malformed(name, err.Error())

@@ -105,7 +105,7 @@ type Period struct {
 }
 
 // Period returns what the times that were noted come to, for an order of that many items.
-// OrderedAt is in RFC 3339, or empty. Call it last.
+// OrderedAt is in RFC 3339. Call it last.
 func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	s := d.schedule
 	if s.end.given() && !s.start.given() && !s.once && quantity > 1 {

@@ -42,7 +42,7 @@ type Tables struct {
 type FHIR struct {
 	// DrugSystem, if set, is the only code system in which a drug is looked for.
 	DrugSystem string `toml:"drug_system"`
-	// RequireAuthoredOn refuses an order that carries no date of its own.
+	// RequireAuthoredOn has no effect, since every order needs a date. Older files have the key.
 	RequireAuthoredOn bool `toml:"require_authored_on"`
 }
 

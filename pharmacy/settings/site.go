@@ -25,7 +25,7 @@ type Site struct {
 	OrderControls []string `toml:"order_controls"`
 	// OrderStatuses are the values of ORC-5, besides IP and SC, that an order to release may have.
 	OrderStatuses []string `toml:"order_statuses"`
-	// RequireOrderedAt refuses an order that carries no date of its own.
+	// RequireOrderedAt has no effect, since every order needs a date. Older files have the key.
 	RequireOrderedAt bool `toml:"require_ordered_at"`
 	// ReadsOutcomes is the site's word that it reads each order's record, or learns in some
 	// other way that an order was rejected. Its messages may then ask for no ACK that says so.

@@ -30,12 +30,9 @@ type Order struct {
 	Cabinet  string                 `protobuf:"bytes,2,opt,name=cabinet,proto3" json:"cabinet,omitempty"`
 	Drug     string                 `protobuf:"bytes,3,opt,name=drug,proto3" json:"drug,omitempty"`
 	Quantity int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	// As the client wrote it, and as an instant. An undated order has neither until
-	// the cell admits it.
+	// As the client wrote it, and as an instant.
 	OrderedAt   string `protobuf:"bytes,5,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
 	OrderedAtNs int64  `protobuf:"varint,6,opt,name=ordered_at_ns,json=orderedAtNs,proto3" json:"ordered_at_ns,omitempty"`
-	// When the message of an undated order says that it was sent, if it says.
-	SentAtNs *int64 `protobuf:"varint,40,opt,name=sent_at_ns,json=sentAtNs,proto3,oneof" json:"sent_at_ns,omitempty"`
 	// pharmacy.Origin explains these four.
 	Door       string `protobuf:"bytes,10,opt,name=door,proto3" json:"door,omitempty"`
 	Sender     string `protobuf:"bytes,11,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -120,13 +117,6 @@ func (x *Order) GetOrderedAt() string {
 func (x *Order) GetOrderedAtNs() int64 {
 	if x != nil {
 		return x.OrderedAtNs
-	}
-	return 0
-}
-
-func (x *Order) GetSentAtNs() int64 {
-	if x != nil && x.SentAtNs != nil {
-		return *x.SentAtNs
 	}
 	return 0
 }
@@ -244,7 +234,7 @@ var File_stored_proto protoreflect.FileDescriptor
 
 const file_stored_proto_rawDesc = "" +
 	"\n" +
-	"\fstored.proto\x12\bpharmacy\"\xd2\x03\n" +
+	"\fstored.proto\x12\bpharmacy\"\xa6\x03\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -252,9 +242,7 @@ const file_stored_proto_rawDesc = "" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +
 	"ordered_at\x18\x05 \x01(\tR\torderedAt\x12\"\n" +
-	"\rordered_at_ns\x18\x06 \x01(\x03R\vorderedAtNs\x12!\n" +
-	"\n" +
-	"sent_at_ns\x18( \x01(\x03H\x00R\bsentAtNs\x88\x01\x01\x12\x12\n" +
+	"\rordered_at_ns\x18\x06 \x01(\x03R\vorderedAtNs\x12\x12\n" +
 	"\x04door\x18\n" +
 	" \x01(\tR\x04door\x12\x16\n" +
 	"\x06sender\x18\v \x01(\tR\x06sender\x12\x1c\n" +
@@ -266,8 +254,7 @@ const file_stored_proto_rawDesc = "" +
 	"\fnot_after_ns\x18\x0f \x01(\x03R\n" +
 	"notAfterNs\x12\x16\n" +
 	"\x06lapsed\x18\x10 \x01(\bR\x06lapsed\x12(\n" +
-	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNsB\r\n" +
-	"\v_sent_at_ns\"A\n" +
+	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNsJ\x04\b(\x10)\"A\n" +
 	"\x04Dose\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +
@@ -303,7 +290,6 @@ func file_stored_proto_init() {
 	if File_stored_proto != nil {
 		return
 	}
-	file_stored_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

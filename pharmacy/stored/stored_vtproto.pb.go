@@ -56,13 +56,6 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.SentAtNs != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SentAtNs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Lapsed {
 		i--
 		if m.Lapsed {
@@ -251,9 +244,6 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.Lapsed {
 		n += 3
-	}
-	if m.SentAtNs != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SentAtNs))
 	}
 	if m.SendersClockNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SendersClockNs))
@@ -660,26 +650,6 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lapsed = bool(v != 0)
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentAtNs", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SentAtNs = &v
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SendersClockNs", wireType)
@@ -1236,26 +1206,6 @@ func (m *Order) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Lapsed = bool(v != 0)
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentAtNs", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SentAtNs = &v
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SendersClockNs", wireType)
