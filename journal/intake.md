@@ -49,7 +49,7 @@ A property test at each door adds `Q6H` to each part of an accepted message. It 
 | --- | --- | --- |
 | An amount in a text? | A listed text may have a place for one, which is checked as a dose. | Listing each number: "Take 2 tablets now" would pass beside a quantity of 30. |
 | A site's zone against MSH-7's offset? | Refused, if they give different moments. | Letting MSH-7 win, as HL7 says. An interface engine may write MSH-7 in UTC and leave the other times local. |
-| An end with no zone, before MSH-7? | The order is marked as lapsed, and admission refuses it as expired. | Refusing it at the door. A resend with a fresh MSH-7 would be told AE for a dose that had left. |
+| An end with no zone, before MSH-7? | The order is marked as only a resend, and admission refuses it as expired. | Refusing it at the door. A resend with a fresh MSH-7 would be told AE for a dose that had left. |
 | A drug's name? | Harmless. | We have no table of names. A sender that writes "as needed" only there is still misread. |
 
 **The price.** A dose in mg now needs a strength, in the message or in the site's table. A site must list its own names and second codes for

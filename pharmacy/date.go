@@ -25,7 +25,7 @@ func (o Order) encodeDate(request *order) error {
 func (o order) planDates(p *once.Plan) {
 	p.Dated(time.Unix(0, o.orderedAtNS))
 	p.Sent(bound(o.sendersClockNS))
-	if o.lapsed {
+	if o.resendOnly {
 		p.Valid(time.Time{}, time.Unix(1, 0)) // It ended long ago, by any clock.
 	} else {
 		p.Valid(bound(o.validity.NotBeforeNS), bound(o.validity.NotAfterNS))

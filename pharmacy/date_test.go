@@ -36,11 +36,11 @@ func TestAResendHasTheSameInstantAndIsTooOldAfterRetention(t *testing.T) {
 	}
 }
 
-func TestALapsedOrderIsRefusedUnlessItIsAResend(t *testing.T) {
+func TestAnOrderThatCanOnlyBeAResendIsNeverAdmitted(t *testing.T) {
 	c := et.New(t)
 	first, other := c.Order("o1", "ann", "aspirin"), c.Order("o2", "ann", "aspirin")
 	c.Dispense(first)
-	first.Lapsed, other.Lapsed = true, true
+	first.ResendOnly, other.ResendOnly = true, true
 	if c.Offer(first).Record == nil {
 		t.Error("a late resend did not get the record")
 	}

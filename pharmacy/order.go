@@ -20,9 +20,12 @@ type Order struct {
 	OrderedAt string `json:"ordered_at"`
 	Origin
 	Validity Validity `json:"-"`
-	// Lapsed says that the order had ended when its message was sent, by the sender's own clock.
-	// It is not the door that refuses it, because a late resend must still get its record.
-	Lapsed bool `json:"-"`
+	// Digest, unless empty, stands for the text that a door made the order from. The same text
+	// is the same order, whatever a site's tables make of it today.
+	Digest string `json:"-"`
+	// ResendOnly says that the door refuses this as a new order. It asks the cell all the same,
+	// because a resend must still get its record.
+	ResendOnly bool `json:"-"`
 	// SendersClockNS, unless zero, is when the sender says that it sent an order that has a
 	// start. It helps a cell that is unsure of the time to tell whether the dose is due.
 	SendersClockNS int64 `json:"-"`
@@ -36,8 +39,22 @@ const (
 // Validity is when an order may be admitted, in Unix nanoseconds. Zero is no bound.
 type Validity struct{ NotBeforeNS, NotAfterNS int64 }
 
+// Unread returns what is left of an order whose text a door refuses. It can only be the
+// resend of an order that came from the same text.
+func (o Order) Unread() Order {
+	return Order{Hospital: o.Hospital, OrderID: o.OrderID, Digest: o.Digest, ResendOnly: true}
+}
+
+// IsNamed reports whether an order could have this hospital and id.
+func (o Order) IsNamed() bool {
+	return once.CheckName("hospital", o.Hospital) == nil && once.CheckName("order_id", o.OrderID) == nil
+}
+
 // Request returns the order as a cell keeps it, or a *once.FieldError.
 func (o Order) Request() (Request, error) {
+	if o == o.Unread() && o.IsNamed() {
+		return order{digest: o.Digest, resendOnly: true}, nil
+	}
 	for _, name := range [...][2]string{
 		{"hospital", o.Hospital}, {"order_id", o.OrderID}, {"patient", o.Patient}, {"cabinet", o.Cabinet}, {"drug", o.Drug},
 	} {
@@ -53,7 +70,7 @@ func (o Order) Request() (Request, error) {
 	}
 	request := order{
 		patient: o.Patient, cabinet: o.Cabinet, drug: o.Drug, quantity: o.Quantity,
-		origin: o.Origin, validity: o.Validity, lapsed: o.Lapsed, sendersClockNS: o.SendersClockNS,
+		origin: o.Origin, validity: o.Validity, digest: o.Digest, resendOnly: o.ResendOnly, sendersClockNS: o.SendersClockNS,
 	}
 	err := o.encodeDate(&request)
 	return request, err
@@ -79,7 +96,8 @@ type order struct {
 	orderedAtNS int64
 	origin      Origin
 	validity    Validity
-	lapsed      bool
+	digest      string
+	resendOnly  bool
 
 	sendersClockNS int64
 }
@@ -89,7 +107,8 @@ func (o *order) AppendBinary(to []byte) ([]byte, error) {
 		Patient: o.patient, Cabinet: o.cabinet, Drug: o.drug, Quantity: o.quantity,
 		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS,
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
-		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS, Lapsed: o.lapsed, SendersClockNs: o.sendersClockNS,
+		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS,
+		Digest: o.digest, ResendOnly: o.resendOnly, SendersClockNs: o.sendersClockNS,
 	}).MarshalVT()
 	return extend(to, encoded), err
 }
@@ -101,7 +120,8 @@ func (o *order) UnmarshalBinary(encoded []byte) error {
 		patient: s.Patient, cabinet: s.Cabinet, drug: s.Drug, quantity: s.Quantity,
 		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs,
 		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Occurrence: s.Occurrence},
-		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs}, lapsed: s.Lapsed, sendersClockNS: s.SendersClockNs,
+		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
+		digest:   s.Digest, resendOnly: s.ResendOnly, sendersClockNS: s.SendersClockNs,
 	}
 	return err
 }
@@ -114,14 +134,21 @@ func extend(to, more []byte) []byte {
 	return append(to, more...)
 }
 
+// isUnread reports whether the order came from Order.Unread.
+func (o order) isUnread() bool { return o.resendOnly && o.quantity == 0 }
+
 func (o order) check() error {
-	if o.quantity < 1 || o.quantity > maxQuantity {
+	if !o.isUnread() && (o.quantity < 1 || o.quantity > maxQuantity) {
 		return errors.New("an order's quantity is out of range")
 	}
 	return nil
 }
 
+// isResentBy lets a digest only add a match. Texts that differ may still be one order.
 func (o order) isResentBy(p order) bool {
+	if sameText := o.digest != "" && o.digest == p.digest; sameText || p.isUnread() {
+		return sameText
+	}
 	return o.patient == p.patient && o.cabinet == p.cabinet && o.drug == p.drug &&
 		o.quantity == p.quantity && o.orderedAtNS == p.orderedAtNS && o.sameOrigin(p)
 }

@@ -49,3 +49,23 @@ func TestASecondDoseUnderOneIDIsTakenAndNeverPassesForAResend(t *testing.T) {
 		}
 	}
 }
+
+func TestADigestAddsAMatchAndTakesNoneAway(t *testing.T) {
+	c := et.New(t)
+	first, plain := c.Order("o1", "ann", "aspirin"), c.Order("o2", "ann", "aspirin")
+	first.Digest = "the text"
+	c.Dispense(first)
+	c.Dispense(plain)
+	reread, reworded, unknown := first, first, first
+	reread.Cabinet, reworded.Digest, unknown.OrderID = "c2", "other words", "o3"
+	for _, resend := range []pharmacy.Order{reread, reworded, first.Unread()} {
+		if got := c.Offer(resend); got.Record == nil {
+			t.Errorf("%+v got %+v", resend, got)
+		}
+	}
+	for _, other := range []pharmacy.Order{reworded.Unread(), plain.Unread(), unknown.Unread()} {
+		if got := c.Offer(other); got.Refusal != engine.Taken && got.Refusal != engine.TooOld {
+			t.Errorf("%+v got %+v", other, got)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package pharmacy
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -47,6 +48,12 @@ func (s Service) Place(ctx context.Context, grant once.Grant, o Order, wait time
 		return nil, err
 	}
 	return recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
+}
+
+// IsNoResend reports whether an error of Place says that an order which is ResendOnly is not
+// the resend of one that the cell has. The door's own refusal then stands.
+func IsNoResend(err error) bool {
+	return errors.Is(err, once.ErrTaken) || errors.Is(err, once.ErrTooOld) || errors.Is(err, once.ErrTooNew) || errors.Is(err, once.ErrExpired)
 }
 
 // Get returns an order's record, in any state.

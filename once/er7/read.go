@@ -5,6 +5,7 @@ package er7
 import (
 	"encoding/hex"
 	"errors"
+	"slices"
 	"strings"
 )
 
@@ -77,6 +78,23 @@ func (m Message) All(name string) []Segment {
 
 // Name returns the segment's three-letter name.
 func (s Segment) Name() string { return piece(s.text, s.field, 1) }
+
+// Without returns the segment as it was written, but with those fields left empty.
+func (s Segment) Without(fields ...int) string {
+	if len(fields) == 0 {
+		return s.text
+	}
+	pieces := strings.SplitN(s.text, s.field, slices.Max(fields)+2)
+	for _, field := range fields {
+		if s.Name() == "MSH" { // MSH-1 is the separator after the name.
+			field--
+		}
+		if field > 0 && field < len(pieces) {
+			pieces[field] = ""
+		}
+	}
+	return strings.Join(pieces, s.field)
+}
 
 // Field returns the first component of a field. Like all of HL7, it counts from 1.
 func (s Segment) Field(field int) string { return s.Component(field, 1) }

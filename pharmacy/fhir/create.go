@@ -1,6 +1,9 @@
 package fhir
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"mime"
 	"net/http"
@@ -11,6 +14,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
 )
 
 // create is conditional whether or not it is asked to be. It answers 200 or 201
@@ -25,6 +29,8 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 	}
 	record, err := d.service.Place(r.Context(), grant, order.Order, once.PreferredWait(r))
 	switch {
+	case order.refusal != nil && pharmacy.IsNoResend(err):
+		return order.refusal
 	case errors.Is(err, once.ErrNotDue):
 		return unprocessable(r4.IssueTypeBusinessRule, order.period.NotBeforeWhere, "says that "+err.Error())
 	case errors.Is(err, once.ErrExpired):
@@ -53,6 +59,8 @@ func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error 
 	return o
 }
 
+// readOrder returns an order that today's settings refuse too, if it could be the resend of
+// one that earlier settings let in. To refuse that would say that its dose had not left.
 func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translated, err error) {
 	if query, err := parseQuery(r.URL.RawQuery); err != nil || len(query) > 0 {
 		return order, errQuery
@@ -66,15 +74,28 @@ func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translat
 		return order, err
 	}
 	hospital := r.PathValue("hospital")
-	if order, err = translate(hospital, request, d.settings, d.vocabularies.Of(hospital)); err != nil {
+	if order, err = translate(hospital, request, d.settings, d.vocabularies.Of(hospital)); err != nil && !order.IsNamed() {
 		return order, err
 	}
 	for _, condition := range r.Header.Values("If-None-Exist") {
 		if !names(condition, r4.Identifier{System: &order.Namespace, Value: &order.OrderID}) {
-			return order, errCondition
+			return order, cmp.Or(err, error(errCondition))
 		}
 	}
+	if order.Digest = digestOf(body); err != nil {
+		order.Order, order.refusal = order.Unread(), err
+	}
 	return order, nil
+}
+
+// digestOf overlooks spaces and the order of members, which a client may change when it resends.
+func digestOf(body []byte) string {
+	var resource any
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	_ = decoder.Decode(&resource)       // It has been decoded once.
+	sorted, _ := json.Marshal(resource) // What was decoded encodes.
+	return intake.Digest(string(sorted))
 }
 
 func (d *door) readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {

@@ -41,6 +41,8 @@ type translation struct {
 type translated struct {
 	pharmacy.Order
 	period intake.Period
+	// refusal, unless nil, is the answer if the order turns out not to be a resend.
+	refusal error
 }
 
 // translate reads no clock, so a resend means the same.
@@ -75,7 +77,7 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 		}
 		refusal.add(code, p.Where, p.Why)
 	}
-	return translated{order, period}, refusal.err()
+	return translated{Order: order, period: period}, refusal.err()
 }
 
 // refuseOtherMeanings finds the values that say something else than "release this".

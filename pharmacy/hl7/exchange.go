@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -42,6 +43,8 @@ type order struct {
 	period   intake.Period
 	// problem is why it has not dispensed. It is also nil until it is placed.
 	problem *problem
+	// refusal, unless nil, becomes its problem if it turns out not to be a resend.
+	refusal *problem
 }
 
 // open reads and checks a whole message, and places nothing. The token is in MSH-8. If
@@ -156,6 +159,8 @@ func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
 	switch record, err := x.service.Place(ctx, x.grant, o.Order, wait); {
 	case err == nil:
 		o.problem = explainRecord(record)
+	case o.refusal != nil && pharmacy.IsNoResend(err):
+		o.problem = o.refusal
 	case errors.Is(err, once.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
 		// The token ended while the order ran. A refusal would say that nothing was placed.
 	default:
@@ -175,9 +180,9 @@ func (x *exchange) admitted() bool {
 }
 
 // troubled returns the orders that have not dispensed. A refusal of the whole
-// message stands in as an order with no sequence.
+// message stands in as an order with no sequence, unless some order may be a resend.
 func (x *exchange) troubled() (orders []*order) {
-	if x.refusal != nil {
+	if x.refusal != nil && !slices.ContainsFunc(x.orders, func(o *order) bool { return o.problem != x.refusal }) {
 		return []*order{{problem: x.refusal}}
 	}
 	for _, o := range x.orders {

@@ -27,9 +27,9 @@ func (r *reading) findFields() *problem {
 			return final(badField, "malformed", from.name+` must not have subcomponents: an & in a name is written \T\`)
 		}
 		r.found[name] = f
-		r.order.OrderID = r.text("order_id") // An ERR names the order, whatever else is wrong.
+		// These name the order in an ERR and to the cell, whatever else is wrong.
+		r.order.OrderID, r.order.Hospital = r.text("order_id"), cmp.Or(r.site.hospital, r.text("hospital"))
 	}
-	r.order.Hospital = cmp.Or(r.site.hospital, r.text("hospital"))
 	return nil
 }
 

@@ -26,6 +26,10 @@ type fakeDesk struct {
 }
 
 func (d *fakeDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
+	if order.ResendOnly { // cellDesk knows a resend.
+		return nil, library.Worded(once.ErrExpired)
+	}
+	order.Digest = "" // Tests compare what was read, however it was spelt.
 	record := &pharmacy.Record{Order: order, State: pharmacy.Dispensed}
 	switch order.Drug {
 	case "unavailable":

@@ -66,11 +66,9 @@ func TestASitesZoneDoesNotOverruleTheMessagesOffset(t *testing.T) {
 
 func TestAnOrderWithNoZoneThatEndedBeforeItWasSentHasLapsed(t *testing.T) {
 	f := newFixture(t)
-	for end, want := range map[string]bool{"202701040730": true, "202701040930": false, "202701040730+0000": false} {
-		if order := f.orderOf(t, with("TQ1-8", end)); order.Lapsed != want {
-			t.Errorf("ending at %s and sent at 08:31, it placed %+v", end, order)
-		}
-	}
+	f.wantRefusal(t, with("TQ1-8", "202701040730"), "TQ1-8: the time for this dose has passed")
+	f.orderOf(t, with("TQ1-8", "202701040930"))
+	f.orderOf(t, with("TQ1-8", "202701040730+0000")) // The cell's clock judges this one.
 	f.wantRefusal(t, with("TQ1-8", "202701040730", "MSH-7", ""), "TQ1-8")
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy/intake"
 )
 
 var (
@@ -17,48 +18,55 @@ var (
 	versionPattern = regexp.MustCompile(`^2\.[3-8](\.\d)?$`)
 )
 
-// read returns a message's orders. If any is malformed or forbidden, then every
-// one has a problem, so that the sender can correct the message as a whole.
-func (s *site) read(message er7.Message, allow func(hospital string) error) ([]*order, *problem) {
-	if refusal := s.checkHeader(message.Header()); refusal != nil {
+// read returns a message's orders, and what is wrong with it as a whole. If any order is
+// malformed or forbidden, then none is new, so that the sender can correct the message as a whole.
+func (s *site) read(message er7.Message, allow func(hospital string) error) (orders []*order, refusal *problem) {
+	head, groups := split(message)
+	if refusal := checkForm(head, groups); refusal != nil {
 		return nil, refusal
 	}
-	head, groups := split(message)
-	if len(groups) < 1 || len(groups) > maxOrders {
-		return nil, errCount
-	}
-	// Left there, it would be a dose dropped, or another order's drug.
-	if len(head.All("RXE"))+len(head.All("RXO")) > 0 {
-		return nil, errStray
-	}
-	var orders []*order
+	refusal, shared, flawed := s.checkHeader(message.Header()), s.digest(head), false
 	for i, group := range groups {
 		o := &order{sequence: i + 1}
 		o.problem = s.readOrder(o, slices.Concat(head, group))
+		o.Digest = intake.Digest(shared, s.digest(group))
 		if !slices.Contains(s.controls, group[0].Field(1)) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+": an order cannot be changed, held or cancelled here")
 		}
-		if o.problem == nil {
+		if o.problem = cmp.Or(refusal, o.problem); o.problem == nil {
 			o.problem = s.check(o, orders, allow)
+		}
+		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders) {
+			o.Order = o.Unread()
+			o.refuseUnlessResent(o.problem)
 		}
 		orders = append(orders, o)
 	}
-	if slices.ContainsFunc(orders, func(o *order) bool { return o.problem != nil }) {
-		for _, o := range orders {
-			if o.problem == nil {
-				o.problem = errBeside
-			}
+	for _, o := range orders {
+		if flawed && o.problem == nil && o.refusal == nil {
+			o.refuseUnlessResent(errBeside)
 		}
 	}
-	return orders, nil
+	return orders, refusal
 }
 
-func (s *site) checkHeader(header er7.Segment) *problem {
-	switch {
+// checkForm refuses what no site could ever have taken.
+func checkForm(head er7.Message, groups []er7.Message) *problem {
+	switch header := head.Header(); {
 	case !slices.Contains(messageTypes, header.Field(9)+"^"+header.Component(9, 2)):
 		return errType
 	case !versionPattern.MatchString(header.Field(12)):
 		return errVersion
+	case len(groups) < 1 || len(groups) > maxOrders:
+		return errCount
+	case len(head.All("RXE"))+len(head.All("RXO")) > 0: // Left there, it would be a dose dropped, or another order's drug.
+		return errStray
+	}
+	return nil
+}
+
+func (s *site) checkHeader(header er7.Segment) *problem {
+	switch {
 	case header.Field(11) != s.processingID: // A training message must not open a drawer.
 		return final(wrongProcessing, "unsupported", "MSH-11 must be "+s.processingID)
 	case header.Field(15)+header.Field(16) != "" && !wants(cmp.Or(header.Field(16), never), false) && !s.readsOutcomes:
@@ -89,8 +97,7 @@ func (s *site) check(o *order, earlier []*order, allow func(hospital string) err
 	if err := allow(o.Hospital); err != nil {
 		return explainError(err)
 	}
-	// The second would pass for a resend of the first, and its dose be dropped.
-	if slices.ContainsFunc(earlier, func(other *order) bool { return other.Hospital == o.Hospital && other.OrderID == o.OrderID }) {
+	if o.repeats(earlier) {
 		return errTwice
 	}
 	return nil

@@ -79,7 +79,7 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 		o.SendersClockNS = r.sendersClockNS()
 	}
 	// The cell's clock can't judge an end in an unknown zone, but MSH-7 is in the same zone.
-	o.Lapsed = r.zoneGuessed && o.period.NotAfterNS != 0 && time.Unix(0, o.period.NotAfterNS).Before(r.sentAt)
+	o.ResendOnly = r.zoneGuessed && o.period.NotAfterNS != 0 && time.Unix(0, o.period.NotAfterNS).Before(r.sentAt)
 	if len(r.Problems) > 0 {
 		return explainProblem(r.Problems[0])
 	}

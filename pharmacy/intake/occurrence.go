@@ -21,6 +21,14 @@ func (d *Draft) Occurrence(numbers []string) string {
 	if len(numbers) == 0 {
 		return ""
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q", slices.Compact(slices.Sorted(slices.Values(numbers)))))
-	return hex.EncodeToString(sum[:12])
+	return Digest(slices.Compact(slices.Sorted(slices.Values(numbers)))...)
+}
+
+// Digest returns a short text that stands for these texts, in this order.
+func Digest(texts ...string) string {
+	hash := sha256.New()
+	for _, text := range texts {
+		fmt.Fprintf(hash, "%d:%s", len(text), text)
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:12])
 }

@@ -41,8 +41,10 @@ type Order struct {
 	// When the order may be admitted. Zero is no bound.
 	NotBeforeNs int64 `protobuf:"varint,14,opt,name=not_before_ns,json=notBeforeNs,proto3" json:"not_before_ns,omitempty"`
 	NotAfterNs  int64 `protobuf:"varint,15,opt,name=not_after_ns,json=notAfterNs,proto3" json:"not_after_ns,omitempty"`
-	// The order had ended when its message was sent, so it can only be a resend.
-	Lapsed bool `protobuf:"varint,16,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// The door refuses it as a new order, so it can only be a resend.
+	ResendOnly bool `protobuf:"varint,16,opt,name=resend_only,json=resendOnly,proto3" json:"resend_only,omitempty"`
+	// Stands for the text that a door made the order from.
+	Digest string `protobuf:"bytes,17,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The sender's clock when it sent an order that has a start, or zero.
 	SendersClockNs int64 `protobuf:"varint,110,opt,name=senders_clock_ns,json=sendersClockNs,proto3" json:"senders_clock_ns,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -163,11 +165,18 @@ func (x *Order) GetNotAfterNs() int64 {
 	return 0
 }
 
-func (x *Order) GetLapsed() bool {
+func (x *Order) GetResendOnly() bool {
 	if x != nil {
-		return x.Lapsed
+		return x.ResendOnly
 	}
 	return false
+}
+
+func (x *Order) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
 }
 
 func (x *Order) GetSendersClockNs() int64 {
@@ -234,7 +243,7 @@ var File_stored_proto protoreflect.FileDescriptor
 
 const file_stored_proto_rawDesc = "" +
 	"\n" +
-	"\fstored.proto\x12\bpharmacy\"\xa6\x03\n" +
+	"\fstored.proto\x12\bpharmacy\"\xc7\x03\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -252,8 +261,10 @@ const file_stored_proto_rawDesc = "" +
 	"occurrence\x12\"\n" +
 	"\rnot_before_ns\x18\x0e \x01(\x03R\vnotBeforeNs\x12 \n" +
 	"\fnot_after_ns\x18\x0f \x01(\x03R\n" +
-	"notAfterNs\x12\x16\n" +
-	"\x06lapsed\x18\x10 \x01(\bR\x06lapsed\x12(\n" +
+	"notAfterNs\x12\x1f\n" +
+	"\vresend_only\x18\x10 \x01(\bR\n" +
+	"resendOnly\x12\x16\n" +
+	"\x06digest\x18\x11 \x01(\tR\x06digest\x12(\n" +
 	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNsJ\x04\b(\x10)\"A\n" +
 	"\x04Dose\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x1d\n" +

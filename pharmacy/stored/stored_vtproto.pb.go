@@ -56,9 +56,18 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Lapsed {
+	if len(m.Digest) > 0 {
+		i -= len(m.Digest)
+		copy(dAtA[i:], m.Digest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
 		i--
-		if m.Lapsed {
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.ResendOnly {
+		i--
+		if m.ResendOnly {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -242,8 +251,12 @@ func (m *Order) SizeVT() (n int) {
 	if m.NotAfterNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NotAfterNs))
 	}
-	if m.Lapsed {
+	if m.ResendOnly {
 		n += 3
+	}
+	l = len(m.Digest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SendersClockNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SendersClockNs))
@@ -632,7 +645,7 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 			}
 		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResendOnly", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -649,7 +662,39 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Lapsed = bool(v != 0)
+			m.ResendOnly = bool(v != 0)
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SendersClockNs", wireType)
@@ -1188,7 +1233,7 @@ func (m *Order) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResendOnly", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1205,7 +1250,43 @@ func (m *Order) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Lapsed = bool(v != 0)
+			m.ResendOnly = bool(v != 0)
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Digest = stringValue
+			iNdEx = postIndex
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SendersClockNs", wireType)

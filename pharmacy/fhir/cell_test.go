@@ -1,0 +1,91 @@
+package fhir
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/front/host"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
+)
+
+// A cell is a replica with a real engine, which dispenses each order that it admits.
+type cell struct {
+	*et.Cell
+	t *testing.T
+	// tables are those of the hospital's vocabulary, as of the next request.
+	tables intake.Tables
+}
+
+func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	receipt, id := c.Commit(request.Command), request.Command.GetAdmit().Id
+	if receipt.Created {
+		c.Reply("formulary", id, et.Free)
+		c.Reply("cabinet", id, et.Released)
+	}
+	return replica.Answer{Refusal: receipt.Refusal, Created: receipt.Created, Record: c.Record(et.Hospital, id)}
+}
+
+func (*cell) Trail() *trail.Recorder { return nil }
+
+func (c *cell) Deployment() *config.Deployment {
+	app := *pharmacy.App
+	app.Doors = func(server *once.Server[pharmacy.Request]) error {
+		c.tables.Hospitals = []string{et.Hospital}
+		vocabularies, err := intake.Compile([]intake.Tables{c.tables})
+		server.OpenHTTP(New(pharmacy.Service{Server: server}, settings.FHIR{}, vocabularies))
+		return err
+	}
+	return &config.Deployment{App: app.Definition()}
+}
+
+// want checks an answer's status, and that its body has the phrase.
+func (c *cell) want(method, path, body string, status int, phrase string) {
+	c.t.Helper()
+	dir := c.t.TempDir()
+	if err := access.Init(pharmacy.Definition, dir); err != nil {
+		c.t.Fatal(err)
+	}
+	token, _ := access.Token(dir)
+	keeper, _ := access.Load(pharmacy.Definition, dir)
+	h, err := host.New(c.Deployment(), config.Replica{}, c, keeper)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	request, got := httptest.NewRequest(method, Path+et.Hospital+path, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {mediaType}}
+	if h.HTTP[0].ServeHTTP(got, request); got.Code != status || !strings.Contains(got.Body.String(), phrase) {
+		c.t.Errorf("with %+v: got %d %s, want %d and %s", c.tables, got.Code, got.Body, status, phrase)
+	}
+}
+
+func (c *cell) wantCreate(body string, status int, phrase string) {
+	c.t.Helper()
+	c.want(http.MethodPost, "/MedicationRequest", body, status, phrase)
+}
+
+func TestAResendGetsItsRecordWhateverTheVocabularyNowMakesOfIt(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t}
+	c.wantCreate(good, http.StatusCreated, "completed")
+	reordered := strings.NewReplacer(active+",", "", subject, subject+", "+active).Replace(good)
+	for ward, toAnotherDose := range map[string]string{"c1": "is taken", "5E": "table of wards"} {
+		c.tables.Wards = map[string]string{ward: "c2"}
+		c.wantCreate(reordered, http.StatusOK, `"value":"c1"`)
+		c.wantCreate(edit{two, `"value":3`}.body(), http.StatusUnprocessableEntity, toAnotherDose)
+	}
+	c.wantCreate(edit{"o_1", "o_2"}.body(), http.StatusUnprocessableEntity, "table of wards")
+	if c.LastAdmission() != 1 {
+		t.Errorf("%d orders were admitted", c.LastAdmission())
+	}
+}

@@ -1,0 +1,111 @@
+package hl7
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
+)
+
+// A cellDesk has a real engine behind it, which dispenses each order that it admits.
+type cellDesk struct {
+	*fakeDesk
+	cell     *et.Cell
+	away     bool
+	released int
+}
+
+func newCellDesk(t *testing.T) *cellDesk {
+	cell := et.New(t)
+	cell.Tick(31 * time.Minute) // to MSH-7
+	return &cellDesk{cell: cell}
+}
+
+func (d *cellDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, _ time.Duration) (*pharmacy.Record, error) {
+	if d.away {
+		return nil, once.ErrUnavailable
+	}
+	receipt := d.cell.Offer(order)
+	if receipt.Refusal != engine.Accepted {
+		return nil, map[engine.Refusal]error{engine.Taken: once.ErrTaken, engine.TooOld: once.ErrTooOld, engine.Expired: once.ErrExpired}[receipt.Refusal]
+	}
+	if receipt.Created {
+		d.cell.Reply("formulary", order.OrderID, et.Free)
+		d.cell.Reply("cabinet", order.OrderID, et.Released)
+		d.released++
+	}
+	return &pharmacy.Record{State: d.cell.Lookup(order.OrderID).State}, nil
+}
+
+// want sends a message to a door that has just started with those tables.
+func (d *cellDesk) want(t *testing.T, tables *settings.Tables, text, want string) {
+	t.Helper()
+	f := newConfiguredFixture(t, tables)
+	f.service = d
+	if got := f.exchange(t, text); got != want {
+		t.Errorf("with %+v: got %s, want %s", tables, got, want)
+	}
+}
+
+func vocabulary(tables intake.Tables) *settings.Tables {
+	tables.Hospitals = []string{"h1"}
+	return &settings.Tables{Vocabularies: []intake.Tables{tables}}
+}
+
+func siteOf(site settings.Site) *settings.Tables {
+	site.Facility = "h1"
+	return &settings.Tables{Sites: []settings.Site{site}}
+}
+
+func TestAResendGetsItsRecordWhateverTheTablesNowMakeOfIt(t *testing.T) {
+	d, first := newCellDesk(t), message("d1", "d2")
+	d.want(t, &settings.Tables{}, first, "AA")
+	resend := edit(first, "083100", "083200", "|m1|", "|m2|", "\r", "\n")
+	for tables, toAnotherDose := range map[*settings.Tables]string{
+		vocabulary(intake.Tables{Wards: map[string]string{"c1": "c2"}}):                      "AE o1:taken o2:taken",
+		vocabulary(intake.Tables{Wards: map[string]string{"5E": "c5"}}):                      "AE o1:unsupported o2:unsupported",
+		vocabulary(intake.Tables{PatientIDAuthorities: []string{"STMARY"}}):                  "AE o1:unsupported o2:unsupported",
+		vocabulary(intake.Tables{Drugs: []intake.Drug{{ID: "d1", Codes: []string{"L|d1"}}}}): "AE o1:not_placed o2:unsupported",
+		siteOf(settings.Site{Fields: map[string][]string{"cabinet": {"ZPV-1"}}}):             "AE o1:malformed o2:malformed",
+		siteOf(settings.Site{OrderControls: []string{"RE"}}):                                 "AE o1:unsupported o2:unsupported",
+		siteOf(settings.Site{ProcessingID: "T"}):                                             "AE :unsupported",
+		siteOf(settings.Site{TimeZone: "Europe/Berlin"}):                                     "AE o1:taken o2:taken",
+	} {
+		d.want(t, tables, resend, "AA")
+		d.want(t, tables, edit(first, "|2\r", "|3\r"), toAnotherDose)
+	}
+	if d.released != 2 {
+		t.Errorf("%d doses left", d.released)
+	}
+}
+
+func TestAFlawedMessageOwnsUpToTheOrdersThatHaveDispensed(t *testing.T) {
+	d, plain := newCellDesk(t), &settings.Tables{}
+	d.want(t, plain, message("d1"), "AA")
+	d.want(t, plain, edit(message("d1", "d2", "d3"), "NW|o2", "CA|o2"), "AE o2:unsupported o3:not_placed")
+	d.want(t, plain, edit(message("d1", "d1"), "o2", "o1"), "AE o1:malformed")
+	if d.released != 1 {
+		t.Errorf("%d doses left", d.released)
+	}
+}
+
+func TestNoOrderIsRefusedForGoodUntilTheCellHasBeenAsked(t *testing.T) {
+	d, closed := newCellDesk(t), vocabulary(intake.Tables{Wards: map[string]string{"5E": "c5"}})
+	d.away = true
+	d.want(t, closed, message("d1"), "AR o1:unavailable")
+	d.want(t, closed, edit(message("d1"), "o1^", "o/1^"), "AE o/1:unsupported")
+	d.want(t, closed, edit(message("d1"), "cpoe|h1", "cpoe|h2", "NW", "CA"), "AE o1:unsupported")
+}
+
+func TestAFieldOfTheHeaderThatASiteReadsStillTellsDosesApart(t *testing.T) {
+	d, tables := newCellDesk(t), siteOf(settings.Site{Fields: map[string][]string{"ordered_at": {"MSH-7"}, "cabinet": {"MSH-10"}}})
+	d.want(t, tables, message("d1"), "AA")
+	d.want(t, tables, edit(message("d1"), "083100", "083200"), "AE o1:taken")
+	d.want(t, tables, edit(message("d1"), "|m1|", "|m2|"), "AE o1:taken")
+}
