@@ -37,7 +37,7 @@ var pure = map[string]string{
 
 // pureLibraries are what any of them may import.
 var pureLibraries = strings.Fields(`
-	bytes cmp encoding/binary errors fmt iter maps math math/bits math/rand/v2 slices sort strconv strings time unicode/utf8
+	bytes cmp encoding/binary errors fmt iter maps math math/bits math/rand/v2 slices sort strconv strings time unicode/utf16 unicode/utf8
 	github.com/cespare/xxhash/v2 github.com/segmentio/encoding/json github.com/tidwall/btree github.com/tidwall/gjson
 	go.etcd.io/raft/v3 go.etcd.io/raft/v3/raftpb go.etcd.io/raft/v3/tracker google.golang.org/protobuf/proto`)
 

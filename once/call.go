@@ -1,7 +1,6 @@
 package once
 
 import (
-	"encoding/json"
 	"reflect"
 	"slices"
 	"strings"
@@ -19,7 +18,7 @@ import (
 // Nothing is guessed from a reply. It must be a JSON object with every field of A, except
 // those that are pointers or are tagged omitempty or omitzero, and so must each object
 // inside it. Null counts as missing, and is how Go writes a nil slice. If *A has a method
-// Check() error, that must pass too. If *A implements [json.Unmarshaler], that is trusted
+// Check() error, that must pass too. If *A implements [encoding/json.Unmarshaler], that is trusted
 // to do all of this. Any other reply leaves the call in doubt, until a good one comes or
 // a person says what happened. If the true reply then turns up and differs from that
 // person's in one of A's fields, it is an incident. So give A only the fields that matter.
@@ -45,7 +44,8 @@ type AnyCall interface {
 type CallOption int
 
 // ReadOnly says that a call changes nothing that matters in its system. A task can still
-// fail after making it, and a lost reply needs no person.
+// fail after making it, so a lost reply needs no person. It does need one if the task has
+// already changed something outside and the system can't settle, since no call is sent twice.
 const ReadOnly CallOption = 1
 
 // Deferrable says that tasks should go on while the call's system is away, and make the call
@@ -62,7 +62,9 @@ func NewCall[Q, A any](name string, options ...CallOption) *Call[Q, A] {
 	if mustBeName(system); hasPurpose {
 		mustBeName(purpose)
 	}
-	if _, own := any(new(Q)).(jsonAppender); !own {
+	if isA[jsonAppender](new(Q)) {
+		mustEmbedNo(isA[jsonAppender], reflect.TypeFor[Q]())
+	} else {
 		mustSuitJSON(reflect.TypeFor[Q](), nil)
 	}
 	mustSuitJSON(reflect.TypeFor[A](), nil)
@@ -155,10 +157,10 @@ func (c *Call[Q, A]) send(t *Task, index int, given Q) {
 	if appender, ok := any(request).(jsonAppender); ok {
 		encoded = appender.AppendJSON(make([]byte, 0, usualBytes))
 	} else {
-		encoded, _ = json.Marshal(request) // An error leaves it empty.
+		encoded, _ = marshal(request) // An error leaves it empty.
 	}
 	if len(encoded) == 0 || encoded[0] != '{' || len(encoded) > maxValueBytes {
-		t.task.Misused("the request of " + c.Name() + " is not a JSON object of at most 32 KiB")
+		t.task.Misused("the request of " + c.Name() + " is not a JSON object of at most 32 KiB, or JSON would change it")
 	}
 	t.task.Send(index, encoded)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"time"
 )
 
 // maxValueBytes bounds a stored value and a call's request, which are kept in memory
@@ -20,15 +19,17 @@ type binaryCodec interface {
 	encoding.BinaryUnmarshaler
 }
 
-// encode takes a pointer.
+var errTooLong = errors.New("it takes over 32 KiB")
+
+// encode takes a pointer. It refuses a value that would not be read back as it is.
 func encode(value any) (encoded []byte, err error) {
 	if own, ok := value.(binaryCodec); ok {
 		encoded, err = own.AppendBinary(nil)
-	} else {
-		encoded, err = json.Marshal(value)
+	} else if encoded, err = marshal(value); err == nil {
+		err = decodeWhole(encoded, reflect.New(reflect.TypeOf(value).Elem()).Interface())
 	}
 	if err == nil && len(encoded) > maxValueBytes {
-		err = errors.New("it takes over 32 KiB")
+		err = errTooLong
 	}
 	return encoded, err
 }
@@ -55,13 +56,16 @@ func decodeWhole(encoded []byte, value any) error {
 	if (checker{mayLack: true}).value("", encoded, reflect.TypeOf(value).Elem(), nil) != nil {
 		return errors.New("a stored value has a part that this build's type for it lacks")
 	}
+	if _, found := (comparison{}).changed("", encoded, reflect.ValueOf(value)); found {
+		return errors.New("a stored value has a part that this build's type for it can't hold exactly")
+	}
 	return nil
 }
 
 func encodeStored(t *Task, name string, value any) []byte {
 	encoded, err := encode(value)
 	if err != nil {
-		t.task.Misused("a value of " + name + " can't be encoded, or takes over 32 KiB")
+		t.task.Misused("a value of " + name + " can't be encoded so that it is read back unchanged, or takes over 32 KiB")
 	}
 	return encoded
 }
@@ -75,7 +79,9 @@ func decodeStored(t *Task, name string, encoded []byte, value any) (ok bool) {
 
 // mustBeStorable panics if encode would quietly lose a part of a V.
 func mustBeStorable[V any]() {
-	if _, own := any(new(V)).(binaryCodec); !own || embedsTime(reflect.TypeFor[V]()) {
+	if isA[binaryCodec](new(V)) {
+		mustEmbedNo(isA[binaryCodec], reflect.TypeFor[V]())
+	} else {
 		mustSuitJSON(reflect.TypeFor[V](), nil)
 	}
 }
@@ -83,9 +89,7 @@ func mustBeStorable[V any]() {
 // mustSuitJSON panics if encoding/json would quietly leave out a field. within has the types
 // that contain this one.
 func mustSuitJSON(kind reflect.Type, within []reflect.Type) {
-	if embedsTime(kind) {
-		panic(fmt.Sprintf("once: the other fields of %v would be lost, because it embeds time.Time: give that field a name", kind))
-	}
+	mustEmbedNo(codesItself, kind)
 	if slices.Contains(within, kind) || codesItself(reflect.New(kind).Interface()) {
 		return
 	}
@@ -103,20 +107,41 @@ func mustSuitJSON(kind reflect.Type, within []reflect.Type) {
 				panic(fmt.Sprintf("once: the field %s of %v would be lost in JSON: export it, or tag it `json:\"-\"`", field.Name, kind))
 			}
 		}
+		fields := fieldsOf(kind)
+		for i, field := range fields {
+			if slices.ContainsFunc(fields[:i], func(other jsonField) bool { return other.name == field.name }) {
+				panic(fmt.Sprintf("once: %v has two fields named %s, and one would be lost in JSON: tag them with different names", kind, field.name))
+			}
+		}
 	}
+}
+
+func isA[I any](value any) bool {
+	_, is := value.(I)
+	return is
 }
 
 func codesItself(value any) bool {
-	_, toJSON := value.(json.Marshaler)
-	_, toText := value.(encoding.TextMarshaler)
-	return toJSON || toText || decodesItself(value)
+	return isA[json.Marshaler](value) || isA[encoding.TextMarshaler](value) || decodesItself(value)
 }
 
-// embedsTime finds a struct that has taken on the encoding of one of its several fields.
-func embedsTime(kind reflect.Type) bool {
-	if kind.Kind() != reflect.Struct || kind.NumField() < 2 {
-		return false
+// mustEmbedNo panics for a struct that has taken on the encoding of one of its several fields.
+// isCoder is given a pointer to each embedded type.
+func mustEmbedNo(isCoder func(any) bool, kind reflect.Type) {
+	if kind.Kind() != reflect.Struct {
+		return
 	}
-	field, found := kind.FieldByName("Time")
-	return found && field.Anonymous && field.Type == reflect.TypeFor[time.Time]()
+	for field := range kind.Fields() {
+		inner := field.Type
+		if inner.Kind() == reflect.Pointer {
+			inner = inner.Elem()
+		}
+		switch {
+		case !field.Anonymous || !isCoder(reflect.New(inner).Interface()):
+		case kind.NumField() > 1:
+			panic(fmt.Sprintf("once: the other fields of %v would be lost, because it embeds %v: give that field a name", kind, inner))
+		case inner != kind:
+			mustEmbedNo(isCoder, inner)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding"
 	"encoding/json"
+	"iter"
 	"reflect"
 	"slices"
 	"strconv"
@@ -16,8 +17,9 @@ import (
 type jsonField struct {
 	name     string
 	kind     reflect.Type
+	index    []int
 	optional bool
-	// quoted says that it is tagged "string", so only encoding/json can judge its value.
+	// quoted says that it is tagged "string", so its JSON is written inside a string.
 	quoted bool
 }
 
@@ -29,18 +31,53 @@ func fieldsOf(object reflect.Type) (fields []jsonField) {
 			inner = inner.Elem()
 		}
 		switch {
-		case field.Anonymous && tag[0] == "" && inner.Kind() == reflect.Struct:
-			fields = append(fields, fieldsOf(inner)...)
+		case embedsStruct(field) && tag[0] == "":
+			for _, promoted := range fieldsOf(inner) {
+				promoted.index = slices.Concat(field.Index, promoted.index)
+				fields = append(fields, promoted)
+			}
 			continue
-		case !field.IsExported() || field.Tag.Get("json") == "-":
+		case !field.IsExported() && !embedsStruct(field) || field.Tag.Get("json") == "-":
 			continue
 		case tag[0] == "":
 			tag[0] = field.Name
 		}
 		optional := field.Type.Kind() == reflect.Pointer || slices.Contains(tag[1:], "omitempty") || slices.Contains(tag[1:], "omitzero")
-		fields = append(fields, jsonField{tag[0], field.Type, optional, slices.Contains(tag[1:], "string")})
+		// encoding/json ignores the tag on all but a bool, a number or a string.
+		quoted := slices.Contains(tag[1:], "string") && (inner.Kind() <= reflect.Float64 || inner.Kind() == reflect.String)
+		fields = append(fields, jsonField{tag[0], field.Type, field.Index, optional, quoted})
 	}
 	return fields
+}
+
+func embedsStruct(field reflect.StructField) bool {
+	kind := field.Type
+	if kind.Kind() == reflect.Pointer {
+		kind = kind.Elem()
+	}
+	return field.Anonymous && kind.Kind() == reflect.Struct
+}
+
+// membersIn yields those of a valid object, in the order that they are written.
+func membersIn(object []byte) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		decoder := json.NewDecoder(bytes.NewReader(object))
+		for _, _ = decoder.Token(); decoder.More(); {
+			key, _ := decoder.Token()
+			name, _ := key.(string)
+			var value json.RawMessage
+			if decoder.Decode(&value) != nil || !yield(name, value) {
+				return
+			}
+		}
+	}
+}
+
+func memberPath(object, name string) string {
+	if object == "" {
+		return name
+	}
+	return object + "." + name
 }
 
 // maxEchoedName is how much of an unknown field's name an error repeats.
@@ -58,6 +95,9 @@ func parseStrictly(body []byte, inPath map[string]string, request any) error {
 	}
 	if json.Unmarshal(body, request) != nil {
 		return &FieldError{Field: "body", Problem: "has a value of the wrong type"}
+	}
+	if path, found := (comparison{}).changed("", bytes.TrimSpace(body), reflect.ValueOf(request)); found {
+		return badField(path, "can't be kept exactly as it is written")
 	}
 	return nil
 }
@@ -132,15 +172,10 @@ func (c checker) object(path string, object []byte, kind reflect.Type, inPath ma
 		fields = fieldsOf(kind)
 	}
 	seen := map[string]bool{}
-	decoder := json.NewDecoder(bytes.NewReader(object))
-	for _, _ = decoder.Token(); decoder.More(); { // The object is valid, so reading it can't fail.
-		key, _ := decoder.Token()
-		name, _ := key.(string)
-		var value json.RawMessage
-		err := decoder.Decode(&value)
+	for name, value := range membersIn(object) {
+		var err error
 		i := slices.IndexFunc(fields, func(field jsonField) bool { return field.name == name })
 		switch expected, isInPath := inPath[name]; {
-		case err != nil:
 		case seen[name]:
 			err = badField(path+name, "is given twice")
 		case kind.Kind() != reflect.Struct:

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/big"
 	"reflect"
 	"slices"
 
@@ -52,6 +51,9 @@ func (s replyShape) decode(encoded []byte, reply any) error {
 	}
 	if err := json.Unmarshal(encoded, reply); err != nil {
 		return errors.New("one of its fields has the wrong type")
+	}
+	if _, found := (comparison{longFractions: true}).changed("", bytes.TrimSpace(encoded), reflect.ValueOf(reply)); found {
+		return errors.New("one of its fields can't be read exactly as it is written")
 	}
 	if checked, ok := reply.(interface{ Check() error }); ok {
 		return checked.Check()
@@ -116,18 +118,19 @@ func requireInside(value []byte, kind reflect.Type) error {
 // agree compares only the declared fields, and a field that one reply leaves out
 // contradicts nothing.
 func (s replyShape) agree(believed, truth []byte) bool {
-	a, b := membersOf(believed), membersOf(truth)
+	a, _ := valueOf(believed).(map[string]any)
+	b, _ := valueOf(truth).(map[string]any)
 	return !slices.ContainsFunc(s.names, func(name string) bool {
 		return a[name] != nil && b[name] != nil && !sameValue(a[name], b[name])
 	})
 }
 
-// membersOf keeps numbers as they were written. What is not an object has no members.
-func membersOf(object []byte) (members map[string]any) {
-	decoder := json.NewDecoder(bytes.NewReader(object))
+// valueOf keeps numbers as they were written. It returns nil for what is not JSON.
+func valueOf(text []byte) (value any) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
-	_ = decoder.Decode(&members)
-	return members
+	_ = decoder.Decode(&value)
+	return value
 }
 
 // sameValue takes 1.50 for 1.5, but rounds no digit away: as float64s, two ids above 2^53
@@ -143,11 +146,8 @@ func sameValue(a, b any) bool {
 		b, ok := b.([]any)
 		return ok && slices.EqualFunc(a, b, sameValue)
 	case json.Number:
-		b, _ := b.(json.Number)
-		bits := uint(64 + 4*(len(a)+len(b)))
-		x, _, errA := big.ParseFloat(string(a), 10, bits, big.ToNearestEven)
-		y, _, errB := big.ParseFloat(string(b), 10, bits, big.ToNearestEven)
-		return a == b || errA == nil && errB == nil && x.Cmp(y) == 0
+		b, ok := b.(json.Number)
+		return ok && decimalOf(string(a)) == decimalOf(string(b))
 	}
 	return a == b
 }

@@ -43,8 +43,10 @@ func (a *App[R]) store(request *R) (stored []byte, err error) {
 			return nil, asFieldError(err)
 		}
 	}
-	if stored, err = encode(request); err != nil {
+	if stored, err = encode(request); errors.Is(err, errTooLong) {
 		return nil, &FieldError{Field: "body", Problem: "can't be stored in 32 KiB"}
+	} else if err != nil {
+		return nil, &FieldError{Field: "body", Problem: "can't be stored so that it is read back unchanged"}
 	}
 	return stored, nil
 }

@@ -1,7 +1,6 @@
 package once
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 	"strconv"
@@ -66,10 +65,10 @@ func (t *Task) Note(name string, value any) {
 	member := append(append(append(make([]byte, 0, 64), '"'), name...), '"', ':')
 	if number, isNumber := value.(int64); isNumber {
 		member = strconv.AppendInt(member, number, 10)
-	} else if encoded, err := json.Marshal(value); err == nil && len(encoded) <= maxValueBytes {
+	} else if encoded, err := marshal(value); err == nil && len(encoded) <= maxValueBytes {
 		member = append(member, encoded...)
 	} else {
-		t.task.Misused("the note " + name + " can't be written as JSON of at most 32 KiB")
+		t.task.Misused("the note " + name + " can't be written as JSON of at most 32 KiB, or JSON would change it")
 	}
 	t.task.Note(member)
 }

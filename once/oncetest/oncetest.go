@@ -62,6 +62,7 @@ import (
 	"larchfield.example/unidose/internal/lab/serial"
 	"larchfield.example/unidose/internal/lab/sim"
 	"larchfield.example/unidose/internal/lab/workload"
+	_ "larchfield.example/unidose/internal/sys/utc" // The rules must run as they do in a replica.
 	"larchfield.example/unidose/once"
 )
 

@@ -1,15 +1,17 @@
 // Package strictjson reads JSON so that no two parsers could disagree about it.
 //
 // Parsers differ on a name that is given twice, on names that differ only in case,
-// on bytes that are not UTF-8 and on how deep a value may be nested. To pick one
-// reading would be a guess, so each of these is an error here. No error quotes the
-// text, so all of them may be logged.
+// on bytes that are not UTF-8, on half of a surrogate pair and on how deep a value
+// may be nested. To pick one reading would be a guess, so each of these is an error
+// here. No error quotes the text, so all of them may be logged.
 package strictjson
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strconv"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json"
@@ -32,8 +34,33 @@ func Check(text []byte) error {
 		return errors.New("it is not UTF-8")
 	case !gjson.ValidBytes(text):
 		return errors.New("it is not JSON")
+	case hasHalfAPair(text):
+		return errors.New("it has half of a surrogate pair")
 	}
 	return nil
+}
+
+// hasHalfAPair takes valid JSON, in which each backslash begins an escape or ends one.
+func hasHalfAPair(text []byte) bool {
+	cutUnit := func() (unit rune, ok bool) {
+		if !bytes.HasPrefix(text, []byte(`\u`)) {
+			return 0, false
+		}
+		number, _ := strconv.ParseUint(string(text[2:6]), 16, 16)
+		text = text[6:]
+		return rune(number), true
+	}
+	for at := bytes.IndexByte(text, '\\'); at >= 0; at = bytes.IndexByte(text, '\\') {
+		text = text[at:]
+		if first, ok := cutUnit(); !ok {
+			text = text[2:]
+		} else if utf16.IsSurrogate(first) {
+			if second, _ := cutUnit(); utf16.DecodeRune(first, second) == utf8.RuneError {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func tooDeep(text []byte) bool {

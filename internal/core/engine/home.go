@@ -88,7 +88,7 @@ func (e *Engine) Serves(tenant string) Refusal {
 }
 
 // ReadPosition returns the position that a read of the tenant is as of, given the
-// one at which it entered the log. The tenant may have arrived since.
+// one at which it entered the log. Its count of moves may have risen since.
 func (e *Engine) ReadPosition(tenant string, position uint64) uint64 {
 	return max(position, e.tenancy(tenant).GetSincePosition())
 }

@@ -118,9 +118,15 @@ func (e *Engine) undo(move *wire.Move) Refusal {
 }
 
 func (e *Engine) endMove(tenant *wire.Tenancy, owner string) {
-	e.placeTasksOf(tenant.Home.Tenant)
-	tenant.Home = HomeAfter(tenant.Home, tenant.Move, owner)
+	e.rehome(tenant, HomeAfter(tenant.Home, tenant.Move, owner))
 	tenant.Move, tenant.FrozenTick = nil, 0
+}
+
+// rehome raises a tenant's count of moves, by which its serial order goes first. So each of its
+// tasks must have a position by now, and a read that still waits must come after them all.
+func (e *Engine) rehome(tenant *wire.Tenancy, home *wire.Home) {
+	e.placeTasksOf(home.Tenant)
+	tenant.Home, tenant.SincePosition = home, e.state.LastPosition
 }
 
 // HomeAfter returns a tenant's home once a move has ended and left it with that owner.
@@ -163,7 +169,6 @@ func (e *Engine) takeHome(tenant *wire.Tenancy, home *wire.Home) Refusal {
 	switch {
 	case home.Cell != e.cell, stayed:
 	case tenant.Move.GetStage() == wire.Move_COPIED && tenant.Move.Version == home.Version:
-		tenant.SincePosition = e.state.LastPosition
 		e.amendArrived(home.Tenant)
 		e.inheritParked(home)
 	case home.Arrived == 0 || home.From == "" || home.From == e.cell:
@@ -176,8 +181,7 @@ func (e *Engine) takeHome(tenant *wire.Tenancy, home *wire.Home) Refusal {
 	if CompareHomes(home, tenant.Awaited) >= 0 {
 		tenant.Awaited = nil
 	}
-	e.placeTasksOf(home.Tenant)
-	if tenant.Home = home; tenant.Move.GetVersion() <= home.Version {
+	if e.rehome(tenant, home); tenant.Move.GetVersion() <= home.Version {
 		tenant.Move, tenant.FrozenTick = nil, 0
 	}
 	e.keep(tenant)

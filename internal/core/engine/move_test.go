@@ -185,3 +185,23 @@ func TestAnIDThatWasUsedAgainOutlivesItsOldRecord(t *testing.T) {
 		t.Errorf("more than the placement is left after retention: %q", a.Disk)
 	}
 }
+
+// A hospital's serial order is by its count of moves first. So an answer that has the new
+// count stands after every order that has the old one.
+func TestAReadThatWaitsThroughAMoveThatIsUndoneComesAfterAllEarlierOrders(t *testing.T) {
+	for name, end := range map[string]func(*et.Cell, *wire.Move){
+		"undo": func(a *et.Cell, m *wire.Move) { step(t, a, undo(m), engine.Accepted) },
+		"thaw": func(a *et.Cell, m *wire.Move) { step(t, a, freeze(m), engine.Accepted); tick(a, 51) },
+		"learn": func(a *et.Cell, m *wire.Move) {
+			step(t, a, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: engine.HomeAfter(known(a).Home, m, "a")}}, engine.Accepted)
+		},
+	} {
+		a, b := twoCells(t)
+		entered := a.LastPosition()
+		a.Dispense(a.Order("o1", "ann", "saline"))
+		end(a, begin(t, a, b))
+		if doses := a.Doses("ann", a.ReadPosition(et.Hospital, entered)); a.Moves(et.Hospital) != 1 || len(doses.Doses) != 1 {
+			t.Errorf("after the %s, the read has %+v", name, doses)
+		}
+	}
+}

@@ -310,7 +310,7 @@ type Tenancy struct {
 	CopiedIncarnation uint64 `protobuf:"fixed64,10,opt,name=copied_incarnation,json=copiedIncarnation,proto3" json:"copied_incarnation,omitempty"`
 	// How far the sweep of the current move has come.
 	SweptThrough []byte `protobuf:"bytes,9,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`
-	// The cell's last position when it last became the owner.
+	// The cell's last position when the tenant's count of moves last rose.
 	SincePosition uint64 `protobuf:"varint,6,opt,name=since_position,json=sincePosition,proto3" json:"since_position,omitempty"`
 	// The latest date of any request of the tenant whose record another cell forgot.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`

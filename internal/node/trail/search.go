@@ -69,7 +69,7 @@ func Search(definition *app.Definition, cell string, view *engine.View, running 
 		return nil, err
 	}
 	page, ids := &Page{Entries: []Entry{}}, map[string]bool{}
-	for _, o := range tasks {
+	for _, o := range slices.CompactFunc(slices.Clone(tasks), sameTask) {
 		// A task that came with a move is in the trail of the cell that ran it.
 		if ids[o.Id] = true; q.After == 0 && o.Cell == cell {
 			page.Entries = append(page.Entries, Entry{
@@ -87,12 +87,13 @@ func Search(definition *app.Definition, cell string, view *engine.View, running 
 			entry.Tenant, entry.Subject = cmp.Or(entry.Tenant, q.Tenant), cmp.Or(entry.Subject, q.Subject)
 			page.Entries = append(page.Entries, entry)
 		case event.Slots != nil:
-			for _, o := range tasks {
-				// An export leaves out what came with a move.
-				if o.slot > event.Slots.After && o.slot <= event.Slots.Through && (event.Tenant != "" || o.Cell == cell) {
-					entry.Tenant, entry.Subject, entry.ID = o.Tenant, q.Subject, o.Id
-					page.Entries = append(page.Entries, entry)
-				}
+			shown := slices.DeleteFunc(slices.Clone(tasks), func(o task) bool {
+				// An export, which has no tenant, leaves out what came with a move or was left behind by one.
+				return o.slot <= event.Slots.After || o.slot > event.Slots.Through || event.Tenant == "" && o.Copied
+			})
+			for _, o := range slices.CompactFunc(shown, sameTask) {
+				entry.Tenant, entry.Subject, entry.ID = o.Tenant, q.Subject, o.Id
+				page.Entries = append(page.Entries, entry)
 			}
 		}
 		if looked++; looked == maxPageEvents || len(page.Entries) >= maxPageEntries {
@@ -130,9 +131,16 @@ func findTasks(definition *app.Definition, view *engine.View, running [][]byte, 
 		}
 	}
 	// Many tasks can share one millisecond, so their times alone would not sort them.
-	slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(a.Admission, b.Admission) })
+	slices.SortFunc(tasks, compareTasks)
 	return tasks, nil
 }
+
+func compareTasks(a, b task) int {
+	return cmp.Or(cmp.Compare(a.Admission, b.Admission), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Id, b.Id), cmp.Compare(a.AdmittedMs, b.AdmittedMs))
+}
+
+// sameTask finds a parked task that a move left behind, and the later state of it that another brought back.
+func sameTask(a, b task) bool { return compareTasks(a, b) == 0 }
 
 func (q Query) coversTenantOf(event *wire.Event) bool {
 	if event.Slots != nil && event.Tenant == "" && q.Tenant != "" {

@@ -158,3 +158,36 @@ func TestAStrangerAddsLittleToTheTrailAndHidesNobodyElse(t *testing.T) {
 		}
 	})
 }
+
+func moveHospital(t *testing.T, from, to *enginetest.Cell) {
+	t.Helper()
+	step := func(c *enginetest.Cell, step *wire.MoveStep) {
+		if refusal := c.Commit(&wire.Command{Kind: &wire.Command_Move{Move: step}}).Refusal; refusal != 0 {
+			t.Fatalf("%v met the refusal %d", step, refusal)
+		}
+	}
+	move := &wire.Move{Tenant: "h1", Version: from.Moves("h1") + 1, From: from.Cell(), To: to.Cell(), Stage: wire.Move_COPIED}
+	step(from, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}})
+	step(from, &wire.MoveStep{Kind: &wire.MoveStep_Freeze{Freeze: move}})
+	step(to, &wire.MoveStep{Kind: &wire.MoveStep_Copy{Copy: from.Page("h1", 0)}})
+	step(from, &wire.MoveStep{Kind: &wire.MoveStep_HandOver{HandOver: move}})
+	step(to, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: from.Moved()[0]}})
+}
+
+func TestAnOrderThatLeftUnbilledAndCameBackWasPlacedOnce(t *testing.T) {
+	founding := &wire.Placement{Cells: []string{"a"}}
+	deferBilling := func(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 10 }
+	a, b := enginetest.NewIn(t, "a", founding, deferBilling), enginetest.NewIn(t, "b", founding, deferBilling)
+	a.Close("billing")
+	a.Place(a.Order("o1", "ann", "d1"), enginetest.Priced)
+	a.Reply("cabinet", "o1", enginetest.Released)
+	a.TimeOut()
+	a.TimeOut()
+	moveHospital(t, a, b)
+	a.TimeOut()
+	b.TimeOut()
+	b.ReplyTo(b.Epoch("billing").Stream[0].Call, enginetest.Done)
+	moveHospital(t, b, a)
+	file(a, &wire.Event{By: "all", What: "export", Slots: &wire.Slots{Through: a.LastSlot()}})
+	want(t, search(t, a, Query{Tenant: "h1", Subject: "ann"}), "placed order o1")
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"larchfield.example/unidose/internal/core/app"
+	_ "larchfield.example/unidose/internal/sys/utc" // The program's nodes run the rules.
 )
 
 // The groups of commands that the help shows. A command with none is listed last.
