@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -195,18 +196,19 @@ func (p *Program) newTokenListCommand() *cobra.Command {
 		if merged.Missed != nil {
 			fmt.Fprintf(command.ErrOrStderr(), "These were not asked, and may know more:\n%v\n", merged.Missed)
 		}
-		entries := access.Entries(merged.Tokens)
+		entries := merged.Entries
 		if *asJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(access.Worded(p.App, entries))
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, p.App.Say("NAME\t{TENANT}S\tROLES\tISSUED\tREVOKED\tEXPIRES"))
+		fmt.Fprintln(table, p.App.Say("NAME\t{TENANT}S\tROLES\tISSUED\tREVOKED\tEXPIRES\tONLY IN"))
 		for _, e := range entries {
 			roles, expires := strings.Join(e.Roles, " "), "-"
 			if !e.Expires.IsZero() {
 				expires = e.Expires.Format(time.RFC3339)
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", e.Name, strings.Join(e.Tenants, " "), roles, describeAct(&e.Issued), describeAct(e.Revoked), expires)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", e.Name, strings.Join(e.Tenants, " "), roles, describeAct(&e.Issued), describeAct(e.Revoked),
+				expires, cmp.Or(strings.Join(e.OnlyIn, " "), "-"))
 		}
 		return table.Flush()
 	})

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,7 +33,8 @@ type TokenStores struct {
 
 // Merged is what came of asking every store.
 type Merged struct {
-	Tokens *wire.Tokens
+	// Entries, which only List gives, has each token as any store holds it.
+	Entries []access.Entry
 	// Missed says which cells were not reached, and why.
 	Missed error
 	// Unfiled says why tokens.toml could not be written.
@@ -54,7 +54,7 @@ func (s TokenStores) List(ctx context.Context) (Merged, error) {
 		held[i], err = s.read(ctx, cell)
 		return err
 	})
-	return Merged{Tokens: union(append(held, filed)), Missed: errors.Join(missed...)}, nil
+	return Merged{Entries: distinct(s.Deployment.Cells, held, filed), Missed: errors.Join(missed...)}, nil
 }
 
 // Merge makes the changes, each a new token or a revocation, and gives every store all
@@ -86,40 +86,32 @@ func (s TokenStores) Merge(ctx context.Context, changes ...*wire.Token) (Merged,
 		held[i], err = s.tell(ctx, cell, held[i], urgent, revoking)
 		return err
 	})
-	for _, tokens := range held {
-		if err := access.CheckChanges(s.Deployment.App, union(append([]*wire.Tokens{tokens, filed}, held...)), changes); err != nil {
-			return Merged{}, err
-		}
+	// A union would hide a token whose name or secret another store has used otherwise.
+	every := &wire.Tokens{}
+	for _, tokens := range append(held, filed) {
+		every.Tokens = append(every.Tokens, tokens.GetTokens()...)
+	}
+	if err := access.CheckChanges(s.Deployment.App, every, changes); err != nil {
+		return Merged{}, err
 	}
 	all := union(append(held, filed)).With(changes...)
-	s.eachCell(ctx, missed, func(ctx context.Context, i int, cell *config.Cell) error {
-		_, err := s.tell(ctx, cell, held[i], all.Tokens, revoking)
+	s.eachCell(ctx, missed, func(ctx context.Context, i int, cell *config.Cell) (err error) {
+		held[i], err = s.tell(ctx, cell, held[i], all.Tokens, revoking)
 		return err
 	})
-	_, unfiled := access.Record(s.Deployment.App, s.Deployment.Dir, union(held), changes...)
-	merged := Merged{Tokens: all, Missed: errors.Join(missed...), Unfiled: unfiled}
+	_, unfiled := access.Record(s.Deployment.App, s.Deployment.Dir, union(held), concerning(all, changes)...)
+	merged := Merged{Missed: errors.Join(missed...), Unfiled: unfiled}
 	if names := disputed(append(held, filed)); names != nil {
-		merged.Disputed = fmt.Errorf("each of %q was issued twice, so some cell refuses its holder: revoke it, and issue a token with a new name", names)
+		merged.Disputed = fmt.Errorf("each of %q is not the same token in every cell, as `token list` shows: revoke it, and issue a token with a new name", names)
 	}
 	return merged, nil
 }
 
-// disputed returns the names that stand for different secrets in different lists, and are
-// not revoked. That comes of two operators, each of whom could reach only some cells.
-func disputed(lists []*wire.Tokens) (names []string) {
-	standing := map[string]*wire.Token{}
-	for _, token := range union(lists).GetTokens() {
-		standing[token.Name] = token
-	}
-	for _, list := range lists {
-		for _, token := range list.GetTokens() {
-			if first := standing[token.Name]; first != nil && first.Revoked == nil && !bytes.Equal(first.Sha256, token.Sha256) {
-				names = append(names, token.Name)
-				delete(standing, token.Name)
-			}
-		}
-	}
-	return names
+// concerning leaves out the revocation of a token that only some cell has, and that the file therefore can't hold.
+func concerning(all *wire.Tokens, changes []*wire.Token) []*wire.Token {
+	return slices.DeleteFunc(slices.Clone(changes), func(change *wire.Token) bool {
+		return !slices.ContainsFunc(all.Tokens, func(token *wire.Token) bool { return token.Name == change.Name })
+	})
 }
 
 func union(lists []*wire.Tokens) (all *wire.Tokens) {

@@ -38,6 +38,8 @@ type Entry struct {
 	Expires     time.Time `toml:"expires,omitzero" json:"expires,omitzero"`
 	Issued      Act       `toml:"issued,inline" json:"issued"`
 	Revoked     *Act      `toml:"revoked,inline,omitempty" json:"revoked,omitempty"`
+	// OnlyIn names the stores that hold the token in this form, unless all do.
+	OnlyIn []string `toml:"-" json:"only_in,omitempty"`
 }
 
 // Entries returns the tokens as they are shown.

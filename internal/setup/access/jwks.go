@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	// fetches fail or tokens arrive that no known key has signed.
 	minFetchGap = 2 * time.Second
 	maxFetchGap = time.Minute
+	// maxFreshWait covers a fetch that is under way, and the next.
+	maxFreshWait = 2*fetchTimeout + watchInterval
 )
 
 // A keySet is one reading of an issuer's JWKS.
@@ -64,11 +67,26 @@ func (s *keySet) claims(token *jwt.JSONWebToken) (claims map[string]any, signed 
 	return nil, false
 }
 
-// A keySource keeps an issuer's keys current. No request ever waits for it.
+// names reports whether the token says that one of these keys signed it.
+func (s *keySet) names(token *jwt.JSONWebToken) bool {
+	id := token.Headers[0].KeyID
+	return id != "" && slices.ContainsFunc(s.keys, func(key jose.JSONWebKey) bool { return key.KeyID == id })
+}
+
+// A reading is one attempt to read an issuer's keys. err is set before ended is closed.
+type reading struct {
+	ended chan struct{}
+	err   error
+}
+
+// A keySource keeps an issuer's keys current. Only a token with an unknown key ever waits for it.
 type keySource struct {
 	current atomic.Pointer[keySet]
 	// missed is set by a token that none of the keys signed.
 	missed atomic.Bool
+	// next is the first reading that has not begun, and waiting counts the requests in awaitFresh.
+	next    atomic.Pointer[reading]
+	waiting atomic.Int32
 
 	// The rest belongs to the one goroutine that refreshes.
 	read     func(context.Context) ([]byte, error)
@@ -80,6 +98,7 @@ type keySource struct {
 func newKeySource(dir string, issuer config.Issuer) (*keySource, error) {
 	s := &keySource{remote: issuer.JWKSURL != ""}
 	s.current.Store(&keySet{})
+	s.next.Store(&reading{ended: make(chan struct{})})
 	if !s.remote {
 		s.read = func(context.Context) ([]byte, error) { return os.ReadFile(within(dir, issuer.JWKSFile)) }
 		return s, s.refresh(context.Background())
@@ -104,10 +123,29 @@ func newKeySource(dir string, issuer config.Issuer) (*keySource, error) {
 	return s, nil
 }
 
+// awaitFresh reports whether the keys have been read since it was called, and waits a while for that. Any stranger
+// can show a token with an unknown key, so only a few may wait.
+func (s *keySource) awaitFresh() bool {
+	defer s.waiting.Add(-1)
+	next := s.next.Load()
+	if s.missed.Store(true); s.waiting.Add(1) > maxCatchingUp {
+		return false
+	}
+	select {
+	case <-next.ended:
+		return next.err == nil
+	case <-time.After(maxFreshWait):
+		return false
+	}
+}
+
 func (s *keySource) refreshIfDue(ctx context.Context) error {
 	age := time.Since(s.lastRead)
 	if !s.remote || age >= maxFetchGap || age >= minFetchGap && (s.missed.Swap(false) || s.lastErr != nil) {
-		s.lastRead, s.lastErr = time.Now(), s.refresh(ctx)
+		this := s.next.Swap(&reading{ended: make(chan struct{})})
+		s.lastRead, this.err = time.Now(), s.refresh(ctx)
+		s.lastErr = this.err
+		close(this.ended)
 	}
 	return s.lastErr
 }

@@ -42,6 +42,7 @@ type issuer struct {
 // A knownJWT holds until it expires, or until its issuer's keys change.
 type knownJWT struct {
 	grant   Grant
+	refusal error
 	expires time.Time
 	issuer  *issuer
 	keys    *keySet
@@ -70,53 +71,62 @@ func newIssuer(a *app.Definition, dir string, settings config.Issuer) (i *issuer
 	return i, err
 }
 
-func (c *jwtChecker) check(token string, sum digest, now time.Time) (Grant, bool) {
+func (c *jwtChecker) check(token string, sum digest, now time.Time) (Grant, error) {
 	if len(c.issuers) == 0 || len(token) > maxJWTBytes {
-		return Grant{}, false
+		return Grant{}, ErrUnauthorized
 	}
 	known, ok := c.known.Get(sum)
 	if !ok || now.After(known.expires) || known.keys != known.issuer.keys.current.Load() {
-		if known = c.verify(token, now); known == nil {
-			return Grant{}, false
+		var err error
+		if known, err = c.verify(token, now); err != nil {
+			return Grant{}, err
 		}
 		c.known.Add(sum, known)
 	}
-	return known.grant, true
+	return known.grant, known.refusal
 }
 
-// verify returns nil unless the token is good.
-func (c *jwtChecker) verify(token string, now time.Time) *knownJWT {
+// verify returns an error where there is nothing to remember.
+func (c *jwtChecker) verify(token string, now time.Time) (*knownJWT, error) {
 	parsed, err := jwt.ParseSigned(token, algorithms)
 	var standard jwt.Claims
-	// These claims are not yet believed: they only choose the keys to try.
+	// These claims are not yet believed: they only refuse the token, or choose the keys to try.
 	if err != nil || parsed.UnsafeClaimsWithoutVerification(&standard) != nil {
-		return nil
+		return nil, ErrUnauthorized
 	}
 	issuer := c.issuers[standard.Issuer]
-	if issuer == nil {
-		return nil
+	if issuer == nil || standard.Expiry == nil ||
+		standard.ValidateWithLeeway(jwt.Expected{AnyAudience: jwt.Audience{issuer.Audience}, Time: now}, leeway) != nil {
+		return nil, ErrUnauthorized
 	}
 	keys := issuer.keys.current.Load()
 	claims, signed := keys.claims(parsed)
 	if !signed {
-		issuer.keys.missed.Store(true)
-		return nil
-	}
-	expected := jwt.Expected{AnyAudience: jwt.Audience{issuer.Audience}, Time: now}
-	if standard.Expiry == nil || standard.ValidateWithLeeway(expected, leeway) != nil {
-		return nil
+		if issuer.keys.missed.Store(true); keys.names(parsed) {
+			return nil, ErrUnauthorized
+		}
+		// The key may be newer than our copy. A refusal is final, so the copy is first made afresh.
+		if !issuer.keys.awaitFresh() {
+			return nil, ErrUnsure
+		}
+		keys = issuer.keys.current.Load()
+		if claims, signed = keys.claims(parsed); !signed {
+			// It is remembered for a moment, or each line of a stream would wait for a fetch of its own.
+			return &knownJWT{refusal: ErrUnauthorized, expires: time.Now().Add(minFetchGap), issuer: issuer, keys: keys}, nil
+		}
 	}
 	grant, named := issuer.grant(claims)
 	if !named {
-		return nil
+		return nil, ErrUnauthorized
 	}
-	return &knownJWT{grant: grant, expires: standard.Expiry.Time().Add(leeway), issuer: issuer, keys: keys}
+	return &knownJWT{grant: grant, expires: standard.Expiry.Time().Add(leeway), issuer: issuer, keys: keys}, nil
 }
 
 // grant gives what the claims ask for, as far as the issuer may give it. A token
-// that names nobody gets nothing, since its acts could not be recorded.
+// that names nobody in print gets nothing, since its acts could not be recorded.
 func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
 	subject, _ := claims[cmp.Or(i.NameClaim, "sub")].(string)
+	named = subject != "" && !unprintable(subject)
 	grant = Grant{Name: i.Name + ":" + subject, tenants: i.Tenants}
 	for _, name := range words(claims[cmp.Or(i.RolesClaim, "roles")]) {
 		if at := slices.Index(i.Roles, name); at >= 0 {
@@ -124,12 +134,12 @@ func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
 		}
 	}
 	if i.TenantsClaim == "" {
-		return grant, subject != ""
+		return grant, named
 	}
 	if claimed := words(claims[i.TenantsClaim]); !slices.Contains(claimed, AllTenants) {
 		grant.tenants = slices.DeleteFunc(claimed, func(tenant string) bool { return !grant.Covers(tenant) })
 	}
-	return grant, subject != ""
+	return grant, named
 }
 
 // words reads a claim that is a list of strings, or one string as scope is.

@@ -107,6 +107,7 @@ func TestBadJWTsAreRefused(t *testing.T) {
 		"for no service":              north.sign(claims{"aud": nil}),
 		"from an unknown issuer":      north.sign(claims{"iss": "https://west.example"}),
 		"for nobody":                  north.sign(claims{"sub": nil}),
+		"for a name with a newline":   north.sign(claims{"sub": "asha\na\troot"}),
 		"signed by another issuer":    south.sign(nil),
 		"altered":                     good[0] + "." + other[1] + "." + good[2],
 		"unsigned":                    base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + good[1] + ".",
@@ -124,7 +125,7 @@ func TestKnownJWTStillExpires(t *testing.T) {
 	if !accepts(keeper, token) {
 		t.Fatal("refused a good token")
 	}
-	if _, ok := keeper.jwts.check(token, digestOf(token), time.Now().Add(2*time.Hour)); ok {
+	if _, err := keeper.jwts.check(token, digestOf(token), time.Now().Add(2*time.Hour)); err != ErrUnauthorized {
 		t.Error("accepted it after it had expired")
 	}
 }

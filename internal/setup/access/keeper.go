@@ -18,7 +18,7 @@ import (
 // These are the ways that a check can fail.
 var (
 	ErrUnauthorized = errors.New("the token is not valid")
-	// ErrUnsure is not final. The token may be newer than what this replica has applied.
+	// ErrUnsure is not final. The token may be newer than what this replica has applied, or than its copy of an issuer's keys.
 	ErrUnsure = errors.New("this replica cannot tell just now whether the token is valid; send it again, to any replica")
 )
 
@@ -116,10 +116,7 @@ func (k *Keeper) Check(bearer string) (Grant, error) {
 	if strings.HasPrefix(bearer, secretPrefix) {
 		return k.checkNew(credential{digest: sum})
 	}
-	if grant, ok := k.jwts.check(bearer, sum, time.Now()); ok {
-		return grant, nil
-	}
-	return Grant{}, ErrUnauthorized
+	return k.jwts.check(bearer, sum, time.Now())
 }
 
 // CheckCertificate is Check for a client that has proved that it holds the certificate's key.

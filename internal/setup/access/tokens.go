@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
@@ -75,6 +78,8 @@ func Validate(a *app.Definition, token *wire.Token) (err error) {
 		err = fmt.Errorf("name is required, and may be %d bytes long", maxNameBytes)
 	case strings.Contains(token.Name, ":"):
 		err = errors.New("a name with a colon would pass for the subject of a JWT")
+	case unprintable(token.Name) || slices.ContainsFunc(token.Tenants, unprintable):
+		err = errors.New(a.Say("its name and its {tenant}s must be printable"))
 	case len(token.Sha256) != sha256.Size:
 		err = errors.New("sha256 must be 64 hex digits")
 	case bytes.Equal(token.Sha256, empty[:]):
@@ -84,7 +89,7 @@ func Validate(a *app.Definition, token *wire.Token) (err error) {
 	case len(token.Roles) == 0:
 		err = errors.New("roles is empty")
 	case !fitsFile(token.ExpiresMs) || !sound(token.Issued) || !sound(token.Revoked):
-		err = fmt.Errorf("its times must be in the years 1 to 9999, and who issued or revoked it may be %d bytes long", maxSignerBytes)
+		err = fmt.Errorf("its times must be in the years 1 to 9999, and who issued or revoked it must be printable, in at most %d bytes", maxSignerBytes)
 	default:
 		_, err = ParseRoles(a, token.Roles)
 	}
@@ -109,7 +114,13 @@ func fitsFile(ms int64) bool {
 }
 
 func sound(signoff *wire.Signoff) bool {
-	return fitsFile(signoff.GetAtMs()) && len(signoff.GetBy()) <= maxSignerBytes
+	return fitsFile(signoff.GetAtMs()) && len(signoff.GetBy()) <= maxSignerBytes && !unprintable(signoff.GetBy())
+}
+
+// unprintable reports whether the text has a character that no command line could spell, or that could forge or wipe
+// the rows of a list on a terminal.
+func unprintable(text string) bool {
+	return !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) })
 }
 
 // CheckIssue returns an error unless the token can join the others.
