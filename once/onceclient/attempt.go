@@ -2,7 +2,9 @@ package onceclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -86,4 +88,21 @@ func (a *Attempt) retryAfter() time.Duration {
 		return time.Second
 	}
 	return max(time.Duration(seconds)*time.Second, minBackoff)
+}
+
+// leavesFateOpen reports whether a task that this attempt submitted may have been admitted, unknown to us.
+func (a *Attempt) leavesFateOpen() bool {
+	return a.Err != nil && !errors.Is(a.Err, errUnavailable) || a.HTTP >= http.StatusTooManyRequests
+}
+
+// defers reports whether the answer is a 202 that says to stay away.
+func (a *Attempt) defers() bool { return a.HTTP == http.StatusAccepted && a.retryAfterSeconds != "" }
+
+// metFullLane reports whether a task was refused only because too many that it conflicts with are waiting.
+func (a *Attempt) metFullLane() bool {
+	if a.HTTP != http.StatusTooManyRequests {
+		return false
+	}
+	problem, _ := errors.AsType[*Problem](a.decode(nil))
+	return problem.Cause == "lane_full"
 }

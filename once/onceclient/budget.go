@@ -22,7 +22,7 @@ type budget struct {
 	mu sync.Mutex
 	// debt is the answers that it would take to earn back the extras made.
 	debt int
-	// lines has a channel for each tenant and one for commonLine. The first in a line fills it.
+	// lines has a channel for each line and one for commonLine. The first in a line fills it.
 	lines sync.Map
 }
 
@@ -44,15 +44,22 @@ func (b *budget) earn(answers int) {
 	b.debt = max(b.debt-answers, 0)
 }
 
+// A line is where one tenant's resends wait. Those of admitted tasks have their own: they cost the cell
+// little, and must not stand behind new tasks that it has no room for.
+type line struct {
+	tenant   string
+	admitted bool
+}
+
 // wait returns when an extra attempt may be made, or ctx or closed has ended. Only the first of each
-// tenant's requests is in the common line, so that a tenant's backlog holds up no other.
-func (b *budget) wait(ctx, closed context.Context, tenant string) error {
-	for _, name := range []any{tenant, commonLine{}} {
+// line is in the common line, so that a tenant's backlog holds up no other.
+func (b *budget) wait(ctx, closed context.Context, own line) error {
+	for _, name := range []any{own, commonLine{}} {
 		stored, _ := b.lines.LoadOrStore(name, make(chan struct{}, 1))
-		line := stored.(chan struct{})
+		front := stored.(chan struct{})
 		select {
-		case line <- struct{}{}:
-			defer func() { <-line }()
+		case front <- struct{}{}:
+			defer func() { <-front }()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -64,3 +71,12 @@ func (b *budget) wait(ctx, closed context.Context, tenant string) error {
 }
 
 type commonLine struct{}
+
+// budgetAfter returns the budget that pays for the attempt after this one. A full lane refuses most of its tasks for
+// as long as it is crowded, and would use up the turns of every other lane.
+func (c *cell) budgetAfter(last Attempt) *budget {
+	if last.metFullLane() {
+		return &c.laneBudget
+	}
+	return &c.budget
+}

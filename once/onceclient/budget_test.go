@@ -3,6 +3,7 @@ package onceclient
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -66,7 +67,7 @@ func TestABacklogIsResentAsFastAsItGetsThroughAndHoldsUpNoOtherTenant(t *testing
 		var resent atomic.Int64
 		for range 3 * maxExtras {
 			go func() {
-				if b.wait(ctx, t.Context(), "loud") == nil {
+				if b.wait(ctx, t.Context(), line{tenant: "loud"}) == nil {
 					resent.Add(1)
 				}
 			}()
@@ -81,10 +82,31 @@ func TestABacklogIsResentAsFastAsItGetsThroughAndHoldsUpNoOtherTenant(t *testing
 			t.Errorf("%d were resent once 500 had been earned", got)
 		}
 		began := time.Now()
-		if err := b.wait(ctx, t.Context(), "quiet"); err != nil || time.Since(began) > 2*trickleGap {
+		if err := b.wait(ctx, t.Context(), line{tenant: "quiet"}); err != nil || time.Since(began) > 2*trickleGap {
 			t.Errorf("another tenant waited %v: %v", time.Since(began), err)
+		}
+		began = time.Now()
+		if err := b.wait(ctx, t.Context(), line{tenant: "loud", admitted: true}); err != nil || time.Since(began) > 2*trickleGap {
+			t.Errorf("the same tenant's admitted task waited %v: %v", time.Since(began), err)
 		}
 		giveUp()
 		time.Sleep(trickleGap)
 	})
+}
+
+func TestAFullLanesResendsTakeNothingFromTheBudgetOfOtherLanes(t *testing.T) {
+	refuse := func(cause string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Retry-After", "0")
+			answer(http.StatusTooManyRequests, `{"cause":"`+cause+`"}`)(w, r)
+		}
+	}
+	full := refuse("lane_full")
+	c := connect(t, []*fakeReplica{newFakeReplica(t, inTurn(full, full, refuse("overload"), full, full, answer(422, "")))})
+	b, debts := &c.directory.Load().cells[0].budget, []int{}
+	_, _ = submit(WithObserver(t.Context(), func(Attempt) { debts = append(debts, b.debt) }), c)
+	// Only the resend after the overload is paid for, and it is refunded once it has met the full lane.
+	if want := []int{0, 0, 0, answersPerExtra, 0, 0}; !slices.Equal(debts, want) {
+		t.Errorf("at each answer the debt was %v, want %v", debts, want)
+	}
 }

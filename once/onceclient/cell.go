@@ -24,10 +24,15 @@ const shunFor = 250 * time.Millisecond
 const modestLoad = 1500
 
 type cell struct {
-	replicas  []*replica
-	turn      atomic.Uint32
-	connected sync.Once
-	budget    budget
+	replicas           []*replica
+	turn               atomic.Uint32
+	connected          sync.Once
+	budget, laneBudget budget
+	// polls has a place for each deferred task that is being asked after.
+	polls chan struct{}
+	// doubting is set while the other cells are asked whether this one's tenants have left, and doubts counts those questions.
+	doubting atomic.Bool
+	doubts   int
 	// waiting counts the requests under way, and used says that one began since the last probe.
 	waiting atomic.Int64
 	used    atomic.Bool
@@ -42,7 +47,7 @@ type replica struct {
 }
 
 func newCell() *cell {
-	c := &cell{}
+	c := &cell{polls: make(chan struct{}, maxPolls)}
 	c.turn.Store(rand.Uint32()) // or short-lived clients would all pick the same replica
 	return c
 }

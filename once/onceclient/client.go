@@ -31,7 +31,8 @@ type Options struct {
 	OneByOne bool
 	// Silence is how long a replica may send nothing, not even the answer to a
 	// ping, before its requests go elsewhere. The default is 350 ms. Keep it
-	// above twice the round trip.
+	// above twice the round trip. A replica that keeps falling silent, but still
+	// takes new connections at once, is given up to 16 times as long.
 	Silence time.Duration
 	// Words are needed only if the application has words of its own.
 	Words Words
@@ -49,8 +50,6 @@ type Client struct {
 	tenantsPath, tasksPath string
 	directory              atomic.Pointer[directory]
 	homes                  sync.Map // tenant → *cell, as learnt from redirects
-	// polls has a place for each deferred task that is being asked after.
-	polls chan struct{}
 
 	// changing is held to replace the directory, and to start or stop connecting.
 	changing sync.Mutex
@@ -80,7 +79,7 @@ func New(options Options) (*Client, error) {
 	if len(given.replicas) != len(slices.Concat(options.Cells...)) {
 		return nil, errors.New("client: a replica is listed twice")
 	}
-	c := &Client{authorization: "Bearer " + options.Token, options: options, polls: make(chan struct{}, maxPolls)}
+	c := &Client{authorization: "Bearer " + options.Token, options: options}
 	c.tenantsPath, c.tasksPath = "/v1/"+options.Words.Tenant+"s/", "/"+options.Words.Task+"s/"
 	c.directory.Store(given)
 	c.closed, c.close = context.WithCancel(context.Background())

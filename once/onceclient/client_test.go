@@ -75,6 +75,20 @@ func TestATaskThatIsPendingWhenItsTokenEndsIsNoProblem(t *testing.T) {
 	}
 }
 
+func TestADenialIsAProblemOnlyIfNoEarlierAttemptCanHaveBeenAdmitted(t *testing.T) {
+	crash := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	for _, status := range []int{401, 403} {
+		for name, first := range map[string]http.HandlerFunc{
+			"nothing": answer(status, ""), "no answer": crash, "a 503": answer(503, ""), "a 429": answer(429, ""),
+		} {
+			_, err := submit(t.Context(), connect(t, []*fakeReplica{newFakeReplica(t, inTurn(first, answer(status, "")))}))
+			if _, isProblem := errors.AsType[*Problem](err); err == nil || isProblem != (name == "nothing") {
+				t.Errorf("a %d after %s gave %T: %v", status, name, err, err)
+			}
+		}
+	}
+}
+
 func TestRetryAfterIsHonouredOnlyForOverload(t *testing.T) {
 	refuse := func(status int, seconds string) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {

@@ -40,7 +40,7 @@ func (f *flight) abandon(why error) Attempt {
 // speaksForCell is false for a failure, and for a denial: each replica judges some tokens by its
 // own clock and keys, so another may have admitted the request.
 func (a *Attempt) speaksForCell() bool {
-	return a.Err == nil && a.HTTP < http.StatusTooManyRequests && a.HTTP != http.StatusUnauthorized && a.HTTP != http.StatusForbidden
+	return a.Err == nil && a.HTTP < http.StatusTooManyRequests && !isDenial(a.HTTP)
 }
 
 // hedge sends a request to a replica. If that is deserted before it answers, the request

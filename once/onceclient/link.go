@@ -44,15 +44,18 @@ func (l *link) open() (*conn, error) {
 // keep returns when ctx has ended and its connection is closed.
 func (l *link) keep(ctx context.Context, address string, options Options) {
 	markTried := sync.OnceFunc(func() { close(l.tried) })
-	for gap := minRedialGap; ; gap = min(2*gap, maxRedialGap) {
+	var p patience
+	for gap, fellSilent := minRedialGap, false; ; gap = min(2*gap, maxRedialGap) {
+		began := time.Now()
 		conn, err := dial(ctx, address, options)
+		p.redialled(fellSilent, err == nil && time.Since(began) < options.Silence<<p.doublings)
 		l.mu.Lock()
 		l.conn, l.err = conn, err
 		l.mu.Unlock()
 		markTried()
-		if err == nil {
-			conn.watch(ctx, options.Silence)
-			gap = minRedialGap
+		if fellSilent = false; err == nil {
+			conn.watch(ctx, options.Silence, &p)
+			gap, fellSilent = minRedialGap, conn.socket.silent.Load()
 		}
 		select {
 		case <-time.After(gap):

@@ -163,6 +163,30 @@ func (c *Client) home(tenant string, rounds int) *cell {
 	return known.cells[rounds%len(known.cells)]
 }
 
+// doubt is told that a cell has been unable to answer a tenant's request for some time. The tenant may have left it, and a cell that is
+// down can't say so. So the other cells' replicas are asked in turn, one at a time, and their word replaces the redirects.
+func (c *Client) doubt(home *cell) {
+	if !home.doubting.CompareAndSwap(false, true) {
+		return
+	}
+	var others []*replica
+	for _, cell := range c.directory.Load().cells {
+		if cell != home {
+			others = append(others, cell.replicas...)
+		}
+	}
+	home.doubts++
+	go func() {
+		defer home.doubting.Store(false)
+		if len(others) > 0 && c.learnFrom(c.closed, others[home.doubts%len(others)]) == nil {
+			for tenant := range c.homes.Range {
+				c.homes.CompareAndDelete(tenant, home)
+			}
+		}
+		_ = c.pause(c.closed, learnGap)
+	}()
+}
+
 // connect starts a cell's connections. A cell that the client only learnt of gets
 // none until it is needed.
 func (c *Client) connect(cell *cell) *cell {

@@ -6,28 +6,30 @@ import (
 )
 
 // A long outage can leave a million tasks deferred. If each had a backoff of its own, their
-// resends would still crowd out new tasks. So a client's deferred tasks take turns, which pass
+// resends would still crowd out new tasks. So a cell's deferred tasks take turns, which pass
 // slowly while the answer is still "deferred", and at full speed once the tasks have ended.
 const (
 	maxPolls = 64
 	pollGap  = 500 * time.Millisecond
 )
 
-// poll is resend for a task that was deferred.
-func (c *Client) poll(ctx context.Context, r request, out any) error {
+// poll is round for a task that was deferred. A turn lasts for one round, since a cell may be away for good.
+func (c *Client) poll(ctx context.Context, r request, rounds int) (last Attempt, done bool, err error) {
 	if err := c.pause(ctx, pollGap); err != nil {
-		return err
+		return last, false, err
 	}
+	places := c.home(c.tenantOf(r.Path), rounds).polls
 	select {
-	case c.polls <- struct{}{}:
+	case places <- struct{}{}:
 	case <-ctx.Done():
-		return ctx.Err()
+		return last, false, ctx.Err()
+	case <-c.closed.Done():
+		return last, false, ErrClosed
 	}
-	err := c.resend(ctx, r, out)
-	if err == nil && *r.deferred {
-		time.AfterFunc(pollGap, func() { <-c.polls })
+	if last, done, err = c.round(ctx, r, rounds); done && !last.defers() {
+		<-places
 	} else {
-		<-c.polls
+		time.AfterFunc(pollGap, func() { <-places })
 	}
-	return err
+	return last, done, err
 }

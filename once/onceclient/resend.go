@@ -39,15 +39,20 @@ type request struct {
 	repeatable bool
 	// cell is nil where the path decides.
 	cell *cell
-	// deferred, unless nil, is set if the answer is a 202 that says to stay away.
-	deferred *bool
+	// task is nil unless the request submits one.
+	task *progress
 }
 
 func (c *Client) resend(ctx context.Context, r request, out any) error {
+	tenant := c.tenantOf(r.Path)
 	// paid is the budget that the latest round was taken from, if any.
 	var paid *budget
 	for rounds, backoff := 0, minBackoff; ; rounds, backoff = rounds+1, min(backoff*3/2, maxBackoff) {
-		last, done, err := c.round(ctx, r, rounds)
+		round := c.round
+		if r.task != nil && r.task.deferred {
+			round = c.poll
+		}
+		last, done, err := round(ctx, r, rounds)
 		if err != nil {
 			return err
 		}
@@ -55,22 +60,26 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 			if paid != nil { // It earns back itself and one more, so a backlog clears ever faster.
 				paid.earn(2 * answersPerExtra)
 			}
-			if r.deferred != nil {
-				*r.deferred = last.HTTP == http.StatusAccepted && last.retryAfterSeconds != ""
+			if r.task != nil {
+				r.task.deferred = last.defers()
 			}
 			return last.decode(out)
 		}
-		wait, overloaded := backoff, last.HTTP == http.StatusTooManyRequests
+		home := cmp.Or(r.cell, c.home(tenant, 0))
+		wait, overloaded, ration := backoff, last.HTTP == http.StatusTooManyRequests, home.budgetAfter(last)
 		if overloaded {
 			wait = last.retryAfter()
+		} else if backoff == maxBackoff && r.cell == nil && tenant != "" {
+			c.doubt(home)
+		}
+		if paid == &home.budget && ration != paid { // The cell had room, so the turn was not wasted on it.
+			paid.earn(answersPerExtra)
 		}
 		// The random part keeps those who were refused together from returning together.
-		err = c.pause(ctx, wait+rand.N(wait/2))
+		paid, err = nil, c.pause(ctx, wait+rand.N(wait/2))
 		// An outage that has lasted builds a backlog just as an overload does.
 		if err == nil && (overloaded || backoff == maxBackoff) {
-			tenant := c.tenantOf(r.Path)
-			paid = &cmp.Or(r.cell, c.home(tenant, 0)).budget
-			err = paid.wait(ctx, c.closed, tenant)
+			paid, err = ration, ration.wait(ctx, c.closed, line{tenant, r.task != nil && r.task.admitted})
 		}
 		if err != nil {
 			return fmt.Errorf("%w (last attempt: %v)", err, last.decode(nil))
@@ -92,13 +101,17 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 			}
 			return last, false, nil
 		}
+		asked := len(tried)
 		last, to = hedge(ctx, r, to, via, &tried)
+		if r.task != nil && (len(tried) > asked+1 || last.leavesFateOpen()) {
+			r.task.mayBeAdmitted = true
+		}
 		switch {
 		case last.HTTP == http.StatusTemporaryRedirect, last.HTTP == http.StatusServiceUnavailable && last.location != "":
 			if err := c.follow(ctx, tenant, to, last.location); err != nil {
 				return last, false, err
 			}
-		case last.HTTP == http.StatusTooManyRequests && mayAppeal && ctx.Err() == nil && to.cell.budget.spend():
+		case last.HTTP == http.StatusTooManyRequests && mayAppeal && ctx.Err() == nil && to.cell.budgetAfter(last).spend():
 			mayAppeal = false
 		case last.HTTP == http.StatusTooManyRequests, last.Err != nil && ctx.Err() != nil:
 			return last, !r.repeatable, nil

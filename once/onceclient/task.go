@@ -72,6 +72,20 @@ func Submit[R any](ctx context.Context, c *Client, tenant, id string, request R)
 	return SubmitAs(ctx, c, tenant, id, &request, func(task *Task[R]) State { return task.State })
 }
 
+// progress is what the answers so far have shown of a task.
+type progress struct {
+	admitted bool
+	// mayBeAdmitted says that some attempt had no answer, or one that left its fate open.
+	mayBeAdmitted bool
+	// deferred says that the latest answer was a 202 that says to stay away.
+	deferred bool
+}
+
+// isDenial reports whether the status refuses the token. That says nothing of what earlier attempts did.
+func isDenial(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden
+}
+
 // SubmitAs is Submit for an application that has a type of its own for its records.
 func SubmitAs[T any](ctx context.Context, c *Client, tenant, id string, body any, stateOf func(*T) State) (none T, _ error) {
 	put, err := c.newRequest(http.MethodPut, c.taskPath(tenant, id), body)
@@ -79,18 +93,19 @@ func SubmitAs[T any](ctx context.Context, c *Client, tenant, id string, body any
 		return none, err
 	}
 	put.line = c.lineFor(tenant, id, put.Body)
-	for admitted, deferred := false, false; ; admitted = true {
-		began, send := time.Now(), c.resend
-		if deferred {
-			send = c.poll
-		}
+	for known := new(progress); ; known.admitted = true {
+		began := time.Now()
 		var record T
-		err := send(ctx, request{message: put, repeatable: true, deferred: &deferred}, &record)
-		if problem, ok := errors.AsType[*Problem](err); ok && decodeMember(problem.JSON, c.options.Words.Task, &record) == nil && stateOf(&record) == Failed {
-			return record, nil
-		}
-		if _, refused := errors.AsType[*Problem](err); refused && admitted {
-			return none, fmt.Errorf("the %s was admitted, but asking for its end was refused: %v", c.options.Words.Task, err)
+		err := c.resend(ctx, request{message: put, repeatable: true, task: known}, &record)
+		if problem, refused := errors.AsType[*Problem](err); refused {
+			switch {
+			case decodeMember(problem.JSON, c.options.Words.Task, &record) == nil && stateOf(&record) == Failed:
+				return record, nil
+			case known.admitted:
+				return none, fmt.Errorf("the %s was admitted, but asking for its end was refused: %v", c.options.Words.Task, err)
+			case known.mayBeAdmitted && isDenial(problem.Status):
+				return none, fmt.Errorf("the %s's fate is unknown: it may have been admitted before its resend was refused: %v", c.options.Words.Task, err)
+			}
 		}
 		if err != nil {
 			return none, err
