@@ -82,7 +82,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	case <-ctx.Done():
 		flushing, cancel := context.WithTimeout(running, time.Second)
 		defer cancel()
-		node.trail.Flush(flushing) // A replica that is leaving takes no more requests.
+		node.trail.Close(flushing)
 		node.Leave()
 		draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxDrain)
 		defer cancel()

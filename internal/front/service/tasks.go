@@ -48,8 +48,9 @@ func (s Service) outcome(grant access.Grant, answer replica.Answer) (*record.Rec
 	if err != nil {
 		return nil, err
 	}
-	if task.PlacedBy != grant.Name { // A resend shows the record, as a read does.
-		s.Replica.Trail().AddListed(eventOf(grant, "resend", task.Tenant, task.Subject(), task.Id))
+	// Another token's resend shows the record, as a read does.
+	if task.PlacedBy != grant.Name && !s.Replica.Trail().AddListed(eventOf(grant, "resend", task.Tenant, task.Subject(), task.Id)) {
+		return nil, ErrUnavailable
 	}
 	task.Created = answer.Created
 	return task, nil

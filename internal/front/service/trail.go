@@ -19,10 +19,9 @@ func eventOf(grant access.Grant, what, tenant, subject, id string) *wire.Event {
 
 // noteRead puts a read in the trail. After an error, what was read must not be shown.
 func (s Service) noteRead(ctx context.Context, event *wire.Event) error {
-	if !s.Replica.Trail().KeepsUp(ctx) {
+	if !s.Replica.Trail().KeepsUp(ctx) || !s.Replica.Trail().Add(event) {
 		return ErrUnavailable
 	}
-	s.Replica.Trail().Add(event)
 	return nil
 }
 
@@ -32,7 +31,9 @@ func (s Service) noteList(ctx context.Context, events []*wire.Event) error {
 		return ErrUnavailable
 	}
 	for _, event := range events {
-		s.Replica.Trail().AddListed(event)
+		if !s.Replica.Trail().AddListed(event) {
+			return ErrUnavailable
+		}
 	}
 	return nil
 }
@@ -72,7 +73,9 @@ func (s Service) Trail(ctx context.Context, grant access.Grant, q trail.Query) (
 	if err := s.allowTrail(grant, q); err != nil {
 		return nil, err
 	}
-	s.Replica.Trail().Add(eventOf(grant, "trail", q.Tenant, q.Subject, ""))
+	if !s.Replica.Trail().Add(eventOf(grant, "trail", q.Tenant, q.Subject, "")) {
+		return nil, ErrUnavailable
+	}
 	// The pause gives the other replicas time to store what they have just been asked.
 	if q.After == 0 && !sleep.For(ctx, 2*trail.BatchGap) || !s.Replica.Trail().Flush(ctx) {
 		return nil, ErrUnavailable

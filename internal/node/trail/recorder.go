@@ -51,6 +51,7 @@ type Recorder struct {
 	// listed has what AddListed has added in this period.
 	listed   map[listing]bool
 	refusals refusals
+	closed   bool
 }
 
 type pendingEvent struct {
@@ -65,11 +66,14 @@ func NewRecorder(name string, node Node) *Recorder {
 	return &Recorder{name: name, node: node, progress: make(chan struct{}), listed: map[listing]bool{}, refusals: newRefusals()}
 }
 
-// Add takes an event, and never waits.
-func (r *Recorder) Add(event *wire.Event) {
+// Add takes an event, and never waits. It reports false after Close, and what the event tells of must then not be shown.
+func (r *Recorder) Add(event *wire.Event) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.add(event)
+	if !r.closed {
+		r.add(event)
+	}
+	return !r.closed
 }
 
 func (r *Recorder) add(event *wire.Event) {
@@ -82,13 +86,14 @@ func (r *Recorder) add(event *wire.Event) {
 
 // AddListed is Add for a read that programs repeat every few seconds, such as that of
 // the calls in doubt. It keeps one event a period for each reader and task.
-func (r *Recorder) AddListed(event *wire.Event) {
+func (r *Recorder) AddListed(event *wire.Event) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if key := (listing{event.By, event.What, event.Tenant, event.Id}); !r.listed[key] {
+	if key := (listing{event.By, event.What, event.Tenant, event.Id}); !r.listed[key] && !r.closed {
 		r.listed[key] = true
 		r.add(event)
 	}
+	return !r.closed
 }
 
 // KeepsUp reports whether the log is taking the events, and waits a while for that.
@@ -104,6 +109,14 @@ func (r *Recorder) Flush(ctx context.Context) bool {
 	added := r.stored + uint64(len(r.pending))
 	r.mu.Unlock()
 	return r.await(ctx, func() bool { return r.stored >= added })
+}
+
+// Close is the last Flush. It takes no more reads, since a replica that is leaving could not store them.
+func (r *Recorder) Close(ctx context.Context) {
+	r.mu.Lock()
+	r.closed = true
+	r.mu.Unlock()
+	r.Flush(ctx)
 }
 
 func (r *Recorder) await(ctx context.Context, holds func() bool) bool {

@@ -191,3 +191,19 @@ func TestAnOrderThatLeftUnbilledAndCameBackWasPlacedOnce(t *testing.T) {
 	file(a, &wire.Event{By: "all", What: "export", Slots: &wire.Slots{Through: a.LastSlot()}})
 	want(t, search(t, a, Query{Tenant: "h1", Subject: "ann"}), "placed order o1")
 }
+
+func TestAClosedTrailHasStoredEveryReadThatItTookAndTakesNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := enginetest.New(t)
+		r := NewRecorder("a1", flakyNode{Cell: c})
+		go r.Run(t.Context())
+		if !r.Add(&wire.Event{By: "early", What: "doses"}) {
+			t.Error("an open trail refused a read")
+		}
+		r.Close(t.Context())
+		want(t, search(t, c, Query{}), "early read doses")
+		if late := (&wire.Event{By: "late", What: "doses"}); r.Add(late) || r.AddListed(late) {
+			t.Error("it took a read that it may never store")
+		}
+	})
+}

@@ -72,6 +72,14 @@ async function watch(signal) {
   cell.dispatchEvent(new Event('change'));
 }
 
+const haltCauses = {
+  build: 'it waits for the build that must decide its latest entries',
+  clock: 'its clocks and its own time disagree',
+  diverged: 'its replicas disagree',
+  incidents: 'it has too many open incidents',
+  roll_call: 'it has just started, and waits a moment for its witnesses',
+};
+
 // A replica that is cut off can't tell whether it or the rest of the cell is at fault.
 function warning(answered) {
   const last = cell.readings.at(-1);
@@ -80,6 +88,10 @@ function warning(answered) {
     return h('p', null, h('strong', null, `Cell ${last.cell} is fenced, because it has forgotten something.`),
       ` It answers nothing and ${app.idle} until its operator acts. It had ${names.task}s up to position ${number(last.fence.position)}.`,
       last.fence.witnesses.map((w) => ` ${w.name} saw position ${number(w.position)} at ${moment(Date.parse(w.at))}.`));
+  }
+  if (answered && last.halt) {
+    return h('p', null, h('strong', null, `The whole of cell ${last.cell} is halted: ${haltCauses[last.halt] ?? last.halt}.`),
+      ` No replica serves ${names.task}s meanwhile. The runbook says what ends a halt for "${last.halt}".`);
   }
   const trouble = !answered ? `${last.name} has not answered since ${moment(last.at_ms)}.`
     : last.role === 'recovering' ? `${last.name} is still recovering.`

@@ -1,0 +1,68 @@
+package console
+
+import (
+	"encoding/json"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/node/health"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// browser has just enough of a document to run the page's scripts. It prints the banner once that has been drawn.
+const browser = `
+const words = (part) => (typeof part === 'string' ? part : part.childNodes.map(words).join(''));
+const element = () => new Proxy({
+  childNodes: [], children: [], classList: { toggle() {} }, style: {}, get innerHTML() { return words(this); },
+  append(...parts) { this.childNodes.push(...parts); }, replaceChildren(...parts) { this.childNodes = parts; },
+}, { get: (it, name) => (name in it ? it[name] : () => {}) });
+const found = {};
+Map.groupBy ??= () => new Map();
+Object.assign(globalThis, {
+  document: { querySelector: (selector) => found[selector] ??= element(), createElement: element, createElementNS: element },
+  sessionStorage: { getItem: () => 'token' }, location: { hash: '' }, addEventListener() {},
+  fetch: async () => ({ status: 200, json: async () => JSON.parse(process.argv[2]) }),
+});
+await import('./main.js');
+setInterval(() => { if (found['#banner']) { console.log(words(found['#banner'])); process.exit(); } }, 10);
+`
+
+func bannerFor(t *testing.T, report *health.Report) string {
+	if _, err := exec.LookPath("node"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("it needs node")
+	}
+	dir := t.TempDir()
+	static, _ := fs.Sub(embedded, "static")
+	if err := os.CopyFS(dir, static); err != nil {
+		t.Fatal(err)
+	}
+	for name, text := range map[string]string{"names.js": namesScript(pharmacy.Definition), "package.json": `{"type": "module"}`, "browser.js": browser} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	encoded, _ := json.Marshal(report)
+	// A running replica never gives null for a list.
+	banner, err := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "browser.js"), strings.ReplaceAll(string(encoded), `s":null`, `s":[]`)).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, banner)
+	}
+	return string(banner)
+}
+
+func TestTheBannerOfAHaltedCellBlamesTheHaltAndNotTheNetwork(t *testing.T) {
+	for _, halt := range []string{"build", "clock", "diverged", "incidents", "roll_call", "a later reason"} {
+		report := &health.Report{}
+		report.Halt = halt
+		if banner := bannerFor(t, report); !strings.Contains(banner, "halted") || !strings.Contains(banner, halt) || strings.Contains(banner, "cut off") {
+			t.Errorf("for %q it says: %s", halt, banner)
+		}
+	}
+	if banner := bannerFor(t, &health.Report{}); !strings.Contains(banner, "cut off") {
+		t.Errorf("with no halt it says: %s", banner)
+	}
+}

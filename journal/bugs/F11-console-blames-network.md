@@ -1,0 +1,11 @@
+# F11. The console blamed the network for a halted cell
+
+**Showed.** `console-blames-the-network-for-a-halt.py`. The whole cell waited for its operator, and the banner said that one replica was cut off.
+
+**Cause.** The banner knew of a fence, and of no other halt.
+
+**Fix.** Whenever the report has a halt, the banner says that the whole cell is halted, and why.
+
+**Test.** `TestTheBannerOfAHaltedCellBlamesTheHaltAndNotTheNetwork`, which runs the page's scripts under `node`.
+
+**Cost.** None.
