@@ -92,4 +92,3 @@ Counted from the flood's start the last is 3.1 times calm, which **misses** the 
   backlog. We first suspected the client's budget, but the backlog cleared at 6,500 to 9,400 a second once the faults ended. [Promises](../docs/promises.md#chaos-at-capacity) has the runs.
 - An order is parsed before it is refused, so that a bad one gets its 400. A refused `PUT` still costs a whole HTTP request.
 - When a queue is first cut, its oldest orders are refused whoever sent them.
-- A well-formed HTTP/2 request that the library answers by itself with a 400 is charged to nobody.

@@ -133,7 +133,8 @@ type Conn interface {
 	// grant allows nothing, but is still good for [Server.NoteRefusal].
 	Authenticate(token string) (Grant, error)
 	// Digested says that all that has been read is dropped, or is counted by a Hold.
-	// Call it after each message, or the connection will seem to hoard memory.
+	// Call it after each message, or the connection will seem to hoard memory. A message for which no
+	// [Server.Submit] succeeds before the next counts as waste, and a flood of those is read slowly.
 	Digested()
 	// Hold counts memory that is kept on the client's behalf, until Release.
 	Hold(bytes int)

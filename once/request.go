@@ -51,11 +51,16 @@ func (a *App[R]) store(request *R) (stored []byte, err error) {
 	return stored, nil
 }
 
+// maxRefusalBytes bounds an application's own words. They may quote the body, and a stream keeps thousands of refusals.
+const maxRefusalBytes = 1 << 10
+
 func asFieldError(err error) error {
-	if bad, ok := errors.AsType[*FieldError](err); ok {
-		return bad
+	bad, ok := errors.AsType[*FieldError](err)
+	if !ok {
+		bad = &FieldError{Field: "body", Problem: "is refused: " + err.Error()}
 	}
-	return &FieldError{Field: "body", Problem: "is refused: " + err.Error()}
+	cut := func(text string) string { return strings.Clone(text[:min(len(text), maxRefusalBytes)]) }
+	return &FieldError{Field: cut(bad.Field), Problem: cut(bad.Problem)}
 }
 
 // refusePanic must be deferred. The refusal is final, since a resend would panic again.

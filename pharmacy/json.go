@@ -8,6 +8,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/once/strictjson"
 )
 
 // An order is read and shown by hand at the JSON door. That is several times quicker than
@@ -21,7 +22,7 @@ var errNotObject = &once.FieldError{Field: "body", Problem: "must be one JSON ob
 // parse takes the fields one by one, so that an error can name its field.
 func parse(hospital, orderID string, body []byte) (order, error) {
 	o := Order{Hospital: hospital, OrderID: orderID}
-	if !json.Valid(body) || !bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
+	if strictjson.Check(body) != nil || !bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
 		return order{}, errNotObject
 	}
 	seen := make([][]byte, 0, 8)

@@ -1,6 +1,8 @@
 package pharmacy_test
 
 import (
+	"runtime"
+	"strings"
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -33,4 +35,15 @@ func BenchmarkJSON(b *testing.B) {
 			}
 		}
 	})
+}
+
+// A parser that recursed for each bracket would need some 20 MiB of stack for this body.
+func TestABodyOfNothingButBracketsIsRefusedWithoutADeepStack(t *testing.T) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := pharmacy.Definition.Parse("h1", "o1", []byte(strings.Repeat("[", 64<<10)))
+	runtime.ReadMemStats(&after)
+	if grown := int64(after.StackInuse) - int64(before.StackInuse); err == nil || grown > 1<<20 {
+		t.Errorf("the stack grew by %d KiB, and the error is %v", grown>>10, err)
+	}
 }

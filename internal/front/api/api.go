@@ -54,7 +54,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 	for pattern, methods := range map[string]methods{
 		task:                           {http.MethodPut: a.submit, http.MethodGet: a.getTask},
 		task + "/resolutions":          {http.MethodPost: a.resolve},
-		"/v1/stream":                   {http.MethodPost: a.serveStream},
+		streamPath:                     {http.MethodPost: a.serveStream},
 		"/v1/acts":                     {http.MethodGet: a.listActs, http.MethodPost: a.postAct},
 		task + "/evidence":             {http.MethodPost: a.submitEvidence},
 		"/v1/attempts":                 {http.MethodGet: a.listAttempts},
@@ -110,6 +110,9 @@ type methods map[string]httpdoor.Handler
 
 func (a *api) route(methods methods) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Pattern == streamPath {
+			closeAfterStream(w, r)
+		}
 		if err := a.guard.Serve(w, r, methods.serve); err != nil {
 			replica, err := a.redirect(err)
 			if replica != "" {

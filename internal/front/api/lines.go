@@ -9,6 +9,7 @@ import (
 	"github.com/segmentio/encoding/json"
 	"github.com/tidwall/gjson"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
@@ -23,7 +24,7 @@ func (a *api) parseLine(r *http.Request, line []byte, task *service.Submission) 
 	whole := strictjson.Members(line, a.lineMembers, values[:]) == nil
 	tenant, hasTenant := strictjson.Text(values[0])
 	id, hasID := strictjson.Text(values[1])
-	task.Tenant, task.ID = string(tenant), string(id)
+	task.Tenant, task.ID = keptName(tenant), keptName(id)
 	if task.Grant, err = a.guard.Check(r); err != nil {
 		return err
 	}
@@ -40,6 +41,9 @@ func (a *api) parseLine(r *http.Request, line []byte, task *service.Submission) 
 	task.Request, err = a.service.App.Parse(task.Tenant, task.ID, bytes.Clone(values[2]))
 	return err
 }
+
+// keptName is enough of a name to show that it is too long. It is kept until the line's answer has been written.
+func keptName(name []byte) string { return string(name[:min(len(name), app.MaxNameLength+1)]) }
 
 func countMembers(object []byte) (count int) {
 	gjson.ParseBytes(object).ForEach(func(_, _ gjson.Result) bool {

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	linesType = "application/x-ndjson"
+	streamPath = "/v1/stream"
+	linesType  = "application/x-ndjson"
 	// maxLineBytes has room for the longest body, and for the names beside it.
 	maxLineBytes = httpdoor.MaxBodyBytes + 1<<10
 	// A stream is not read while maxUnanswered of its lines have yet to have their answers
@@ -47,6 +48,15 @@ type stream struct {
 	mu sync.Mutex
 	// held is what the gate has been told of.
 	held int
+}
+
+// closeAfterStream gives an HTTP/1.1 stream a connection of its own. To keep that for another request, net/http would
+// read the whole body before it sent a refusal. And the deadline that ends our last read could end its own read too,
+// after which it cancels every request on the connection. In HTTP/2 this header would end the other streams as well.
+func closeAfterStream(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 1 {
+		w.Header().Set("Connection", "close")
+	}
 }
 
 func (a *api) serveStream(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
@@ -148,19 +158,29 @@ func (s *stream) read(ctx context.Context) {
 func (s *stream) write(ctx context.Context, w http.ResponseWriter, read <-chan struct{}) {
 	var text []byte
 	var giveUp <-chan time.Time
-	mistakes := make(chan *service.Submission)
+	// Mistakes wait their turn at the gate one at a time, as bad requests do, while other lines go on.
+	var mistakes []*service.Submission
+	passed := make(chan struct{}, 1)
+	awaitTurn := func() {
+		s.conn.AwaitChore(ctx)
+		passed <- struct{}{}
+	}
 	gone, leaving := ctx.Done(), s.node.Leaving()
 	for len(s.unanswered) > 0 || read != nil && leaving != nil {
 		var batch []*service.Submission
 		select {
 		case <-s.pipeline.Ready:
 			for _, task := range s.pipeline.Collect() {
-				if task.Err == nil || !s.delayMistake(ctx, task, mistakes) {
+				if task.Err == nil || !s.isMistake(task) {
 					batch = append(batch, task)
+				} else if mistakes = append(mistakes, task); len(mistakes) == 1 {
+					go awaitTurn()
 				}
 			}
-		case task := <-mistakes:
-			batch = append(batch, task)
+		case <-passed:
+			if batch, mistakes = append(batch, mistakes[0]), mistakes[1:]; len(mistakes) > 0 {
+				go awaitTurn()
+			}
 		case <-read:
 			read = nil
 		case <-leaving:
@@ -188,21 +208,11 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, read <-chan s
 	}
 }
 
-// delayMistake makes the answer to a bad line wait its turn at the gate, as that to a bad
-// request does, while the stream's other lines go on. It also tells the trail of a refusal.
-func (s *stream) delayMistake(ctx context.Context, task *service.Submission, passed chan<- *service.Submission) bool {
+// isMistake reports whether a line's error is its sender's fault. It also tells the trail of a refusal.
+func (s *stream) isMistake(task *service.Submission) bool {
 	s.service.NoteRefusal(task.Err, task.Grant, "POST "+s.request.Pattern, task.Tenant, "", task.ID)
-	if _, redirected := errors.AsType[*service.ElsewhereError](task.Err); redirected || !gate.IsMistake(s.explain(task.Err).Status) {
-		return false
-	}
-	go func() {
-		s.conn.AwaitChore(ctx)
-		select {
-		case passed <- task:
-		case <-ctx.Done():
-		}
-	}()
-	return true
+	_, redirected := errors.AsType[*service.ElsewhereError](task.Err)
+	return !redirected && gate.IsMistake(s.explain(task.Err).Status)
 }
 
 // hasLine reports whether a line can be read without waiting.

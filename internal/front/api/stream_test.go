@@ -1,10 +1,14 @@
 package api
 
 import (
+	"bufio"
 	"context"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +19,7 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -38,9 +43,13 @@ func (r *refuser) Observe(context.Context, replica.Answer, time.Time) { r.observ
 
 func (r *refuser) Leaving() <-chan struct{} { return make(chan struct{}) }
 
+func (r *refuser) Trail() *trail.Recorder { return trail.NewRecorder("a1", r) }
+
+func (r *refuser) NowMS() int64 { return 0 }
+
 const aLine = `{"hospital":"h1","order_id":"o1","body":{}}` + "\n"
 
-func serve(t *testing.T, node *refuser, w http.ResponseWriter, body io.Reader) {
+func refusingDoor(t *testing.T, node *refuser) (door http.Handler, token string) {
 	definition, dir := new(*pharmacy.Definition), t.TempDir()
 	definition.Parse = func(_, _ string, body []byte) ([]byte, error) { return body, nil }
 	token, err := access.Issue(definition, dir, "ward", []string{"*"}, []access.Role{access.Submitting})
@@ -48,9 +57,14 @@ func serve(t *testing.T, node *refuser, w http.ResponseWriter, body io.Reader) {
 		t.Error(err)
 	}
 	keeper, _ := access.Load(definition, dir)
+	return New("a", node, &host.Host{Service: service.New(definition, node), Node: node, Keeper: keeper}), token
+}
+
+func serve(t *testing.T, node *refuser, w http.ResponseWriter, body io.Reader) {
+	door, token := refusingDoor(t, node)
 	r := httptest.NewRequest(http.MethodPost, "/v1/stream", body)
 	r.Header.Set("Authorization", "Bearer "+token)
-	New("a", node, &host.Host{Service: service.New(definition, node), Node: node, Keeper: keeper}).ServeHTTP(w, r)
+	door.ServeHTTP(w, r)
 }
 
 // A pipedWriter's writes wait to be read.
@@ -96,4 +110,72 @@ func TestARefusalNamesItsCause(t *testing.T) {
 	if got := w.Body.String(); !strings.Contains(got, `"status":429`) || !strings.Contains(got, `"cause":"lane_full"`) {
 		t.Errorf("got %s", got)
 	}
+}
+
+func TestAnHTTP1StreamIsAnsweredWhileItIsOpenAndItsConnectionIsNotUsedAgain(t *testing.T) {
+	door, token := refusingDoor(t, &refuser{refusal: engine.Overloaded})
+	server := httptest.NewServer(door)
+	defer server.Close()
+	for want, head := range map[int]string{
+		http.StatusOK:                   "POST /v1/stream HTTP/1.1\r\nAuthorization: Bearer " + token,
+		http.StatusUnauthorized:         "POST /v1/stream HTTP/1.1\r\nAuthorization: Bearer false",
+		http.StatusBadRequest:           "POST /v1/stream?x HTTP/1.1\r\nAuthorization: Bearer " + token,
+		http.StatusMethodNotAllowed:     "PUT /v1/stream HTTP/1.1\r\nAuthorization: Bearer " + token,
+		http.StatusUnsupportedMediaType: "POST /v1/stream HTTP/1.1\r\nContent-Type: text/plain\r\nAuthorization: Bearer " + token,
+	} {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(30 * time.Second))
+		fmt.Fprintf(conn, "%s\r\nHost: a1\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", head, len(aLine), aLine)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatalf("no %d came: %v", want, err)
+		}
+		if response.StatusCode != want || !response.Close {
+			t.Errorf("got %d for %d, and the connection is to be closed: %t", response.StatusCode, want, response.Close)
+		}
+	}
+}
+
+func TestAnHTTP2StreamLeavesItsConnectionOpen(t *testing.T) {
+	door, _ := refusingDoor(t, &refuser{})
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/stream", nil)
+	r.ProtoMajor = 2
+	if door.ServeHTTP(w, r); w.Header().Get("Connection") != "" {
+		t.Errorf("got %v", w.Header())
+	}
+}
+
+func TestLongNamesAreNotKeptWhileTheirAnswersWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines = 1000
+		long := strings.Repeat("x", 30<<10)
+		body := make([]io.Reader, lines)
+		for i, line := 0, `{"hospital":"`+long+`","order_id":"`+long+`","body":{}}`+"\n"; i < lines; i++ {
+			body[i] = strings.NewReader(line)
+		}
+		before := liveBytes()
+		answers, pipe := io.Pipe()
+		go func() {
+			defer pipe.Close()
+			serve(t, &refuser{}, pipedWriter{httptest.NewRecorder(), pipe}, io.MultiReader(body...))
+		}()
+		synctest.Wait()
+		if held := liveBytes() - before; held > streamBytes+2*lines*lineBytes {
+			t.Errorf("%d lines hold %d MiB", lines, held>>20)
+		}
+		if text, _ := io.ReadAll(answers); strings.Count(string(text), `"status":400,"body"`) != lines {
+			t.Errorf("got %.200s", text)
+		}
+	})
+}
+
+func liveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }

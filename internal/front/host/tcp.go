@@ -79,8 +79,19 @@ func (c *Conn) check(token string) (access.Grant, error) {
 	return c.keeper.Check(token)
 }
 
+// Read implements net.Conn. It pays here too, since one read beneath TLS can bring a hundred messages.
+func (c *Conn) Read(p []byte) (int, error) {
+	c.gated.Pay()
+	n, err := c.Conn.Read(p)
+	c.gated.DepositBytes(n)
+	return n, err
+}
+
 // Digested implements once.Conn.
-func (c *Conn) Digested() { c.gated.Digested() }
+func (c *Conn) Digested() {
+	c.gated.Digested()
+	c.gated.DepositMessage()
+}
 
 // Hold implements once.Conn.
 func (c *Conn) Hold(bytes int) { c.gated.Hold(bytes) }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 
@@ -34,8 +35,10 @@ func useHTTP2(server *http.Server) {
 		// A first burst of requests can fill a TLS record, which must be read whole.
 		gated.Expect(maxFrameBytes)
 		own := *h2 // The scheduler must know its connection. The copy shares all else.
-		own.NewWriteScheduler = func() http2.WriteScheduler { return meteredScheduler{http2.NewRandomWriteScheduler(), gated} }
-		own.ServeConn(&meteredConn{Conn: conn, gated: gated, in: frameMeter{skip: len(http2.ClientPreface)}}, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: handler})
+		streams := &meteredScheduler{WriteScheduler: http2.NewRandomWriteScheduler(), gated: gated}
+		own.NewWriteScheduler = func() http2.WriteScheduler { return streams }
+		metered := &meteredConn{Conn: conn, gated: gated, in: frameMeter{skip: len(http2.ClientPreface)}}
+		own.ServeConn(metered, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: streams.counting(handler)})
 	}
 }
 
@@ -45,14 +48,29 @@ func useHTTP2(server *http.Server) {
 type meteredScheduler struct {
 	http2.WriteScheduler
 	gated *gate.Conn
+	// handled counts the requests that reached a handler of ours, less the streams that have closed since.
+	handled atomic.Int64
 }
 
-func (s meteredScheduler) OpenStream(id uint32, options http2.OpenStreamOptions) {
+func (s *meteredScheduler) counting(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.handled.Add(1)
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *meteredScheduler) OpenStream(id uint32, options http2.OpenStreamOptions) {
 	s.gated.Hold(streamBytes)
 	s.WriteScheduler.OpenStream(id, options)
 }
 
-func (s meteredScheduler) CloseStream(id uint32) {
+// CloseStream charges for a request that no handler saw. A handler paces and charges its own.
+func (s *meteredScheduler) CloseStream(id uint32) {
+	if s.handled.Load() > 0 {
+		s.handled.Add(-1)
+	} else {
+		s.gated.Charge(gate.RequestCost)
+	}
 	s.gated.Release(streamBytes)
 	s.WriteScheduler.CloseStream(id)
 }

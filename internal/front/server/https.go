@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"io"
 	"log"
+	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -70,8 +72,10 @@ func routes(deployment *config.Deployment, cell *config.Cell, node observedNode,
 // newHTTPS returns a server whose listener must be a hangUpListener, around a gate.
 func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 	server := &http.Server{
-		Handler: gate.Meter(handler), TLSConfig: tlsConfig, ConnContext: gate.WithConn,
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: maxIdle, MaxHeaderBytes: 32 << 10,
+		Handler: gate.Meter(loggingPanics(handler)), TLSConfig: tlsConfig, ConnContext: gate.WithConn,
+		// net/http would answer "OPTIONS *" by itself, out of the gate's sight.
+		DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout:            10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: maxIdle, MaxHeaderBytes: 32 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: maxFrameBytes,
 			MaxReceiveBufferPerConnection: maxUnreadBytes, MaxReceiveBufferPerStream: maxUnreadBytes,
@@ -82,4 +86,20 @@ func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 	}
 	useHTTP2(server)
 	return server
+}
+
+// loggingPanics says where a handler panicked, which net/http tells only to the ErrorLog that we
+// discard. The value is left out, since it may hold a client's request.
+func loggingPanics(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				if cause != http.ErrAbortHandler {
+					slog.Error("an HTTP handler panicked", "stack", string(debug.Stack()))
+				}
+				panic(http.ErrAbortHandler) // To return would be to answer 200.
+			}
+		}()
+		next.ServeHTTP(w, r)
+	})
 }

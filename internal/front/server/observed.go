@@ -60,6 +60,9 @@ func (n observedNode) observe(ctx context.Context, answer replica.Answer, starte
 		gate.From(ctx).Charge(refusalCost)
 	}
 	if answer.Request.Command.GetAdmit() != nil {
+		if !answer.Unavailable && answer.Refusal == engine.Accepted {
+			gate.From(ctx).Refund()
+		}
 		n.answers.Count(answer, time.Since(started))
 		n.tracer.Task(ctx, answer, started)
 	}

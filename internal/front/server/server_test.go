@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -99,6 +100,30 @@ func TestAConnectionIsKeptBetweenRequests(t *testing.T) {
 		slowly := func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }
 		const get = "GET / HTTP/1.1\r\nHost: a1\r\n\r\n"
 		if response, _ := exchange(get+get, slowly); strings.Count(response, "200 OK") != 2 {
+			t.Errorf("got %q", response)
+		}
+	})
+}
+
+func TestAHandlersPanicIsLoggedWithoutItsValueAndGetsNoAnswer(t *testing.T) {
+	var logged strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&logged, nil)))
+	synctest.Test(t, func(t *testing.T) {
+		for _, cause := range []any{"Ann Smith", http.ErrAbortHandler} {
+			if response, err := exchange(head+"{}", func(http.ResponseWriter, *http.Request) { panic(cause) }); response != "" || err != nil {
+				t.Errorf("got %q, %v", response, err)
+			}
+		}
+	})
+	if text := logged.String(); strings.Count(text, "handler panicked") != 1 || !strings.Contains(text, "server_test.go") || strings.Contains(text, "Ann") {
+		t.Errorf("the log has %q", text)
+	}
+}
+
+func TestARequestForTheServersOptionsPassesTheGateLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if response, _ := exchange("OPTIONS * HTTP/1.1\r\nHost: a1\r\n\r\n", http.NotFound); !strings.Contains(response, " 404 ") {
 			t.Errorf("got %q", response)
 		}
 	})

@@ -35,6 +35,8 @@ type Conn struct {
 	received atomic.Int64
 	// owed is what it has been charged and has not paid, as a time.Duration.
 	owed atomic.Int64
+	// deposited is the part of that for the message which is arriving, and refundable the part for the latest whole one.
+	deposited, refundable atomic.Int64
 	// closed is closed when a member is gone.
 	closed chan struct{}
 

@@ -1,0 +1,11 @@
+# F9. A refused stream got no answer
+
+**Showed.** `refused-stream-gets-no-answer.py`. An open HTTP/1.1 stream with a bad token got no 401, and was closed after 30 s.
+
+**Cause.** To keep the connection, net/http reads the rest of the body before it writes a status.
+
+**Fix.** That of [F8](F8-dead-connection.md). The header is set before the token or the method is checked.
+
+**Test.** `TestAnHTTP1StreamIsAnsweredWhileItIsOpenAndItsConnectionIsNotUsedAgain` and `TestAnHTTP2StreamLeavesItsConnectionOpen`.
+
+**Cost.** That of F8.
