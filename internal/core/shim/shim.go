@@ -117,7 +117,16 @@ func (s *Shim) AddCell(name string) {
 
 // Advance gives the time since New. With nothing else to do it should be called,
 // and then Flush, every few milliseconds.
-func (s *Shim) Advance(now time.Duration) { s.now = now }
+func (s *Shim) Advance(now time.Duration) {
+	s.now = now
+	// Silence is judged before any message is taken. After a pause the sockets hold old votes,
+	// which would make the replicas seem heard, and send a call out long after its deadline.
+	for _, c := range s.cells {
+		if c.epoch != nil && !c.hearsQuorum() {
+			c.closeEpoch(true)
+		}
+	}
+}
 
 // Flush does all the work that is due, and returns what the shell must now do.
 func (s *Shim) Flush() Effects {

@@ -20,8 +20,8 @@ const (
 )
 
 // Loop takes turns. A turn calls advance, then every socket that is ready and every
-// event that is waiting, then flush. The busier the core, the more of them share one
-// flush, so batching follows the load and needs no timer.
+// event that is waiting, then advance again and flush. The busier the core, the more of
+// them share one flush, so batching follows the load and needs no timer.
 type Loop struct {
 	// Stalls has the loop's own, and its node adds the rest.
 	Stalls *stall.Log
@@ -102,6 +102,9 @@ func (l *Loop) takeTurn(ready []*Socket) (more bool) {
 			(<-l.events)()
 		}
 		if l.sound() {
+			// The process may have been paused meanwhile, and nothing may be decided by a time
+			// that is older than its inputs.
+			l.advance()
 			more, l.err = l.flush()
 		}
 		l.restedAt = time.Now()

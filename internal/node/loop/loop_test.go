@@ -122,3 +122,20 @@ func TestALoopThatStopsClosesItsSockets(t *testing.T) {
 		t.Error("the loop has not stopped")
 	}
 }
+
+func TestAFlushGoesByATimeThatIsNoOlderThanItsEvents(t *testing.T) {
+	var clock, known int
+	flushedAt := make(chan int, 1)
+	l := loop.New(func() { known = clock }, func() (bool, error) {
+		if clock == 0 {
+			return false, nil
+		}
+		flushedAt <- known
+		return false, io.EOF
+	})
+	l.Post(func() { clock = 7 }) // The process is paused in the middle of the turn.
+	go l.Run(t.Context())
+	if at := <-flushedAt; at != 7 {
+		t.Errorf("an event of time 7 was flushed at time %d", at)
+	}
+}

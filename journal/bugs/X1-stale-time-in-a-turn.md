@@ -1,0 +1,12 @@
+# X1. A leader that woke admitted orders by the time at which it was paused
+
+**Showed.** `woken-leader-admits-by-a-stale-time.py`: orders got an `admitted_at` 6 s before they were sent, and failed at once as `deadline`.
+
+**Cause.** A turn of the loop read the clock, and then took its sockets and events. After a pause between the two, the leader saw no tick due, and
+put requests that had come during the pause into an entry with none.
+
+**Fix.** The loop reads the clock again before it flushes, for replicas and shims alike. The simulator already did so.
+
+**Test.** `TestAFlushGoesByATimeThatIsNoOlderThanItsEvents`. The reproduction holds.
+
+**Cost.** One more reading of the clock in each turn.
