@@ -99,7 +99,7 @@ func (r *Replica) rivals() (costs [Size + 1]*latency.Range) {
 	reach := r.reach()
 	for id, peer := range r.heard() {
 		if heartbeat := peer.heartbeat; heartbeat.Ready && heartbeat.Reach >= reach {
-			costs[id] = new(decodeRange(heartbeat.Cost).Plus(r.leader.tenure.burden))
+			costs[id] = new(decodeRange(heartbeat.Cost).Plus(r.leader.tenure.burden).Plus(r.floodBurden()))
 		}
 	}
 	return costs

@@ -179,7 +179,7 @@ func (r *Replica) heartbeat() {
 			Build:  r.Build, Stopping: r.stopping(), Joined: r.joined, Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
-			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost,
+			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Flooded: r.flooded(),
 		}
 	}
 }

@@ -82,8 +82,9 @@ type Replica struct {
 	timebase timebase
 	// drowsyUntil is shortly after the end of a pause of this process. A heartbeat that is
 	// read before then may have waited through the pause, so its clock is not used.
-	drowsyUntil time.Duration
-	stalls      stalls
+	drowsyUntil  time.Duration
+	stalls       stalls
+	floodedUntil time.Duration
 
 	node etcdraft.Node
 	// status is the node's, as of the last look.

@@ -25,7 +25,7 @@ func (r *Replica) noteGap(p *peer) {
 func (r *Replica) silent(p *peer, heardAt time.Duration) bool {
 	timeout := max(r.Election*3/10, 2*p.gaps.Longest()+r.heartbeatInterval())
 	quiet := r.now - max(heardAt, r.stalls.wokeAt)
-	return r.now-heardAt > r.Election || quiet > timeout && quiet > r.ballotTime()
+	return r.now-heardAt > r.Election || quiet > timeout && quiet > r.ballotTime() && !p.heartbeat.GetFlooded()
 }
 
 // deserted reports whether too few peers are heard to make a majority. A leader that has gone

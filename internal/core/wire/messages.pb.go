@@ -255,7 +255,9 @@ type Heartbeat struct {
 	Point *Point `protobuf:"bytes,51,opt,name=point,proto3" json:"point,omitempty"`
 	Build uint64 `protobuf:"fixed64,25,opt,name=build,proto3" json:"build,omitempty"`
 	// The sender has finished leaving, and its process is about to end.
-	Stopping      bool `protobuf:"varint,26,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,26,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The sender's ports are holding back a flood, so its next heartbeats may be late.
+	Flooded       bool `protobuf:"varint,64,opt,name=flooded,proto3" json:"flooded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,13 @@ func (x *Heartbeat) GetBuild() uint64 {
 func (x *Heartbeat) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
+	}
+	return false
+}
+
+func (x *Heartbeat) GetFlooded() bool {
+	if x != nil {
+		return x.Flooded
 	}
 	return false
 }
@@ -1128,7 +1137,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xaf\x06\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xc9\x06\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1a\n" +
 	"\btimebase\x18( \x01(\x06R\btimebase\x12!\n" +
@@ -1159,7 +1168,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06joined\x182 \x01(\bR\x06joined\x12$\n" +
 	"\x05point\x183 \x01(\v2\x0e.unidose.PointR\x05point\x12\x14\n" +
 	"\x05build\x18\x19 \x01(\x06R\x05build\x12\x1a\n" +
-	"\bstopping\x18\x1a \x01(\bR\bstopping\";\n" +
+	"\bstopping\x18\x1a \x01(\bR\bstopping\x12\x18\n" +
+	"\aflooded\x18@ \x01(\bR\aflooded\";\n" +
 	"\x05Range\x12\x17\n" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +

@@ -216,6 +216,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if !this.Cost.EqualVT(that.Cost) {
 		return false
 	}
+	if this.Flooded != that.Flooded {
+		return false
+	}
 	if len(this.BarredTokens) != len(that.BarredTokens) {
 		return false
 	}
@@ -787,6 +790,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.Flooded {
+		i--
+		if m.Flooded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Cost != nil {
 		size, err := m.Cost.MarshalToSizedBufferVT(dAtA[:i])
@@ -1744,6 +1759,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Cost != nil {
 		l = m.Cost.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Flooded {
+		n += 3
 	}
 	if len(m.BarredTokens) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.BarredTokens)*8)) + len(m.BarredTokens)*8
@@ -2988,6 +3006,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Flooded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Flooded = bool(v != 0)
 		case 90:
 			if wireType == 1 {
 				var v uint64
@@ -5387,6 +5425,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Flooded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Flooded = bool(v != 0)
 		case 90:
 			if wireType == 1 {
 				var v uint64

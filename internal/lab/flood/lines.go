@@ -28,7 +28,7 @@ func (l Lines) Behave(conn net.Conn) {
 	if !l.Stalled {
 		go func() { _, _ = io.Copy(io.Discard, secured) }() // The writer meets any error too.
 	}
-	lines := strings.Repeat(l.Line+"\n", 256)
+	lines := strings.Repeat(l.Line+"\n", min(256, 1+(64<<10)/(len(l.Line)+1)))
 	chunk := fmt.Appendf(nil, "%x\r\n%s\r\n", len(lines), lines)
 	for err == nil {
 		_, err = secured.Write(chunk)

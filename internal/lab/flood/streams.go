@@ -21,6 +21,8 @@ type Streams struct {
 	Stalled bool
 	// Unfinished makes each request a PUT, whose body never comes. At StreamPath it is a POST of lines.
 	Unfinished bool
+	// Malformed gives each request a header that HTTP/2 forbids, so that the library answers it by itself.
+	Malformed bool
 }
 
 // Behave is a Behaviour.
@@ -85,6 +87,9 @@ func (s Streams) fields() []hpack.HeaderField {
 	var more []hpack.HeaderField
 	if s.Path == StreamPath {
 		method, more = http.MethodPost, []hpack.HeaderField{{Name: "content-type", Value: linesType}}
+	}
+	if s.Malformed {
+		more = append(more, hpack.HeaderField{Name: "connection", Value: "x"})
 	}
 	return append([]hpack.HeaderField{
 		{Name: ":method", Value: method}, {Name: ":scheme", Value: "https"}, {Name: ":authority", Value: "a"},

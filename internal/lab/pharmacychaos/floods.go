@@ -34,6 +34,12 @@ const (
 		`{"patient":"p","cabinet":"c","drug":"d0001","quantity":1,"ordered_at":"2020-01-01T00:00:00Z"}}`
 )
 
+var (
+	longOrder = `{"hospital":"` + hostileHospital + `","order_id":"` + strings.Repeat("x", 65_000) + `","body":{}}`
+	// wordyOrder has a unit whose cost to read once grew with the square of its length.
+	wordyOrder = "ORC|NW|o\rRXE||d0001||||||||1|tablet" + strings.Repeat(" oral", 2000) + strings.Repeat("^tab", 2000) + "\r"
+)
+
 // hostileTokens are valid, and belong to hostileHospital.
 type hostileTokens struct{ reading, ordering, streaming string }
 
@@ -167,7 +173,12 @@ func (r *run) floods(targets []config.Replica, shim *config.Shim) (floods []floo
 	add(leader.API, 2, flood.Streams{Count: 4000, Path: flood.StreamPath, Token: r.hostile.ordering, Unfinished: true}.Behave)
 	add(leader.API, 16, flood.Lines{Line: staleOrder, Token: r.hostile.ordering, Stalled: true}.Behave)
 	add(leader.API, 4, flood.Lines{Line: "{}", Token: r.hostile.ordering}.Behave)
+	add(leader.API, 2, flood.Lines{Line: longOrder, Token: r.hostile.ordering, Stalled: true}.Behave)
+	add(leader.API, 32, flood.Brackets(hospital+"/orders/o", r.hostile.streaming))
 	for _, target := range targets {
+		add(target.API, 16, flood.Streams{Count: 100, Path: "/nowhere", Malformed: true}.Behave)
+		add(target.Ports["mllp"], 16, flood.Messages(hostileHospital, r.hostile.ordering, ""))
+		add(target.Ports["mllp"], 8, flood.Messages(hostileHospital, "", wordyOrder))
 		add(target.API, 2, flood.Lines{Line: staleOrder, Token: r.hostile.streaming}.Behave)
 		add(target.Peer, 1280, flood.Silent)
 		add(target.Ports["mllp"], 1280, flood.Silent)

@@ -135,6 +135,7 @@ func (l *Listener) makeRoom() (evicted []*Conn, wait time.Duration) {
 	if l.strangerCount() < l.limits.Strangers {
 		return nil, 0
 	}
+	floodSigns.Add(1)
 	fullest := &l.strangers[silent]
 	for i := range l.strangers {
 		if l.strangers[i].Len() > fullest.Len() {
@@ -226,7 +227,10 @@ func (l *Listener) Expel(ctx context.Context, ended func(name string) bool) {
 	}
 }
 
-var evictedStrangers, evictedMembers atomic.Uint64
+var evictedStrangers, evictedMembers, floodSigns atomic.Uint64
+
+// FloodSigns grows whenever one of this process's ports is full of strangers, or throttles a connection.
+func FloodSigns() uint64 { return floodSigns.Load() }
 
 // Evictions counts the connections that all of this process's ports have closed to keep a
 // budget.

@@ -53,7 +53,10 @@ func (c *Conn) Pay() {
 		case <-leave:
 			continue
 		}
-		time.Sleep(c.gate.waste.ReserveN(time.Now(), int(instalment)).Delay())
+		if delay := c.gate.waste.ReserveN(time.Now(), int(instalment)).Delay(); delay > 0 {
+			floodSigns.Add(1)
+			time.Sleep(delay)
+		}
 		// A holder that is far beyond its share also waits while the processor is busy.
 		if c.Crowded() {
 			giveWay()

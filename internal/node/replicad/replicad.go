@@ -15,6 +15,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/node/loop"
 	"larchfield.example/unidose/internal/node/store"
@@ -60,6 +61,8 @@ type Node struct {
 	briefing transport.Briefing
 	// actsRead counts the acts that have been searched for revocations.
 	actsRead uint64
+	// floodSigns counts those that the core has been told of.
+	floodSigns uint64
 	// logged is the last status that was written to the log.
 	logged          replica.Status
 	refusalLoggedAt time.Time
@@ -164,6 +167,10 @@ func (n *Node) witnesses() (names []string) {
 
 // flush carries out the core's effects, and waits for none of them.
 func (n *Node) flush() (more bool, err error) {
+	if signs := gate.FloodSigns(); signs != n.floodSigns {
+		n.floodSigns = signs
+		n.core.NoteFlood()
+	}
 	effects := n.core.Flush()
 	if effects.Stop != nil {
 		return false, effects.Stop
