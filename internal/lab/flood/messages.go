@@ -25,7 +25,7 @@ func Brackets(path, token string) Behaviour {
 		path, token, length, strings.Repeat("[", length)))
 }
 
-// Messages sends HL7 orders with that token, which may be empty, and those segments after the patient's.
-func Messages(hospital, token, segments string) Behaviour {
-	return Repeated("\x0bMSH|^~\\&|cpoe|" + hospital + "|unidose||20200101000000+0000|" + token + "|RDE^O11|1|P|2.5.1\rPID|1||p\r" + segments + "\x1c\r")
+// Messages sends HL7 messages with that token, which may be empty, and those segments after the header.
+func Messages(facility, token, segments string) Behaviour {
+	return Repeated("\x0bMSH|^~\\&|cpoe|" + facility + "|unidose||20200101000000+0000|" + token + "|RDE^O11|1|P|2.5.1\rPID|1||p\r" + segments + "\x1c\r")
 }
