@@ -44,7 +44,7 @@ func newSites(tables *settings.Tables) (sites, error) {
 			return nil, err
 		}
 		s.vocabularies = vocabularies
-		all[setting.Facility] = s
+		all[setting.Name()] = s
 	}
 	return all, nil
 }
@@ -79,8 +79,9 @@ func newSite(setting settings.Site) (s *site, err error) {
 	return s, nil
 }
 
+// of reads MSH-4 as the hospital is read, or a spelling could name a hospital and skip its site.
 func (s sites) of(header er7.Segment) *site {
-	return cmp.Or(s[header.Field(4)], s[settings.AnyFacility])
+	return cmp.Or(s[field{segment: header}.sibling(4).String()], s[settings.AnyFacility])
 }
 
 // find looks only in the first of its segments that is there. An RDE carries the

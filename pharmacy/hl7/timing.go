@@ -17,7 +17,7 @@ const sameMoment = 5 * time.Minute
 
 // readDate never dates an order by MSH-7, which an interface engine renews with each resend.
 func (r *reading) readDate() {
-	sent := r.scope.Header().Field(7)
+	sent := r.sent()
 	var err error
 	if r.sentAt, _, err = er7.ParseSpan(sent, time.UTC); err != nil && sent != "" {
 		r.Malformed("MSH-7", err.Error())
@@ -30,9 +30,12 @@ func (r *reading) readDate() {
 	r.order.OrderedAt = orderedAt.UTC().Format(time.RFC3339Nano)
 }
 
+// sent returns MSH-7 as any other field is read.
+func (r *reading) sent() string { return field{segment: r.scope.Header()}.sibling(7).String() }
+
 // sendersClockNS returns MSH-7, or zero if the message has none.
 func (r *reading) sendersClockNS() int64 {
-	sent, _, err := er7.ParseSpan(r.scope.Header().Field(7), cmp.Or(r.site.zone, time.UTC))
+	sent, _, err := er7.ParseSpan(r.sent(), cmp.Or(r.site.zone, time.UTC))
 	if err != nil {
 		return 0
 	}
@@ -45,7 +48,7 @@ func hasOffset(text string) bool { return strings.ContainsAny(text, "+-") }
 // MSH-7's offset the message's. If the site's zone gives another moment, we can't tell which
 // is meant, since an interface engine may have written MSH-7. With neither, it is UTC.
 func (r *reading) zoneOf(where, text string) *time.Location {
-	if !hasOffset(r.scope.Header().Field(7)) {
+	if !hasOffset(r.sent()) {
 		return cmp.Or(r.site.zone, time.UTC)
 	}
 	_, offset := r.sentAt.Zone() // Its Location could be this machine's own.
@@ -71,7 +74,7 @@ func (r *reading) span(f field) (first, last time.Time, guessed bool) {
 }
 
 func (r *reading) lacksOffset(f field) bool {
-	return !hasOffset(r.scope.Header().Field(7) + f.String())
+	return !hasOffset(r.sent() + f.String())
 }
 
 // nearClockChange reports whether the clocks of the time's zone are changed within an hour of it.

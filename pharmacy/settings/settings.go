@@ -50,7 +50,7 @@ func (t *Tables) check() error {
 	var found problems
 	for i, site := range t.Sites {
 		site.check(&found)
-		again := slices.ContainsFunc(t.Sites[:i], func(earlier Site) bool { return earlier.Facility == site.Facility })
+		again := slices.ContainsFunc(t.Sites[:i], func(earlier Site) bool { return earlier.Name() == site.Name() })
 		found.require(!again, "hl7_site.facility: %q is already used by another hl7_site", site.Facility)
 	}
 	_, err := intake.Compile(t.Vocabularies)

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"slices"
+	"strings"
 	"time"
 	_ "time/tzdata" // A site's zone must load on a machine that has no zone files.
 
@@ -34,6 +35,9 @@ type Site struct {
 	Fields map[string][]string `toml:"fields"`
 }
 
+// Name returns Facility as a message's MSH-4 is read, with no space around it.
+func (s Site) Name() string { return strings.TrimSpace(s.Facility) }
+
 // UsualFields returns where each field of an order is, unless a Site says otherwise.
 func UsualFields() map[string][]string {
 	return map[string][]string{
@@ -58,7 +62,7 @@ var (
 
 func (s Site) check(v *problems) {
 	at := "hl7_site " + s.Facility + ": "
-	v.require(s.Facility != "", "hl7_site.facility: is missing; %q stands for any", AnyFacility)
+	v.require(s.Name() != "", "hl7_site.facility: is missing; %q stands for any", AnyFacility)
 	_, err := time.LoadLocation(s.TimeZone)
 	// Local could differ between replicas, and a resend would be another order.
 	v.require(err == nil && s.TimeZone != "Local", "%stime_zone: %q is not a zone such as Europe/London", at, s.TimeZone)

@@ -1,0 +1,11 @@
+# N11. An MSH-7 after an empty repetition lost its offset
+
+**Showed.** Found while looking for other cases of F2. With MSH-7 `~20270104083100-0500`, the message's other times were read as UTC, five hours off.
+
+**Cause.** The allow-list passed over the empty repetition, while the times were read by the raw first one.
+
+**Fix.** MSH-7 is read as every other field is.
+
+**Test.** `TestAnEmptyRepetitionDoesNotHideTheMessagesOffset`.
+
+**Cost.** None.
