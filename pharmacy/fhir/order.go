@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -25,9 +26,6 @@ const (
 
 	// doorName is this door in an order's pharmacy.Origin.
 	doorName = "fhir"
-	// patientIDs is the authority of the id in a reference such as Patient/p1. A site
-	// lists it among its authorities if its resources' ids are the hospital's own.
-	patientIDs = "Patient/"
 )
 
 // A translation gathers every reason why a request cannot be an order.
@@ -53,7 +51,7 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	}
 	t.refuseOtherMeanings()
 	order := pharmacy.Order{
-		Hospital: hospital, Patient: t.patient(), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
+		Hospital: hospital, Patient: t.patient(hospital), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
 	}
 	t.readPeriod(t.DispenseRequest.ValidityPeriod, dispensePath+".validityPeriod", t.ValidFrom, t.ValidUntil)
 	t.readStrength()
@@ -157,22 +155,32 @@ func (t *translation) target(reference *r4.Reference, kind, path string) (id str
 	return id, true
 }
 
-func (t *translation) patient() string {
+func (t *translation) patient(hospital string) string {
 	const path = root + ".subject"
 	id, ok := t.target(&t.Subject, "Patient", path)
 	if !ok {
 		return ""
 	}
-	identifiers := []intake.Identifier{{Value: id, Authority: []string{patientIDs}}}
+	identifiers := []intake.Identifier{{Value: id, Authority: []string{intake.PatientIDs}}}
 	if given := t.Subject.Identifier; given != nil {
 		if use := given.Use; use != nil {
 			t.OneOf(path+".identifier.use", []string{"usual", "official"}, use.Code())
 		}
 		identifiers = append(identifiers, intake.Identifier{
 			Value: text(given.Value), Type: t.IdentifierType(path, wordings(given.Type)...), Authority: []string{text(given.System)},
+			Assigner: namesOf(given.Assigner),
 		})
 	}
-	return t.checked(t.Patient(path, identifiers...), path)
+	return t.checked(t.Patient(path, hospital, identifiers...), path)
+}
+
+// namesOf returns each name that a reference gives to an organization.
+func namesOf(organization *r4.Reference) []string {
+	if organization == nil {
+		return nil
+	}
+	identifier := cmp.Or(organization.Identifier, &r4.Identifier{})
+	return []string{strings.TrimPrefix(text(organization.Reference), "Organization/"), text(identifier.Value), text(organization.Display)}
 }
 
 func (t *translation) cabinet() string {

@@ -59,7 +59,7 @@ func TestASiteChangesTheMapping(t *testing.T) {
 		Facility: "ST MARY", Hospital: "h1", TimeZone: "America/New_York",
 		Fields: map[string][]string{"cabinet": {"PV1-3.2"}, "patient": {"PID-3(2)"}},
 	})
-	f.exchange(t, edit(message("d1"), "cpoe|h1", "cpoe|ST MARY", "083000", "033000"))
+	f.exchange(t, edit(message("d1"), "cpoe|h1", "cpoe|ST MARY", "083000", "033000", "^ssa^", "^h1^"))
 	f.exchange(t, message("d1"))
 	mapped := usualOrder
 	mapped.Cabinet, mapped.Patient = "room4", "other"

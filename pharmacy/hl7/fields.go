@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
@@ -46,18 +47,30 @@ func (r *reading) readPatient() {
 		if f.repeated {
 			r.Malformed(f.where, "must not be repeated")
 		}
+		if f.path.Component == 1 && f.path.Subcomponent == 1 {
+			r.CheckAuthority(f.where, r.order.Hospital, identifierOf(f.Value))
+		}
 		r.order.Patient = r.text("patient")
 		return
 	}
 	var identifiers []intake.Identifier
 	for _, id := range f.segment.Values(f.number) {
 		r.checkParts(field{Value: id, where: f.where}, patientID) // The site may have put the list in a field with no rule.
-		authority := id.Part(4)
-		identifiers = append(identifiers, intake.Identifier{
-			Value: id.String(), Type: id.Part(5).String(), Authority: []string{authority.String(), authority.Part(2).String()},
-		})
+		identifiers = append(identifiers, identifierOf(id))
 	}
-	r.order.Patient = r.Patient(f.where, identifiers...)
+	r.order.Patient = r.Patient(f.where, r.order.Hospital, identifiers...)
+}
+
+// identifierOf takes the assigning facility, agency or jurisdiction for the assigner: the first that is given.
+func identifierOf(cx er7.Value) intake.Identifier {
+	authority := cx.Part(4)
+	id := intake.Identifier{Value: cx.String(), Type: cx.Part(5).String(), Authority: []string{authority.String(), authority.Part(2).String()}}
+	for _, component := range []int{6, 10, 9} {
+		if id.Assigner == nil {
+			id.Assigner = cx.Part(component).Texts()
+		}
+	}
+	return id
 }
 
 // codeComponents are where a coded field has its codes. Each one's system is two further on.

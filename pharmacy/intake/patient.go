@@ -14,7 +14,14 @@ type Identifier struct {
 	Type string
 	// Authority has each name that the message gives to whoever assigned it.
 	Authority []string
+	// Assigner has the names of the place or the body that issued it. They say whose number it
+	// is only if no Authority does.
+	Assigner []string
 }
+
+// PatientIDs is the authority of the id in a FHIR reference such as Patient/p1. A site
+// lists it among its authorities if its resources' ids are the hospital's own.
+const PatientIDs = "Patient/"
 
 // ownIDTypes are the types that a hospital's own number for a patient may have.
 var ownIDTypes = []string{"", "MR", "MRN", "PI", "PT"}
@@ -33,20 +40,26 @@ func idTypeOf(wording string) string { return cmp.Or(idTypeNames[fold(wording)],
 // IdentifierType returns the first wording of an identifier's type. The others must mean the same.
 func (d *Draft) IdentifierType(where string, wordings ...string) string {
 	first := cmp.Or(wordings...)
+	meant := idTypeOf(first)
 	d.Understand(where, "has an identifier whose type's codes and names are not known to mean the same",
-		func(text string) bool { return idTypeOf(text) == idTypeOf(first) }, wordings...)
+		func(text string) bool { return idTypeOf(text) == meant }, wordings...)
 	return first
 }
 
 // Patient returns the hospital's id for the patient, or "" after a problem. It never
 // chooses by place in the list. A daily limit is kept by id, so a sender that listed
 // the same identifiers in another order would start the patient's day afresh.
-func (d *Draft) Patient(where string, identifiers ...Identifier) string {
+func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) string {
 	var values []string
 	for _, id := range identifiers {
-		if id.Value != "" && d.vocabulary.isOwn(id) {
-			values = append(values, id.Value)
+		if id.Value == "" || !d.vocabulary.isOwn(id) {
+			continue
 		}
+		// To pass over it could chart the patient under a second id, with a second daily limit.
+		if len(d.vocabulary.tables.PatientIDAuthorities) == 0 && !d.CheckAuthority(where, hospital, id) {
+			return ""
+		}
+		values = append(values, id.Value)
 	}
 	switch values = slices.Compact(values); len(values) {
 	case 1:
@@ -57,6 +70,22 @@ func (d *Draft) Patient(where string, identifiers ...Identifier) string {
 		d.Refuse(where, "has several identifiers that could be the hospital's own, and the site's vocabulary does not say which")
 	}
 	return ""
+}
+
+// CheckAuthority refuses an identifier that says whose number it is, unless that is the
+// hospital or one of its vocabulary's authorities. Elsewhere the number is somebody else's.
+func (d *Draft) CheckAuthority(where, hospital string, id Identifier) (ours bool) {
+	names := id.Authority
+	if cmp.Or(names...) == "" {
+		names = id.Assigner
+	}
+	ours = cmp.Or(names...) == "" || slices.ContainsFunc(names, func(name string) bool {
+		return name != "" && (name == hospital || name == PatientIDs || slices.Contains(d.vocabulary.tables.PatientIDAuthorities, name))
+	})
+	if !ours {
+		d.Refuse(where, "has an identifier that another authority than the hospital assigned: if it is the hospital's own, list that authority in the vocabulary's patient_id_authorities")
+	}
+	return ours
 }
 
 func (v *Vocabulary) isOwn(id Identifier) bool {

@@ -1,0 +1,18 @@
+# F3. Another hospital's patient number was taken for this hospital's
+
+**Showed.** `foreign-patient-id-is-taken-for-ours.py`. With no vocabulary, `222^^^OTHERHOSP^MR` released 8 tablets for h001's patient 222. A FHIR
+identifier's `system` did the same.
+
+**Cause.** The assigning authority was looked at only if the vocabulary listed some.
+
+**Fix.** With no `patient_id_authorities`, a message is refused if an identifier that could be the hospital's own names any authority but the
+hospital. It is not passed over, since a subject's reference would then be a second id for one patient. With no authority, the assigning facility,
+agency or jurisdiction, or FHIR's `assigner`, says whose number it is. A site that picks the identifier by place, as `PID-3(2)`, has its authority
+checked too. The resend of a stored order gets its record (A2).
+
+**Test.** `TestAnotherAuthoritysNumberIsNotThisHospitalsPatient`, at each door.
+
+**Cost.** A sender that calls its hospital by another name than its id, as every FHIR `system` does, is refused until `patient_id_authorities` lists
+that name. The refusal names the setting.
+
+**Tests replaced.** `TestASiteChangesTheMapping` took a number of the authority `ssa` for the patient. That number is now the hospital's.

@@ -1,0 +1,32 @@
+package hl7
+
+import (
+	"testing"
+
+	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
+)
+
+func TestAnotherAuthoritysNumberIsNotThisHospitalsPatient(t *testing.T) {
+	const setting = "patient_id_authorities"
+	for _, f := range []*fixture{newFixture(t), withTables(t, intake.Tables{PatientIDType: "MR"})} {
+		for _, foreign := range []string{"222^^^OTHER^MR", "222^^^&1.2.3&ISO^MR", "222^^^h2^MR", "222^^^^MR^OTHER", "222^^^^MR^^^^^OTHER", "222^^^h1^MR~222^^^OTHER^MR"} {
+			f.wantRefusal(t, with("PID-3", foreign), setting)
+		}
+		for _, own := range []string{"222^^^^MR", "222^^^h1^MR", "222^^^h1&1.2.3&ISO^MR", "222^^^h1^MR^EAST WING", "222^^^^MR^h1", "9^^^OTHER^SS~222^^^^MR"} {
+			if order := f.orderOf(t, with("PID-3", own)); order.Patient != "222" {
+				t.Errorf("%s placed %v", own, order)
+			}
+		}
+	}
+	newFixture(t).wantRefusal(t, with("PID-3", "222^^^OTHER"), setting)
+	withTables(t, intake.Tables{PatientIDAuthorities: []string{"OTHER"}}).orderOf(t, with("PID-3", "222^^^OTHER^MR"))
+
+	byPlace := newFixture(t, settings.Site{Facility: "h1", Fields: map[string][]string{"patient": {"PID-3(2)"}}})
+	byPlace.wantRefusal(t, with("PID-3", "1~222^^^OTHER^MR"), setting)
+	byPlace.orderOf(t, with("PID-3", "1~222^^^h1^MR"))
+}
+
+func withTables(t *testing.T, tables intake.Tables) *fixture {
+	return newConfiguredFixture(t, vocabulary(tables))
+}
