@@ -50,7 +50,7 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 	case record.Created:
 		status = http.StatusCreated
 	}
-	return write(w, status, requests.show(record, d.settings))
+	return write(w, status, d.show(requests, record))
 }
 
 func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error {

@@ -30,7 +30,7 @@ type door struct {
 func New(service pharmacy.Service, fhir settings.FHIR, vocabularies intake.Vocabularies) once.HTTPDoor {
 	d := &door{service, fhir, vocabularies}
 	return once.HTTPDoor{
-		Name: doorName, Prefix: Path, Refuse: writeError, About: about,
+		Name: doorName, Prefix: Path, Refuse: writeError, About: d.about,
 		// Clients read these to learn how to log in, so they need no token.
 		Public: map[string]http.HandlerFunc{
 			"GET /fhir/metadata":            serveCapabilities,
@@ -56,13 +56,13 @@ func inJSON(handle once.Handler) once.Handler {
 }
 
 // about tells the trail which hospital, patient and order a refused request named.
-func about(r *http.Request) once.About {
+func (d *door) about(r *http.Request) once.About {
 	query := r.URL.Query()
-	return once.About{
-		Tenant:  r.PathValue("hospital"),
-		Subject: strings.TrimPrefix(cmp.Or(query.Get("patient"), query.Get("subject")), "Patient/"),
-		ID:      cmp.Or(r.PathValue("id"), query.Get("identifier")),
+	about := once.About{Tenant: r.PathValue("hospital"), ID: cmp.Or(r.PathValue("id"), query.Get("identifier"))}
+	if d.vocabularies.Of(about.Tenant).OwnsPatientIDs() {
+		about.Subject = strings.TrimPrefix(cmp.Or(query.Get("patient"), query.Get("subject")), "Patient/")
 	}
+	return about
 }
 
 func takesJSON(r *http.Request) bool {

@@ -188,7 +188,7 @@ func FuzzRequest(f *testing.F) {
 		if _, err := order.Request(); err != nil {
 			t.Fatal(err)
 		}
-		shown, _ := json.Marshal(showRequest(&pharmacy.Record{Order: order, State: pharmacy.Pending}, settings.FHIR{}))
+		shown, _ := json.Marshal(showRequest(&pharmacy.Record{Order: order, State: pharmacy.Pending}, settings.FHIR{}, &intake.Vocabulary{}))
 		if again, err := orderOf(string(shown), settings.FHIR{}); err != nil || again != order {
 			t.Fatalf("%+v is shown as %s, which is %+v, %v", order, shown, again, err)
 		}

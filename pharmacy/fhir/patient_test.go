@@ -1,9 +1,12 @@
 package fhir
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -20,4 +23,20 @@ func TestAnotherAuthoritysNumberIsNotThisHospitalsPatient(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", members, order, err)
 		}
 	}
+}
+
+func TestARecordNumberIsNotShownOrSearchedAsAPatientsID(t *testing.T) {
+	const typed = `"type":{"coding":[{"system":"http://terminology.hl7.org/CodeSystem/v2-0203","code":"MR"}]}`
+	for said, tables := range map[string]intake.Tables{
+		`"system":"urn:mrn"`: {PatientIDAuthorities: []string{"STMARY", "urn:mrn"}},
+		typed:                {PatientIDType: "MR"},
+	} {
+		c, identifier := &cell{Cell: et.New(t), t: t, tables: tables}, `"identifier":{`+said+`,"value":"4711"}`
+		c.wantCreate(edit{subject, `"subject":{"reference":"Patient/17",` + identifier + `}`}.body(), http.StatusCreated, `"subject":{"type":"Patient",`+identifier+`}`)
+		for _, query := range []string{"patient=Patient/4711", "patient=4711", "subject=Patient/17"} {
+			c.want(http.MethodGet, "/MedicationDispense?"+query, "", http.StatusBadRequest, "vocabulary")
+		}
+	}
+	c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{PatientIDAuthorities: []string{"urn:mrn", "Patient/"}}}
+	c.wantCreate(good, http.StatusCreated, subject)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,18 +14,20 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
 const (
 	defaultDrugSystem = "urn:unidose:drug"
 	reasonSystem      = "urn:unidose:reason"
+	idTypeSystem      = "http://terminology.hl7.org/CodeSystem/v2-0203"
 )
 
 // A view is a type of resource as which a record can be shown.
 type view struct {
 	kind r4.ResourceType
-	show func(*pharmacy.Record, settings.FHIR) any
+	show func(*pharmacy.Record, settings.FHIR, *intake.Vocabulary) any
 	// searchBy has the parameters, of which a search takes one.
 	searchBy []parameter
 }
@@ -57,26 +60,26 @@ type (
 	}
 )
 
-func showRequest(record *pharmacy.Record, settings settings.FHIR) any {
+func showRequest(record *pharmacy.Record, settings settings.FHIR, vocabulary *intake.Vocabulary) any {
 	orderedAt, _ := time.Parse(time.RFC3339, strings.ToUpper(record.OrderedAt)) // checked at admission
 	return shownRequest{ResourceType: "MedicationRequest", OtherMedicationRequest: r4.OtherMedicationRequest{
 		Id: new(resourceID(record.OrderID)), Identifier: identifiers(record),
 		Status: statuses[record.State].request, StatusReason: reason(record), Intent: "order",
 		MedicationCodeableConcept: drug(record, settings),
-		Subject:                   patient(record),
+		Subject:                   patient(record, vocabulary),
 		AuthoredOn:                new(orderedAt.Format(time.RFC3339Nano)),
 		DispenseRequest:           &r4.MedicationRequestDispenseRequest{Quantity: quantity(record), Performer: cabinet(record)},
 	}}
 }
 
 // showDispense gives a quantity only once the cabinet has released it.
-func showDispense(record *pharmacy.Record, settings settings.FHIR) any {
+func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *intake.Vocabulary) any {
 	id := resourceID(record.OrderID)
 	dispense := r4.OtherMedicationDispense{
 		Id: &id, Identifier: identifiers(record),
 		Status: statuses[record.State].dispense, StatusReasonCodeableConcept: reason(record),
 		MedicationCodeableConcept: drug(record, settings),
-		Subject:                   new(patient(record)),
+		Subject:                   new(patient(record, vocabulary)),
 		Location:                  cabinet(record),
 		AuthorizingPrescription:   []r4.Reference{{Reference: new("MedicationRequest/" + id)}},
 	}
@@ -113,12 +116,25 @@ func concept(system, code string) *r4.CodeableConcept {
 	return &r4.CodeableConcept{Coding: []r4.Coding{{System: &system, Code: &code}}}
 }
 
-func patient(record *pharmacy.Record) r4.Reference {
-	if !validID.MatchString(record.Patient) {
-		return r4.Reference{Type: new("Patient"), Identifier: &r4.Identifier{Value: &record.Patient}}
+// patient gives a reference only where a create would read it as this patient. Elsewhere the
+// Patient of that id is somebody else.
+func patient(record *pharmacy.Record, vocabulary *intake.Vocabulary) r4.Reference {
+	if validID.MatchString(record.Patient) && vocabulary.OwnsPatientIDs() {
+		return r4.Reference{Reference: new("Patient/" + record.Patient)}
 	}
-	return r4.Reference{Reference: new("Patient/" + record.Patient)}
+	identifier := &r4.Identifier{Value: &record.Patient}
+	idType, authorities := vocabulary.PatientIDKind()
+	if idType != "" {
+		identifier.Type = concept(idTypeSystem, idType)
+	}
+	if i := slices.IndexFunc(authorities, isURI); i >= 0 {
+		identifier.System = &authorities[i]
+	}
+	return r4.Reference{Type: new("Patient"), Identifier: identifier}
 }
+
+// isURI tells a FHIR system from one of HL7's names.
+func isURI(authority string) bool { return strings.Contains(authority, ":") }
 
 func cabinet(record *pharmacy.Record) *r4.Reference {
 	return &r4.Reference{Identifier: &r4.Identifier{Value: &record.Cabinet}}

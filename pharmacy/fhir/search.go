@@ -36,11 +36,15 @@ var (
 		id: func(reference string) string { return orderID(strings.TrimPrefix(reference, "MedicationRequest/")) },
 	}
 	byPatient = parameter{
-		name: "patient", kind: r4.SearchParamTypeReference, doc: "Finds only the doses released in the last 24 hours.",
+		name: "patient", kind: r4.SearchParamTypeReference, doc: "Finds only the doses released in the last 24 hours. It is refused where a Patient's id is not the hospital's number for the patient.",
 		id: func(reference string) string { return strings.TrimPrefix(reference, "Patient/") }, ofPatient: true,
 	}
 	bySubject = parameter{name: "subject", kind: byPatient.kind, doc: byPatient.doc, id: byPatient.id, ofPatient: true}
 )
+
+func (d *door) show(v view, record *pharmacy.Record) any {
+	return v.show(record, d.settings, d.vocabularies.Of(record.Hospital))
+}
 
 func (d *door) read(v view) once.Handler {
 	return func(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
@@ -48,7 +52,7 @@ func (d *door) read(v view) once.Handler {
 		if err != nil {
 			return err
 		}
-		return write(w, http.StatusOK, v.show(record, d.settings))
+		return write(w, http.StatusOK, d.show(v, record))
 	}
 }
 
@@ -64,6 +68,9 @@ func (d *door) search(v view) once.Handler {
 		}
 		find := d.findOrder
 		if by.ofPatient {
+			if !d.vocabularies.Of(hospital).OwnsPatientIDs() {
+				return errPatientIDs
+			}
 			find = d.service.DoseRecords
 		}
 		records, err := find(r.Context(), grant, hospital, by.id(value))
@@ -120,7 +127,7 @@ func (d *door) bundle(v view, records []*pharmacy.Record, typeURL string, query 
 		Link: []r4.BundleLink{{Relation: "self", Url: typeURL + "?" + query.Encode()}},
 	}
 	for _, record := range records {
-		resource, err := json.Marshal(v.show(record, d.settings))
+		resource, err := json.Marshal(d.show(v, record))
 		if err != nil {
 			return bundle, err
 		}

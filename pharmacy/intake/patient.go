@@ -88,6 +88,16 @@ func (d *Draft) CheckAuthority(where, hospital string, id Identifier) (ours bool
 	return ours
 }
 
+// OwnsPatientIDs reports whether the id in a FHIR reference is the hospital's number for the patient.
+func (v *Vocabulary) OwnsPatientIDs() bool {
+	return v.isOwn(Identifier{Authority: []string{PatientIDs}})
+}
+
+// PatientIDKind returns the type and the authorities of the hospital's own numbers. Either may be empty.
+func (v *Vocabulary) PatientIDKind() (idType string, authorities []string) {
+	return v.tables.PatientIDType, v.tables.PatientIDAuthorities
+}
+
 func (v *Vocabulary) isOwn(id Identifier) bool {
 	wantType, authorities := v.tables.PatientIDType, v.tables.PatientIDAuthorities
 	if len(authorities) > 0 {
