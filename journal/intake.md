@@ -48,7 +48,7 @@ A property test at each door adds `Q6H` to each part of an accepted message. It 
 | question | chosen | passed over, and why |
 | --- | --- | --- |
 | An amount in a text? | A listed text may have a place for one, which is checked as a dose. | Listing each number: "Take 2 tablets now" would pass beside a quantity of 30. |
-| A site's zone against MSH-7's offset? | Refused, if they give different moments. | Letting MSH-7 win, as HL7 says. An interface engine may write MSH-7 in UTC and leave the other times local. |
+| A site's zone against MSH-7's offset? | Refused, if MSH-7's offset is not the site's and they give different moments. | Letting MSH-7 win, as HL7 says. An interface engine may write MSH-7 in UTC and leave the other times local. |
 | An end with no zone, before MSH-7? | The order is marked as only a resend, and admission refuses it as expired. | Refusing it at the door. A resend with a fresh MSH-7 would be told AE for a dose that had left. |
 | A drug's name? | Harmless. | We have no table of names. A sender that writes "as needed" only there is still misread. |
 

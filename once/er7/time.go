@@ -10,7 +10,7 @@ import (
 var timePattern = regexp.MustCompile(`^\d{12}(\d\d(?:\.\d{1,4})?)?([+-]\d{4})?$`)
 
 // ParseTime reads a time that is given to the minute or better. One that has no
-// offset is read in zone.
+// offset is read in zone. If the zone's clocks show it twice, it is the earlier.
 func ParseTime(text string, zone *time.Location) (time.Time, error) {
 	if parts := timePattern.FindStringSubmatch(text); parts != nil {
 		layout := "200601021504"
@@ -20,11 +20,28 @@ func ParseTime(text string, zone *time.Location) (time.Time, error) {
 		if parts[2] != "" {
 			layout += "-0700"
 		}
-		if t, err := time.ParseInLocation(layout, text, zone); err == nil {
+		if t, err := time.ParseInLocation(layout, text, zone); err == nil && parts[2] == "" {
+			return firstShowing(t), nil
+		} else if err == nil {
 			return t, nil
 		}
 	}
 	return time.Time{}, errors.New("must be a time of the form YYYYMMDDHHMM[SS[.SSSS]][+/-ZZZZ]")
+}
+
+// firstShowing returns the first moment at which the clocks of t's zone show what they do at t.
+// Package time takes the first in New York, and the second in Berlin.
+func firstShowing(t time.Time) time.Time {
+	changed, _ := t.ZoneBounds()
+	if changed.IsZero() {
+		return t
+	}
+	_, before := changed.Add(-time.Second).Zone()
+	_, after := t.Zone()
+	if earlier := t.Add(time.Duration(after-before) * time.Second); earlier.Before(changed) {
+		return earlier
+	}
+	return t
 }
 
 var coarsePattern = regexp.MustCompile(`^(\d{8})(\d\d)?([+-]\d{4})?$`)
@@ -34,7 +51,7 @@ var coarsePattern = regexp.MustCompile(`^(\d{8})(\d\d)?([+-]\d{4})?$`)
 func ParseSpan(text string, zone *time.Location) (first, last time.Time, err error) {
 	if parts := coarsePattern.FindStringSubmatch(text); parts != nil {
 		if first, err = ParseTime(parts[1]+cmp.Or(parts[2], "00")+"00"+parts[3], zone); parts[2] == "" {
-			return first, first.AddDate(0, 0, 1).Add(-time.Nanosecond), err
+			return first, firstShowing(first.AddDate(0, 0, 1)).Add(-time.Nanosecond), err
 		}
 		return first, first.Add(time.Hour - time.Nanosecond), err
 	}

@@ -44,17 +44,23 @@ func (r *reading) sendersClockNS() int64 {
 
 func hasOffset(text string) bool { return strings.ContainsAny(text, "+-") }
 
-// zoneOf returns the zone in which to read a time that may have no offset. HL7 makes
-// MSH-7's offset the message's. If the site's zone gives another moment, we can't tell which
-// is meant, since an interface engine may have written MSH-7. With neither, it is UTC.
+// zoneOf returns the zone in which to read a time that may have no offset. HL7 makes MSH-7's
+// offset the message's. If that is the site's own at the moment of sending, the site's zone
+// also fits a time on the other side of a change of the clocks. If it is not, and the two give
+// different moments, we can't tell which is meant, since an interface engine may have written
+// MSH-7. With neither, it is UTC.
 func (r *reading) zoneOf(where, text string) *time.Location {
 	if !hasOffset(r.sent()) {
 		return cmp.Or(r.site.zone, time.UTC)
 	}
 	_, offset := r.sentAt.Zone() // Its Location could be this machine's own.
 	zone := time.FixedZone("", offset)
+	sites := cmp.Or(r.site.zone, zone)
+	if _, then := r.sentAt.In(sites).Zone(); then == offset {
+		return sites
+	}
 	byMessage, _, _ := er7.ParseSpan(text, zone) // The caller reports a time that is malformed.
-	if bySite, _, _ := er7.ParseSpan(text, cmp.Or(r.site.zone, zone)); !bySite.Equal(byMessage) {
+	if bySite, _, _ := er7.ParseSpan(text, sites); !bySite.Equal(byMessage) {
 		r.Refuse(where, "has no offset, and MSH-7's offset is not that of the site's time_zone")
 	}
 	return zone
@@ -64,17 +70,13 @@ func (r *reading) zoneOf(where, text string) *time.Location {
 // its zone, that is guessed, and the time can be compared only with MSH-7.
 func (r *reading) span(f field) (first, last time.Time, guessed bool) {
 	first, last, err := er7.ParseSpan(f.String(), r.zoneOf(f.where, f.String()))
-	guessed = r.site.zone == nil && r.lacksOffset(f)
+	guessed = r.site.zone == nil && !hasOffset(r.sent()+f.String())
 	if r.zoneGuessed = r.zoneGuessed || guessed; err != nil {
 		r.Malformed(f.where, err.Error())
 	} else if guessed && r.sentAt.IsZero() {
 		r.Refuse(f.where, "has no time zone, and there is no MSH-7 to compare it with")
 	}
 	return first, last, guessed
-}
-
-func (r *reading) lacksOffset(f field) bool {
-	return !hasOffset(r.sent() + f.String())
 }
 
 // nearClockChange reports whether the clocks of the time's zone are changed within an hour of it.
@@ -91,7 +93,9 @@ func nearClockChange(t time.Time) bool {
 func (r *reading) notBefore(f field) time.Time {
 	first, _, guessed := r.span(f)
 	onTheWall, _, _ := er7.ParseSpan(f.String(), time.UTC)
-	if (guessed || r.lacksOffset(f) && nearClockChange(first)) && onTheWall.Sub(r.sentAt) > sameMoment {
+	_, offset := r.sentAt.Zone()
+	sentOnTheWall := r.sentAt.Add(time.Duration(offset) * time.Second)
+	if (guessed || !hasOffset(f.String()) && nearClockChange(first)) && onTheWall.Sub(sentOnTheWall) > sameMoment {
 		r.Refuse(f.where, "is later than MSH-7, so the dose is not due yet; send the order when it is")
 	}
 	return first
@@ -101,12 +105,8 @@ func (r *reading) start(f field) { r.Start(f.where, r.notBefore(f)) }
 
 func (r *reading) validFrom(f field) { r.ValidFrom(f.where, r.notBefore(f)) }
 
-// end takes the earlier reading of a time that the site's clocks show twice.
 func (r *reading) end(f field) {
 	_, last, _ := r.span(f)
-	if earlier := last.Add(-time.Hour); r.lacksOffset(f) && earlier.Hour() == last.Hour() {
-		last = earlier
-	}
 	r.End(f.where, last)
 }
 
