@@ -121,10 +121,11 @@ var strengthFields = []struct {
 // readStrength takes the pharmacist's strength, or else the prescriber's if it is of the same drug.
 func (r *reading) readStrength() {
 	drug := r.found["drug"]
+	code := drug.String()
 	for _, at := range strengthFields {
 		for _, segment := range r.scope.All(at.segment) {
 			in := field{segment: segment}.sibling
-			if !(in(at.strength).Empty() && in(at.volume).Empty()) && (at.segment == drug.segment.Name() || in(at.drug).String() == drug.String()) {
+			if !(in(at.strength).Empty() && in(at.volume).Empty()) && (at.segment == drug.segment.Name() || in(at.drug).String() == code) {
 				r.Strength(amount(in(at.strength), in(at.strength+1)), amount(in(at.volume), in(at.volume+1)))
 				return
 			}

@@ -25,10 +25,14 @@ func (s *site) read(message er7.Message, allow func(hospital string) error) (ord
 	if refusal := checkForm(head, groups); refusal != nil {
 		return nil, refusal
 	}
+	scopes := s.scopes(head, groups)
+	if scopes == nil {
+		return nil, errTooWordy
+	}
 	refusal, shared, flawed := s.checkHeader(message.Header()), s.digest(head), false
 	for i, group := range groups {
 		o := &order{sequence: i + 1}
-		o.problem = s.readOrder(o, slices.Concat(head, group))
+		o.problem = s.readOrder(o, scopes[i])
 		o.Digest = intake.Digest(shared, s.digest(group))
 		if !slices.Contains(s.controls, group[0].Field(1)) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+": an order cannot be changed, held or cancelled here")

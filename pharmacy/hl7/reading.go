@@ -59,14 +59,23 @@ func (f field) sibling(number int) field {
 	return other
 }
 
-// readOrder fills in an order, or returns its first problem.
-func (s *site) readOrder(o *order, scope er7.Message) *problem {
+// readNames begins a reading with the order's hospital, id and patient.
+func (s *site) readNames(o *order, scope er7.Message) (*reading, *problem) {
 	r := &reading{site: s, scope: scope, order: o, found: map[string]field{}}
 	if p := r.findFields(); p != nil {
-		return p
+		return nil, p
 	}
 	r.Draft = s.vocabularies.Of(o.Hospital).NewDraft()
 	r.readPatient()
+	return r, nil
+}
+
+// readOrder fills in an order, or returns its first problem.
+func (s *site) readOrder(o *order, scope er7.Message) *problem {
+	r, p := s.readNames(o, scope)
+	if p != nil {
+		return p
+	}
 	o.Cabinet = r.Cabinet(r.found["cabinet"].where, r.text("cabinet"))
 	o.Drug = r.Drug(r.found["drug"].where, r.codes(r.found["drug"])...)
 	r.readQuantity()

@@ -1,8 +1,6 @@
 package hl7
 
 import (
-	"slices"
-
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
@@ -11,8 +9,10 @@ import (
 // firstOrder reads a stranger's message only to tell the trail which patient it was about.
 func (d *Door) firstOrder(message er7.Message) pharmacy.Order {
 	var o order
-	if head, groups := split(message); len(groups) > 0 {
-		d.sites.of(message.Header()).readOrder(&o, slices.Concat(head, groups[0]))
+	site := d.sites.of(message.Header())
+	head, groups := split(message)
+	for _, scope := range site.scopes(head, groups[:min(1, len(groups))]) {
+		site.readNames(&o, scope)
 	}
 	return o.Order
 }

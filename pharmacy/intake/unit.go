@@ -89,8 +89,9 @@ func (d *Draft) Unit(where string, wordings ...string) bool {
 		return d.items(big.NewRat(1, 1), unit, d.perItem)
 	}
 	first := cmp.Or(wordings...)
+	meant, a := unitOf(first), size(first)
 	return d.Understand(where, "must be a known unit, and each of its names and codes must be known to mean the same", func(unit string) bool {
-		a, b := size(first), size(unit)
-		return d.knowsUnit(unit) && unitOf(unit) == unitOf(first) || a != nil && b != nil && a.Cmp(b) == 0
+		b := size(unit)
+		return d.knowsUnit(unit) && unitOf(unit) == meant || a != nil && b != nil && a.Cmp(b) == 0
 	}, wordings...)
 }

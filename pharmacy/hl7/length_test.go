@@ -1,0 +1,43 @@
+package hl7
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy/settings"
+)
+
+func TestAMessageWithTooMuchToReadIsRefusedUnread(t *testing.T) {
+	many, long := message(slices.Repeat([]string{"d1"}, maxOrders)...), strings.Repeat("x", 9<<10)
+	for name, c := range map[string]struct{ text, want string }{
+		"a unit of many wordings":    {with("RXE-11", "tablet"+strings.Repeat(" oral", 1000)+strings.Repeat("^tab", 1000)), "AE :too_long"},
+		"many short segments":        {message("d1") + strings.Repeat("RXR|PO\r", 1500), "AE :too_long"},
+		"a long head for 64 orders":  {edit(many, "Doe", long[:3<<10]), "AE :too_long"},
+		"a Z segment that is read":   {edit(message("d1"), "cpoe|h1", "cpoe|own") + "ZPV|c1|" + long, "AE :too_long"},
+		"a usual head for 64 orders": {edit(many, "Doe", long[:1<<10]), "AA"},
+		"segments that are not read": {edit(many, "PV1", "ZPV|"+long+"\rOBX|"+long+"\rPV1"), "AA"},
+	} {
+		f := newFixture(t, settings.Site{Facility: "own", Hospital: "h1", Fields: map[string][]string{"cabinet": {"ZPV-1"}}})
+		if got := f.exchange(t, c.text); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyTheNamesInAStrangersShortOrderAreRead(t *testing.T) {
+	f := newFixture(t)
+	if about := f.firstOrder(parsed(t, message("d1"))); about.Hospital != "h1" || about.OrderID != "o1" || about.Patient != "p1" || about.Drug != "" {
+		t.Errorf("it read %+v", about)
+	}
+	if about := f.firstOrder(parsed(t, with("PID-3", strings.Repeat("p1~", 3000)))); about.Patient != "" {
+		t.Errorf("it read %+v", about)
+	}
+}
+
+func parsed(t *testing.T, text string) er7.Message {
+	message, err := er7.Parse([]byte(text))
+	must(t, err)
+	return message
+}
