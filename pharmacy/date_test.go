@@ -48,3 +48,22 @@ func TestAnOrderThatCanOnlyBeAResendIsNeverAdmitted(t *testing.T) {
 		t.Errorf("a new order got refusal %d", got)
 	}
 }
+
+func TestARecordShowsOnlyDatesThatAnyClientCanRead(t *testing.T) {
+	c := et.New(t)
+	order := c.Order("o1", "ann", "aspirin")
+	order.OrderedAt = "2027-01-04t08:00:00.50z"
+	c.Dispense(order)
+	record := c.Lookup("o1")
+	if want := "2027-01-04T08:00:00.50Z"; record.OrderedAt != want || c.Doses("ann", record.Position).Doses[0].OrderedAt != want {
+		t.Errorf("the record is %+v", record)
+	}
+	if c.Offer(order).Record == nil {
+		t.Error("its resend did not get the record")
+	}
+	for _, order.OrderedAt = range []string{"2027-01-04T8:00:00Z", "2027-01-04T08:00:00,5Z", "2027-01-05T08:00:00+24:00", "2027-01-04T09:00:00+00:60"} {
+		if _, err := order.Request(); err == nil {
+			t.Errorf("%s was taken", order.OrderedAt)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (o order) Order(hospital, orderID string) Order {
 type order struct {
 	patient, cabinet, drug string
 	quantity               int64
-	// orderedAt is as the client wrote it.
+	// orderedAt is as the client wrote it, but in upper case.
 	orderedAt   string
 	orderedAtNS int64
 	origin      Origin

@@ -61,7 +61,7 @@ type (
 )
 
 func showRequest(record *pharmacy.Record, settings settings.FHIR, vocabulary *intake.Vocabulary) any {
-	orderedAt, _ := time.Parse(time.RFC3339, strings.ToUpper(record.OrderedAt)) // checked at admission
+	orderedAt, _ := time.Parse(time.RFC3339, record.OrderedAt) // checked at admission
 	return shownRequest{ResourceType: "MedicationRequest", OtherMedicationRequest: r4.OtherMedicationRequest{
 		Id: new(resourceID(record.OrderID)), Identifier: identifiers(record),
 		Status: statuses[record.State].request, StatusReason: reason(record), Intent: "order",
