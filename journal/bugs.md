@@ -842,7 +842,7 @@ never sent its clients to them. After a long stall it now puts off its next hear
 | A start in the hour that is repeated when summer time ends was read as the earlier of the two. | Such a start must be no later than MSH-7, as one with no zone must. | `TestAStartInTheHourThatIsRepeatedMustBeDueAlready` |
 | A start in the hour that is skipped when summer time begins was due an hour early in New York. | The same rule holds near either change of the clocks. | `TestAStartInTheHourThatIsSkippedMustBeDueAlready` |
 | An end in the repeated hour was read as the later of the two in Berlin, so a dose could leave an hour after it. | It is the earlier. | `TestAnEndInTheHourThatIsRepeatedIsTheEarlierOne` |
-| A FHIR dosage whose `text` and `patientInstruction` word one dose differently is refused, because the check for a second dose takes sibling fields for repetitions. | **Still open.** `limitToOneDose` should drop a path's indexes, and not all that follows its last one. | |
+| A FHIR dosage whose `text` and `patientInstruction` word one dose differently is refused, because the check for a second dose takes sibling fields for repetitions. | Fixed later, as [A18](bugs/A18-one-dose-in-two-wordings.md). | `TestSiblingTextsMayWordOneDoseDifferently` |
 
 ## Found by attacking the cheaper cell
 

@@ -88,7 +88,10 @@ func (t *translation) readPeriod(period *r4.Period, where string, from, until fu
 		return
 	}
 	if period.Start != nil {
-		if first, _, ok := t.span(*period.Start, where); ok {
+		if first, last, ok := t.span(*period.Start, where); ok {
+			if !first.Equal(last) {
+				t.checkDayHasBegun(where, first)
+			}
 			from(where, first)
 		}
 	}
@@ -96,6 +99,15 @@ func (t *translation) readPeriod(period *r4.Period, where string, from, until fu
 		if _, last, ok := t.span(*period.End, where); ok {
 			until(where, last)
 		}
+	}
+}
+
+// checkDayHasBegun is for a start with no time. Many senders write authoredOn in UTC wherever
+// they are, and west of Greenwich that midnight comes up to 12 hours before their own.
+func (t *translation) checkDayHasBegun(where string, midnight time.Time) {
+	authored, _ := time.Parse(time.RFC3339, text(t.AuthoredOn)) // span has read it.
+	if _, offset := authored.Zone(); offset == 0 && authored.Sub(midnight) < 12*time.Hour {
+		t.Refuse(where, "starts on a day that may not have begun, since an authoredOn in UTC does not give the hospital's zone: give the start a time and a zone")
 	}
 }
 

@@ -88,3 +88,16 @@ func TestAnNDCHasOneSpelling(t *testing.T) {
 		}
 	}
 }
+
+func TestSiblingTextsMayWordOneDoseDifferently(t *testing.T) {
+	if _, err := orderOf(dosage(`"text":"2 tablets PO once","patientInstruction":"Take two tablets now"`).body(), settings.FHIR{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRepetitionsMayNotEachTellOfADose(t *testing.T) {
+	refuseEach(t, []edit{
+		adding(active, `"note":[{"text":"2 tablets now"},{"text":"2 tablets now"}]`),
+		dosage(`"additionalInstruction":[{"text":"one dose now"},{"text":"one dose"}]`),
+	})
+}

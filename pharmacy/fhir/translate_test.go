@@ -27,6 +27,19 @@ func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 	}
 }
 
+// At 01:00 UTC it is still the evening before in New York.
+func TestADayDoesNotBeginAtMidnightInUTCJustBecauseTheSenderWritesUTC(t *testing.T) {
+	for _, tomorrow := range []edit{dosage(`"timing":{"event":["2027-01-05"]}`), adding(performer, `"validityPeriod":{"start":"2027-01-05"}`)} {
+		for written, passes := range map[string]bool{
+			"2027-01-05T01:00:00Z": false, "2027-01-05T01:00:00+00:00": false, "2027-01-05T12:00:00Z": true, "2027-01-05T01:00:00-05:00": true,
+		} {
+			if _, err := orderOf(strings.Replace(tomorrow.body(), goodOrder.OrderedAt, written, 1), settings.FHIR{}); (err == nil) != passes {
+				t.Errorf("%s, written at %s: %v", tomorrow.new, written, err)
+			}
+		}
+	}
+}
+
 func TestWhatTellsANextDoseFromAResendIsKeptWithTheOrder(t *testing.T) {
 	originOf := func(e edit) pharmacy.Origin {
 		order, err := wholeOrderOf(e.body(), settings.FHIR{})

@@ -129,9 +129,26 @@ func TestASocialSecurityNumberWithNoTypeIsNotThePatient(t *testing.T) {
 func TestNeitherADecimalCommaNorARepetitionGetsATextPast(t *testing.T) {
 	refuseEach(t, [][]string{
 		{"NTE-3", ",5 tablets", "RXE-10", "5", "RXE-11", "TAB"},
+		{"NTE-3", ", 5 tablets", "RXE-10", "5", "RXE-11", "TAB"},
+		{"NTE-3", "Take . 5 tablets", "RXE-10", "5", "RXE-11", "TAB"},
+		{"NTE-3", "1 tablet now~1 tablet now", "RXE-10", "1"},
 		{"NTE-3", "one dose now~one dose~with food"},
 		{"RXE-7", "^one dose now~^one dose"},
 	})
+}
+
+func TestThePharmacistsTimingMayRepeatThePrescribersText(t *testing.T) {
+	const timing = "TQ1|||||||||||2 tablets now\r"
+	newFixture(t).orderOf(t, edit(message("d1"), "RXE", timing+"RXE", "RXR", timing+"RXR"))
+}
+
+func TestNoFractionRangeOrGroupedNumberPassesForItsLastDigits(t *testing.T) {
+	f := withTables(t, intake.Tables{Drugs: []intake.Drug{{ID: "d1", PerItem: map[string]string{"mg": "250", "TAB": "1"}}}})
+	saying := func(amount string) string { return with("RXE-2", "d1", "RXE-7", "^"+amount+", Oral, Once") }
+	f.orderOf(t, saying("500 mg"))
+	for _, amount := range []string{"1,500 mg", "1, 500 mg", "1 500 mg", "1/2 tablet", "1-2 tablets", "1 to 2 tablets", "1 or 2 tablets"} {
+		f.wantRefusal(t, saying(amount), "RXE-7")
+	}
 }
 
 // On 7 November 2027 New York has 01:30 twice.

@@ -120,6 +120,7 @@ func (r *reading) checkSegments() {
 		seen[name] = true
 		if name == "RXE" { // An RDE has the prescriber's timing before it, and the pharmacist's after.
 			seen["TQ1"] = false
+			r.Restate("TQ1-11")
 		}
 	}
 }

@@ -36,8 +36,8 @@ type Problem struct {
 // message says it, and notes a Problem under that name. Call Drug and then Quantity
 // first, since the rest is compared with them.
 type Draft struct {
-	// dosesTold has, for each field of free text, what it has said of a dose.
-	dosesTold map[string]string
+	// toldOfDose has each field of free text that has told of a dose.
+	toldOfDose []string
 
 	Problems []Problem
 

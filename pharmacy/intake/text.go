@@ -23,8 +23,8 @@ var harmlessTexts = strings.Split("once,now,stat,asap,immediately,once only,once
 	"take AMOUNT ( AMOUNT ) by mouth once,take AMOUNT ( AMOUNT total ) by mouth once for 1 dose", ",")
 
 // A word is a number, letters and any digits after them, or any sign but those that only part words.
-// A comma before a digit stays with its number, since ",5" may be a half.
-var word = regexp.MustCompile(`\d*[.,]?\d+|\pL+\d*|[^\s.,;:-]`)
+// A comma or a point before a digit stays with its number, since ",5" and ". 5" may be a half.
+var word = regexp.MustCompile(`\d*(?:[.,]\s*)?\d+|\pL+\d*|[^\s.,;:-]`)
 
 var numerals = map[string]string{"half": "0.5", "one": "1", "two": "2", "three": "3", "four": "4"}
 
@@ -48,7 +48,7 @@ func (d *Draft) Note(where string, texts ...string) {
 // in too many ways for a list of dangerous words, so the list is of the harmless texts.
 // An amount in one of ours, such as "2 tablets", is checked like any other dose.
 func (d *Draft) screen(where string, texts []string) {
-	var doses []string
+	tellsOfDose := false
 	d.Understand(where, "has free text that might change the dose or its time, and that is not listed as harmless", func(text string) bool {
 		said := words(text)
 		var pattern []string
@@ -67,25 +67,29 @@ func (d *Draft) screen(where string, texts []string) {
 		for _, amount := range amounts {
 			d.Dose(amount)
 		}
-		if len(amounts) > 0 || slices.Contains(pattern, "dose") {
-			doses = append(doses, strings.Join(said, " "))
-		}
+		tellsOfDose = tellsOfDose || len(amounts) > 0 || slices.Contains(pattern, "dose")
 		return true
 	}, texts...)
-	d.limitToOneDose(where, strings.Join(doses, "^"))
+	if tellsOfDose {
+		d.limitToOneDose(where)
+	}
 }
 
-// limitToOneDose refuses a field that tells of one dose in one repetition, and of another in the next.
-func (d *Draft) limitToOneDose(where, dose string) {
-	field := where[:cmp.Or(strings.LastIndexByte(where, '[')+1, len(where))]
-	switch earlier := d.dosesTold[field]; {
-	case dose == "":
-	case earlier == "":
-		if d.dosesTold == nil {
-			d.dosesTold = map[string]string{}
-		}
-		d.dosesTold[field] = dose
-	case earlier != dose:
+// index matches what tells the repetitions of one FHIR element apart, as in note[0] and note[1].
+var index = regexp.MustCompile(`\[\d+\]`)
+
+// limitToOneDose refuses a field that tells of a dose in two of its repetitions. Even in the
+// same words, they may be two doses. Different fields may each tell of the one dose.
+func (d *Draft) limitToOneDose(where string) {
+	field := index.ReplaceAllString(where, "")
+	if slices.Contains(d.toldOfDose, field) {
 		d.Refuse(where, "tells of a dose more than once, and an order is one dose")
+	} else {
+		d.toldOfDose = append(d.toldOfDose, field)
 	}
+}
+
+// Restate lets a field tell of the dose once more, because another author now speaks in it.
+func (d *Draft) Restate(field string) {
+	d.toldOfDose = slices.DeleteFunc(d.toldOfDose, func(told string) bool { return told == field })
 }

@@ -1,0 +1,11 @@
+# N10. A FHIR start with only a date could release tomorrow's dose
+
+**Showed.** With `authoredOn` in UTC, a start of `2027-01-05` was due from midnight in UTC. That is 19:00 on the day before in New York.
+
+**Cause.** A date alone is read in `authoredOn`'s zone, and many senders write UTC wherever they are.
+
+**Fix.** If `authoredOn` has an offset of zero, however it is spelt, such a start is refused unless its day had begun everywhere by then.
+
+**Test.** `TestADayDoesNotBeginAtMidnightInUTCJustBecauseTheSenderWritesUTC`.
+
+**Cost.** Before noon in UTC, a sender that writes UTC must give today's start a time. That includes London in winter.
