@@ -10,5 +10,5 @@ hospital, the id and the patient are read. The rereading of a unit, a drug and a
 
 **Test.** `TestAMessageWithTooMuchToReadIsRefusedUnread` and `TestOnlyTheNamesInAStrangersShortOrderAreRead`.
 
-**Cost.** A message gets `too_long` if over 8 KiB would be read for an order, or over 128 KiB in all. A stranger's order that is too long is in no
+**Cost.** A message gets `too_long` if over 8 KiB would be read for an order, or over 64 KiB in all. A stranger's order that is too long is in no
 patient's trail.

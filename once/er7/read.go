@@ -148,7 +148,6 @@ func (d delimiters) unescape(text string) string {
 	if text == "" || !strings.Contains(text, d.escape) {
 		return text
 	}
-	known := map[string]string{"F": d.field, "S": d.component, "R": d.repetition, "E": d.escape, "T": d.subcomponent}
 	var plain strings.Builder
 	for {
 		before, rest, _ := strings.Cut(text, d.escape)
@@ -156,15 +155,19 @@ func (d delimiters) unescape(text string) string {
 		if !closed {
 			return plain.String() + text
 		}
-		meaning, ok := known[sequence]
-		if digits, isHex := strings.CutPrefix(sequence, "X"); isHex {
-			decoded, err := hex.DecodeString(digits)
-			meaning, ok = string(decoded), err == nil
-		}
-		if !ok {
-			meaning = d.escape + sequence + d.escape
-		}
-		plain.WriteString(before + meaning)
+		plain.WriteString(before + d.meaningOf(sequence))
 		text = after
 	}
+}
+
+func (d delimiters) meaningOf(sequence string) string {
+	if i := strings.Index("FSRET", sequence); i >= 0 && len(sequence) == 1 {
+		return [...]string{d.field, d.component, d.repetition, d.escape, d.subcomponent}[i]
+	}
+	if digits, isHex := strings.CutPrefix(sequence, "X"); isHex {
+		if decoded, err := hex.DecodeString(digits); err == nil {
+			return string(decoded)
+		}
+	}
+	return d.escape + sequence + d.escape
 }

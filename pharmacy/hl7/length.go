@@ -12,7 +12,7 @@ import (
 // read again for each order. So what will be read is added up first.
 const (
 	maxOrderRead   = 8 << 10
-	maxMessageRead = 128 << 10
+	maxMessageRead = 64 << 10
 )
 
 var errTooWordy = final(otherError, "too_long", fmt.Sprintf(

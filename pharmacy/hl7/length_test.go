@@ -14,9 +14,9 @@ func TestAMessageWithTooMuchToReadIsRefusedUnread(t *testing.T) {
 	for name, c := range map[string]struct{ text, want string }{
 		"a unit of many wordings":    {with("RXE-11", "tablet"+strings.Repeat(" oral", 1000)+strings.Repeat("^tab", 1000)), "AE :too_long"},
 		"many short segments":        {message("d1") + strings.Repeat("RXR|PO\r", 1500), "AE :too_long"},
-		"a long head for 64 orders":  {edit(many, "Doe", long[:3<<10]), "AE :too_long"},
+		"a long head for 64 orders":  {edit(many, "Doe", long[:2<<10]), "AE :too_long"},
 		"a Z segment that is read":   {edit(message("d1"), "cpoe|h1", "cpoe|own") + "ZPV|c1|" + long, "AE :too_long"},
-		"a usual head for 64 orders": {edit(many, "Doe", long[:1<<10]), "AA"},
+		"a usual head for 64 orders": {edit(many, "Doe", long[:600]), "AA"},
 		"segments that are not read": {edit(many, "PV1", "ZPV|"+long+"\rOBX|"+long+"\rPV1"), "AA"},
 	} {
 		f := newFixture(t, settings.Site{Facility: "own", Hospital: "h1", Fields: map[string][]string{"cabinet": {"ZPV-1"}}})
