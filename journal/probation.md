@@ -11,15 +11,17 @@ doses were released with no entry. With billing hung, 8,192 doses went out in on
 **The decision.** The engine now does the finding, from what is in the log, and the shim's flag is gone. While a system is on
 probation, one order that needs it, the *probe*, may release its dose. The others wait until the system replies.
 
-**Finding it.** The engine counts the calls sent since the system's last reply, and the ticks of 100 ms since the first of them. The
-system is away once their product reaches `timing.call`, but not before the second tick. It is also away when its connection breaks,
-or its epoch has been closed for two ticks.
+**Finding it.** The engine looks at the calls sent since the system's last reply. The system is away once the first of them has had all of
+`timing.call`, or once their lateness adds up to that. A call is late by the ticks of 100 ms that it has waited beyond the system's usual time, which is
+learned from its replies and is at least two ticks ([T7](bugs/T7-burst-puts-system-on-probation.md)). It is also away when its connection breaks, or its
+epoch has been closed for two ticks.
 
-| Calls unanswered in a row | Found away after, by default (s) |
+| Calls unanswered in a row | A quick system is found away after, by default (s) |
 | --: | --: |
 | 1 | 3.0 |
-| 3 | 1.0 |
-| 15 or more | 0.1 to 0.2 |
+| 3 | 1.2 |
+| 15 | 0.3 to 0.4 |
+| 30 or more | 0.2 to 0.3 |
 
 We can be this quick because a false alarm costs little. It puts no call in doubt and closes nothing, and the next reply ends it.
 
@@ -39,6 +41,7 @@ The figures count the doses that needed it and left the cabinet meanwhile.
 | billing | 3,000 | killed twice | 18,276 | 277 |
 
 At 3,000 a second, the last of those doses left within 0.2 s of the hang. Most were already on their way to the cabinet.
+That was before T7, since which a hang is found one to three ticks later.
 
 **What ends a probation.**
 

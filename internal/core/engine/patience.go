@@ -21,9 +21,12 @@ const (
 
 // timeReply follows a good reply to a call that is out.
 func (c *call) timeReply() {
-	h := c.system.Health
+	h, took := c.system.Health, c.task.engine.state.Ticks-c.Binding.Tick
 	h.Replies++
-	h.Slowest = max(h.Slowest, c.task.engine.state.Ticks-c.Binding.Tick)
+	h.Slowest = max(h.Slowest, took)
+	if !c.inDoubt() { // Such a reply was most likely lost, and not slow.
+		c.system.learnUsualTicks(took)
+	}
 }
 
 // learnPatience is for each tick.

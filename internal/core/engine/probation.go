@@ -30,10 +30,7 @@ func (e *Engine) watch(s *system) {
 	if h.Unheard == 0 {
 		h.Staked = 0 // It owes no reply, so no task may be held back until one comes.
 	}
-	// One call may take CallTicks. Ten in a row that each take a tenth of that, with
-	// no reply to any other call meanwhile, are as sure a sign.
-	quiet := e.state.Ticks - h.UnheardTick
-	silent := quiet >= minQuietTicks && h.Unheard*quiet >= uint64(e.state.Settings.GetCallTicks())
+	silent := e.isSilent(s)
 	closed := s.Number > 0 && !s.Open && e.state.Ticks >= h.LostTick+minQuietTicks
 	if silent || closed {
 		e.putOnProbation(s)

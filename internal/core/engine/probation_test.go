@@ -95,15 +95,48 @@ func TestACabinetThatCannotSettleIsProbedAgainOnceItsProbeIsInDoubt(t *testing.T
 }
 
 func TestManyUnansweredCallsShowSoonerThanOneThatASystemIsAway(t *testing.T) {
-	for calls, ticks := range map[int]int{1: 30, 3: 10, 15: 2, 40: 2} {
+	for calls, ticks := range map[int]int{1: 30, 3: 12, 15: 4, 40: 3} {
 		c := et.New(t, func(s *wire.Settings) { s.CallTicks = 30 })
-		for i := range calls {
-			c.Offer(c.Order(fmt.Sprint("o", i), fmt.Sprint("p", i), "aspirin"))
-		}
+		c.Place(c.Order("quick", "ann", "saline"), et.Unlisted)
+		offerMany(c, "o", calls)
 		for tick := 1; tick <= ticks; tick++ {
 			if c.Tick(100 * time.Millisecond); c.Epoch("formulary").Health.Probation != (tick == ticks) {
 				t.Fatalf("%d calls should take %d ticks, and this is tick %d", calls, ticks, tick)
 			}
+		}
+	}
+}
+
+// offerMany admits orders that share no lane, and returns their ids.
+func offerMany(c *et.Cell, prefix string, count int) (ids []string) {
+	for i := range count {
+		id := fmt.Sprint(prefix, i)
+		c.Offer(c.Order(id, id, id))
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func TestABurstIsNotCreditedWithTheWaitOfAnOlderCall(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.CallTicks = longCallTicks })
+	c.Place(c.Order("quick", "ann", "saline"), et.Unlisted)
+	offerMany(c, "old", 1)
+	tick(c, 5)
+	offerMany(c, "burst", 32)
+	if tick(c, 2); c.Epoch("formulary").Health.Probation {
+		t.Fatal("calls that may have left 0.1 s ago put their system on probation")
+	}
+}
+
+func TestABurstMayTakeAsLongAsItsSystemUsuallyDoes(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.CallTicks = longCallTicks })
+	for burst, ticks := range []int{3, 2, 3, 4, 5, 5} {
+		ids := offerMany(c, fmt.Sprint("b", burst, "-"), 32)
+		if tick(c, ticks); c.Epoch("formulary").Health.Probation {
+			t.Fatalf("burst %d put a system that keeps its pace on probation", burst)
+		}
+		for _, id := range ids {
+			c.Reply("formulary", id, et.Unlisted)
 		}
 	}
 }
