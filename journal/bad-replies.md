@@ -56,8 +56,8 @@ cabinet's order fails and is not sent again.
 
 That went too far, since the word was also taken against a reply that said `"released": true` and was merely too long. The cell now keeps
 an abridged reply that the rules understand, shows it with the doubt, and refuses any resolution that contradicts it. We could have taken
-such a resolution and raised an incident, but the order's record would then be wrong for good. A reply with more than 3 KiB of short
-members, or whose needed member is itself long, can't be abridged, and a person's word is still taken against it.
+such a resolution and raised an incident, but the order's record would then be wrong for good. A reply is abridged to the fields
+that its call declares ([C8](bugs/C8-void-against-a-long-reply.md)). If one of those is itself long, flawed or doubled, the rules can't read it, and a person's word is taken.
 
 **What remains.** A line that never ends and names no call in its first 4 MiB can't be blamed on anything. It silences its
 connection, and does so again each time that `settle` fetches it, until a person resolves the calls in doubt.

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -50,20 +53,53 @@ func (e *Engine) firstReply(a attempt, unasked bool) []byte {
 			return e.state.Incidents[i].Truth
 		}
 	}
-	if len(settled.Heard) == 0 && unasked && len(settled.Settlers) == 0 {
-		return settled.Reply // The connection has given its one answer, and that raised no incident.
+	if _, wasVoid := e.findIncident(a.id + "/" + PerformedButVoid); len(settled.Heard) == 0 && unasked && !wasVoid {
+		return settled.Reply // The connection has given its one answer, and that bore this one out.
 	}
 	return settled.Heard
 }
 
-// weighRepeat raises an incident if a reply says something that none before it has said.
+// weighRepeat raises an incident if a reply is of a performance that none before it was.
 func (e *Engine) weighRepeat(a attempt, first, reply []byte, from informant) {
-	agrees := func(earlier []byte) bool { return a.program.Agree(a.spec.index, earlier, reply) }
-	repeats := e.incidentsUnder(a.id + "/" + PerformedTwice + "/")
-	known := agrees(first) || slices.ContainsFunc(repeats, func(repeat *wire.Incident) bool { return agrees(repeat.Truth) })
-	if !known && !a.spec.Harmless && len(repeats) < MaxEvidenceReplies {
+	repeats := e.repeatsOf(a)
+	if !a.samePerformance(first, reply) && !a.isAmong(repeats, reply) && !a.spec.Harmless && len(repeats) < MaxEvidenceReplies {
 		e.raiseRepeat(a, len(repeats)+1, reply, from)
 	}
+}
+
+// weighHeard comes before a reply answers its call, and so becomes the one that stands. The
+// proof that was kept of the attempt may be of another performance.
+func (c *call) weighHeard(reply *wire.Reply) {
+	if len(c.Binding.Heard) == 0 {
+		return
+	}
+	e := c.task.engine
+	if a, made := e.findAttempt(c.attemptID()); made && !a.isAmong(e.repeatsOf(a), reply.Body) {
+		e.weighRepeat(a, reply.Body, c.Binding.Heard, informant{shim: reply.Shim})
+	}
+}
+
+func (e *Engine) repeatsOf(a attempt) []*wire.Incident {
+	return e.incidentsUnder(a.id + "/" + PerformedTwice + "/")
+}
+
+func (a attempt) isAmong(repeats []*wire.Incident, reply []byte) bool {
+	return slices.ContainsFunc(repeats, func(repeat *wire.Incident) bool { return a.samePerformance(repeat.Truth, reply) })
+}
+
+// samePerformance goes by the refs too, since two receipts may differ in nothing else.
+func (a attempt) samePerformance(earlier, reply []byte) bool {
+	one, other := systemsRef(earlier), systemsRef(reply)
+	return (one == "" || other == "" || one == other) && a.program.Agree(a.spec.index, earlier, reply)
+}
+
+// systemsRef returns the system's own name for what it did, or "" if the reply has none.
+func systemsRef(reply []byte) string {
+	ref := gjson.GetBytes(reply, "ref").String()
+	if strings.HasPrefix(ref, wire.ManualRef) {
+		return gjson.GetBytes(reply, "logged_ref").String()
+	}
+	return ref
 }
 
 // raiseRepeat numbers the repeats, so that each counts once however it comes to light.

@@ -142,3 +142,78 @@ func TestASecondReplyThatComesAfterAMoveCountsInTheNewCell(t *testing.T) {
 	move(t, b, a)
 	wantIncidents(t, a, 2, engine.PerformedTwice)
 }
+
+func TestASecondReplyCountsItsDoseAfterSettleWasAskedAndAPersonAnswered(t *testing.T) {
+	const miscounted = `{"released":true,"remaining":50}`
+	for name, test := range map[string]struct {
+		// resolved is the person's word. first is what the connection owed, and unasked what followed.
+		resolved, first, unasked string
+		units                    int64
+		kinds                    []string
+	}{
+		"two replies":                   {et.Released, et.Released, releasedAgain, 8, []string{engine.PerformedTwice}},
+		"one reply, twice":              {et.Released, et.Released, et.Released, 4, nil},
+		"one reply, and a wrong count":  {miscounted, et.Released, et.Released, 4, []string{engine.DifferentReply}},
+		"a void, and then the one dose": {miscounted, et.Void, et.Released, 4, []string{engine.DifferentReply, engine.PerformedButVoid}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			call := doubtFour(c)
+			c.Open("cabinet", et.Ordered|et.Settle)
+			c.WantSent("cabinet", "settle o1")
+			resolveAs(t, c, call, test.resolved)
+			c.ReplyTo(call, test.first)
+			replyUnasked(c, call, test.unasked)
+			wantIncidents(t, c, test.units, test.kinds...)
+		})
+	}
+}
+
+func releasedAs(refs string) string { return `{` + refs + `,"released":true,"remaining":96}` }
+
+func TestRepliesThatDifferOnlyInTheirRefsAreTwoPerformances(t *testing.T) {
+	one, two := releasedAs(`"ref":"one"`), releasedAs(`"ref":"two"`)
+	abridgedOne, byHand := releasedAs(`"ref":"manual:c","logged_ref":"one"`), releasedAs(`"ref":"manual:c"`)
+	for name, test := range map[string]struct {
+		resolved, tooLong, answer string
+		unasked                   []string
+		twice                     bool
+	}{
+		"two refs":                      {answer: one, unasked: []string{two, one, two}, twice: true},
+		"the first was too long":        {tooLong: abridgedOne, answer: two, unasked: []string{one, two}, twice: true},
+		"the first came from the log":   {resolved: abridgedOne, answer: one, unasked: []string{two}, twice: true},
+		"one ref, spelt in another way": {answer: one, unasked: []string{releasedAs(`"ref": "\u006fne"`), abridgedOne}},
+		"one ref, abridged at first":    {tooLong: abridgedOne, answer: one, unasked: []string{one}},
+		"a person's ref":                {resolved: byHand, answer: one, unasked: []string{one}},
+		"no ref":                        {answer: one, unasked: []string{et.Released}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			call := doubtFour(c)
+			if test.resolved != "" {
+				resolveAs(t, c, call, test.resolved)
+			}
+			if test.tooLong != "" {
+				replyTooLong(c, test.tooLong)
+			}
+			c.ReplyTo(call, test.answer)
+			for _, reply := range test.unasked {
+				replyUnasked(c, call, reply)
+			}
+			if c.Want("o1", "dispensed"); test.twice {
+				wantIncidents(t, c, 8, engine.PerformedTwice)
+			} else {
+				wantIncidents(t, c, 4)
+			}
+		})
+	}
+}
+
+func TestADoubleChargeIsAnIncident(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Priced)
+	c.Reply("cabinet", "o1", et.Released)
+	c.Reply("billing", "o1", `{"ref":"one"}`)
+	replyUnasked(c, c.Call("billing", "o1", 1), `{"ref":"two"}`)
+	wantIncidents(t, c, 1, engine.PerformedTwice)
+}

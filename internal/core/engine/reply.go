@@ -42,6 +42,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 		e.hear(call)
 		call.timeReply()
 		call.paceDrain()
+		call.weighHeard(reply)
 		e.conclude(call, reply.Body)
 	default:
 		call.takeBadReply(&wire.BadReply{Performed: true})

@@ -31,6 +31,8 @@ type cell struct {
 	unverified bool
 	// dequeued counts the requests that any replica has dequeued.
 	dequeued int
+	// committedReports has the ids that any replica has acknowledged to a shim.
+	committedReports []uint64
 	// garble, unless nil, changes a message on its way.
 	garble func(from uint64, message *wire.PeerMessage)
 }
@@ -75,6 +77,9 @@ func (c *cell) step(id uint64) []replica.Answer {
 		r.Verify()
 	}
 	c.dequeued += len(effects.Dequeued)
+	for _, out := range effects.Shims {
+		c.committedReports = append(c.committedReports, out.Message.Committed...)
+	}
 	for _, out := range effects.Peers {
 		message := &wire.PeerMessage{}
 		if err := message.UnmarshalVT(wire.Marshal(out.Message)); err != nil {

@@ -22,22 +22,27 @@ type RefusedReport struct {
 	Position uint64
 }
 
-// vet reports whether the shim may give all of the report's commands, as far as its
-// certificate can tell. Whether it may speak of a given call depends on the log, so
-// each reply is marked with the shim's name, for the engine to decide.
-func (r *Replica) vet(link *shimLink, report *wire.Report) bool {
+// vet returns the report without the commands that the shim may not give, as far as its
+// certificate can tell. The rest is committed and acknowledged, even if that is nothing: a
+// shim sends a report again until it is, and all its later ones wait behind that.
+//
+// Whether it may speak of a given call depends on the log, so each reply is marked with
+// the shim's name, for the engine to decide.
+func (r *Replica) vet(link *shimLink, report *wire.Report) *wire.Report {
+	vetted := &wire.Report{Id: report.Id, Commands: make([]*wire.Command, 0, len(report.Commands))}
 	for _, command := range report.Commands {
 		if !link.mayGive(command) {
 			r.refuse(link.name, command)
-			return false
+			continue
 		}
 		if reply := command.GetReply(); reply != nil {
 			reply.Shim = link.name
 		} else if bad := command.GetBadReply(); bad != nil {
 			bad.Shim = link.name
 		}
+		vetted.Commands = append(vetted.Commands, command)
 	}
-	return true
+	return vetted
 }
 
 func (l *shimLink) mayGive(command *wire.Command) bool {

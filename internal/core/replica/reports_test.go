@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,5 +40,24 @@ func TestAShimSpeaksOnlyInItsOwnNameAndOnlyOfItsOwnEpoch(t *testing.T) {
 	}
 	if report("shim", closing(secret)); r.Engine().Epoch("cabinet").Open {
 		t.Error("its holder could not close it")
+	}
+}
+
+func TestABadCommandCostsItsReportNothingElse(t *testing.T) {
+	const secret = 7
+	nonce := wire.NonceOf(secret)
+	stray := &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: "a:1:h1:cut-sho", Body: []byte("{}"), Unasked: true}}}
+	open := &wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "cabinet", Number: 1, Nonce: nonce, Secret: secret, Shim: "shim"}}}
+	c := newCell(t)
+	r := c.replicas[1]
+	for i, commands := range [][]*wire.Command{{stray}, {stray, open, stray}} {
+		id := uint64(i + 1)
+		r.FromShim("shim", "cabinet", &wire.FromShim{Nonce: nonce, Reports: []*wire.Report{{Id: id, Commands: commands}}})
+		if c.run(300 * time.Millisecond); !slices.Contains(c.committedReports, id) {
+			t.Errorf("report %d was not acknowledged, so its shim would send it for ever", id)
+		}
+	}
+	if epoch := r.Engine().Epoch("cabinet"); epoch.Number != 1 || r.RefusedReports() != 3 {
+		t.Errorf("the epoch is %v, after %d refusals", epoch, r.RefusedReports())
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// maxReported bounds the shims' commands that wait here for their entry. A shim
+// maxReported bounds the shims' reports and commands that wait here for their entry. A shim
 // keeps what is dropped, and reports it again.
 const maxReported = 1 << 16
 
@@ -63,7 +63,7 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 
 	p := &r.proposer
 	for _, report := range message.Reports {
-		if r.vet(link, report) && r.serving() && !p.reports[report.Id] && p.reported < maxReported {
+		if report = r.vet(link, report); r.serving() && !p.reports[report.Id] && p.reported+len(p.reports) < maxReported {
 			p.reports[report.Id] = true
 			p.reported += len(report.Commands)
 			p.unsent = append(p.unsent, item{report: report, shim: link})

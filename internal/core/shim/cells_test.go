@@ -48,7 +48,7 @@ func TestACellAddedLaterIsNotPutBehindAnothersBacklog(t *testing.T) {
 
 // The bill was still owed when its hospital moved, so its id names a cell that never sent it.
 func TestASecondReplyGoesToTheCellThatSentTheCall(t *testing.T) {
-	const call = "old:1:h1:o1:billing:1"
+	const call = "old:1:h1:o1:cabinet:1"
 	for _, servesOld := range []bool{true, false} {
 		r := newRig(t)
 		if servesOld {

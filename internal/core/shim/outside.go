@@ -161,7 +161,7 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 // whether that was to be expected. Of two answers to one question, the first stands.
 func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	conn, call, asked := s.outside.find(number, reply.Call)
-	if !asked {
+	if !asked || reply.Unasked {
 		return conn == nil || s.takeUnasked(conn, reply)
 	}
 	if len(reply.Body) == 0 && !call.settling {
@@ -186,11 +186,23 @@ func originOf(call string) string {
 	return origin
 }
 
+// systemOf returns the system that a call's id names, or "" if the id is cut short.
+func systemOf(call string) string {
+	parts := strings.Split(call, ":")
+	if len(parts) != 6 {
+		return ""
+	}
+	system, _, _ := strings.Cut(parts[4], ".")
+	return system
+}
+
 // takeUnasked reports a reply that its connection did not owe. It may prove that a call
-// was performed twice, or after it was called void, and only the cell can tell.
+// was performed twice, or after it was called void, and only the cell can tell. An id that
+// is not of this system proves nothing, and a cell would take it for a thief's.
 func (s *Shim) takeUnasked(conn *connection, reply *wire.Reply) (expected bool) {
 	origin := originOf(reply.Call)
-	if (conn.senders[origin] != nil || slices.Contains(s.Cells, origin)) && len(reply.Body) > 0 && conn.unaskedRoom > 0 {
+	ours := systemOf(reply.Call) == s.System && (conn.senders[origin] != nil || slices.Contains(s.Cells, origin))
+	if ours && len(reply.Body) > 0 && conn.unaskedRoom > 0 {
 		conn.unaskedRoom--
 		for i, c := range s.cells {
 			if s.Cells[i] == origin || slices.Contains(conn.senders[origin], c) {

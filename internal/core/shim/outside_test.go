@@ -166,3 +166,26 @@ func TestCallsThatHangLeaveSocketsForTheNextDial(t *testing.T) {
 	}
 	t.Error("it kept 3,072 sockets")
 }
+
+func TestAReplyWhoseIDIsNotOfThisSystemIsNotReported(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "a:1:h1:o1:cabinet:1", 1, 2, 3)
+	for _, mangled := range []string{"a", "a:1:h1:o1:cab", "a:1:h1:o1:billing:1"} {
+		r.FromOutside(r.connection, &wire.Reply{Call: mangled, Body: []byte("{}")})
+	}
+	if r.flush(); r.replies() > 0 {
+		t.Errorf("it reported %v, as a thief with its key might", reported(r, (*wire.Command).GetReply))
+	}
+}
+
+func TestAReplyThatItsConnectorFoundUnaskedAnswersNothing(t *testing.T) {
+	const call = "a:1:h1:o1:cabinet:1"
+	r := newRig(t)
+	r.vote(1, call, 1, 2, 3)
+	r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte("stray"), Unasked: true})
+	r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte("own")})
+	r.flush()
+	if replies := reported(r, (*wire.Command).GetReply); len(replies) != 2 || !replies[0].Unasked || replies[1].Unasked {
+		t.Errorf("it reported %v", replies)
+	}
+}

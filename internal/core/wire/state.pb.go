@@ -848,7 +848,9 @@ type SystemHealth struct {
 	Slowest       uint64 `protobuf:"varint,9,opt,name=slowest,proto3" json:"slowest,omitempty"`
 	SlowestBefore uint64 `protobuf:"varint,10,opt,name=slowest_before,json=slowestBefore,proto3" json:"slowest_before,omitempty"`
 	// Unless zero, more ticks than its replies take. See engine/patience.go.
-	Patience      uint64 `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
+	Patience uint64 `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
+	// Unless zero, the ticks for which it is usual that no reply has come. See engine/silence.go.
+	UsualTicks    uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +993,13 @@ func (x *SystemHealth) GetSlowestBefore() uint64 {
 func (x *SystemHealth) GetPatience() uint64 {
 	if x != nil {
 		return x.Patience
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetUsualTicks() uint64 {
+	if x != nil {
+		return x.UsualTicks
 	}
 	return 0
 }
@@ -2371,7 +2380,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06system\"\xe2\x03\n" +
+	" \x01(\tR\x06system\"\x83\x04\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -2391,7 +2400,9 @@ const file_state_proto_rawDesc = "" +
 	"\aslowest\x18\t \x01(\x04R\aslowest\x12%\n" +
 	"\x0eslowest_before\x18\n" +
 	" \x01(\x04R\rslowestBefore\x12\x1a\n" +
-	"\bpatience\x18\v \x01(\x04R\bpatience\"4\n" +
+	"\bpatience\x18\v \x01(\x04R\bpatience\x12\x1f\n" +
+	"\vusual_ticks\x18\f \x01(\x04R\n" +
+	"usualTicks\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xb6\a\n" +

@@ -419,6 +419,9 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.Patience != that.Patience {
 		return false
 	}
+	if this.UsualTicks != that.UsualTicks {
+		return false
+	}
 	if this.Probes != that.Probes {
 		return false
 	}
@@ -1745,6 +1748,11 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.UsualTicks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsualTicks))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Patience != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Patience))
@@ -3306,6 +3314,9 @@ func (m *SystemHealth) SizeVT() (n int) {
 	}
 	if m.Patience != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Patience))
+	}
+	if m.UsualTicks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualTicks))
 	}
 	if m.Probes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Probes))
@@ -5759,6 +5770,25 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Patience |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsualTicks", wireType)
+			}
+			m.UsualTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsualTicks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11019,6 +11049,25 @@ func (m *SystemHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Patience |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsualTicks", wireType)
+			}
+			m.UsualTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsualTicks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -16,7 +16,8 @@ import (
 )
 
 // A flaw is one way to spoil the line that carries a reply. Where it changes what the
-// reply says, it lies, so that the audit catches a cell that acts on it.
+// reply says, it lies, so that the audit catches a cell that acts on it. Where it only adds a
+// note, the rest is proof.
 type flaw struct {
 	name string
 	// performed says that the line is still plainly a reply, and named that it names its call.
@@ -33,13 +34,13 @@ func (w *world) flaws() []flaw {
 	flaws := []flaw{
 		{"too long", true, true, `{"call":"CALL","reply":{TRUTH,"note":"PADDING"}}`},
 		{"too long, with its call last", true, true, `{"reply":{TRUTH,"note":"PADDING"},"call":"CALL"}`},
+		{"not UTF-8", true, true, `{"call":"CALL","reply":{TRUTH,"note":"` + "\xff" + `"}}`},
+		{"too deep", true, true, `{"call":"CALL","reply":{TRUTH,"note":` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}}`},
 	}
 	for _, reply := range w.load.Unusable {
 		flaws = append(flaws, flaw{reply.Name, true, true, `{"call":"CALL","reply":{` + reply.Members + `}}`})
 	}
 	return append(flaws, []flaw{
-		{"not UTF-8", true, true, `{"call":"CALL","reply":{LIE,"note":"` + "\xff" + `"}}`},
-		{"too deep", true, true, `{"call":"CALL","reply":{LIE,"note":` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}}`},
 		{"void as well", false, true, `{"call":"CALL","void":true,"reply":{LIE}}`},
 		{"null", false, true, `{"call":"CALL","reply":null}`},
 		{"cut short", false, true, `{"call":"CALL","reply":{LIE`},
@@ -106,7 +107,7 @@ func (s *system) badLine(call string, reply []byte) []byte {
 func (c *connection) takeLine(line []byte) {
 	reply, err := connector.DecodeLine(line)
 	if bad, isBad := errors.AsType[*connector.BadReply](err); isBad {
-		for _, report := range bad.Reports() {
+		for _, report := range bad.Reports(c.system.w.load.App) {
 			c.shim.core.BadReply(c.number, report)
 		}
 	} else {
@@ -175,11 +176,11 @@ func (w *world) lastingFlaws(task *wire.Task) map[int]flaw {
 }
 
 // tryToVoidALongReply has a hasty person say that a call never happened, though the cell has
-// had its true reply, whose only fault was its padding. The cell must refuse.
+// had its true reply, whose only fault was its note. The cell must refuse.
 func (w *world) tryToVoidALongReply(c *cell, s *system, doubt engine.Doubt) {
 	const maxKeptBytes = 256 // Abridging may drop a part of any longer reply.
 	spoiled, truth, index := s.spoiled[doubt.Call], s.loggedReply(doubt.Call), w.callOf(doubt.Call)
-	if spoiled == nil || !strings.Contains(spoiled.line, "PADDING") || len(truth) > maxKeptBytes || w.load.App.Rules.CheckReply(index, truth) != nil ||
+	if spoiled == nil || !strings.Contains(spoiled.line, `"note"`) || len(truth) > maxKeptBytes || w.load.App.Rules.CheckReply(index, truth) != nil ||
 		w.calls()[index].Harmless || !w.decodeRecord(doubt.Record).Calls[index].Binding.Performed {
 		return
 	}

@@ -3,10 +3,8 @@ package connector
 import (
 	"errors"
 	"fmt"
-	"strings"
 
-	"github.com/tidwall/gjson"
-
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -23,7 +21,8 @@ type BadReply struct {
 	Calls []string
 	// These are as in wire.BadReply.
 	Performed, Endless bool
-	Abridged           []byte
+	// Body is the reply of a call that was performed, however long or flawed.
+	Body []byte
 	// NoAnswer marks an error or a mere receipt, such as HTTP's 503 or HL7's AE. A
 	// proxy gives those for a system that is away, so they are no sign of life.
 	NoAnswer bool
@@ -34,7 +33,7 @@ type BadReply struct {
 func (b *BadReply) Error() string { return b.Why.Error() }
 
 // Reports returns what a shim's core is to be told.
-func (b *BadReply) Reports() (reports []*wire.BadReply) {
+func (b *BadReply) Reports(application *app.Definition) (reports []*wire.BadReply) {
 	if b.NoAnswer {
 		return nil
 	}
@@ -42,7 +41,11 @@ func (b *BadReply) Reports() (reports []*wire.BadReply) {
 		return []*wire.BadReply{{Endless: b.Endless}}
 	}
 	for _, call := range b.Calls {
-		reports = append(reports, &wire.BadReply{Call: call, Performed: b.Performed, Endless: b.Endless, Abridged: b.Abridged})
+		report := &wire.BadReply{Call: call, Performed: b.Performed, Endless: b.Endless}
+		if b.Performed {
+			report.Abridged, _ = application.Abridge(call, b.Body, wire.MaxProofBytes)
+		}
+		reports = append(reports, report)
 	}
 	return reports
 }
@@ -50,23 +53,7 @@ func (b *BadReply) Reports() (reports []*wire.BadReply) {
 // newReply returns a *BadReply if the body is too long.
 func newReply(call string, body []byte) (*wire.Reply, error) {
 	if len(body) > wire.MaxReplyBytes {
-		return nil, &BadReply{Calls: []string{call}, Performed: true, Abridged: abridge(body), Why: errTooLong}
+		return nil, &BadReply{Calls: []string{call}, Performed: true, Body: body, Why: errTooLong}
 	}
 	return &wire.Reply{Call: call, Body: body}, nil
-}
-
-// abridge returns a sound reply without its long members, or nil if much is still left.
-// A member that is given twice stays twice, so that the cell takes neither for the truth.
-func abridge(body []byte) []byte {
-	const maxMemberBytes, maxAbridgedBytes = 256, 3 << 10
-	var members []string
-	for name, value := range gjson.ParseBytes(body).ForEach {
-		if len(name.Raw)+len(value.Raw) <= maxMemberBytes {
-			members = append(members, name.Raw+":"+value.Raw)
-		}
-	}
-	if short := "{" + strings.Join(members, ",") + "}"; len(short) <= maxAbridgedBytes {
-		return []byte(short)
-	}
-	return nil
 }

@@ -20,7 +20,7 @@ import (
 const maxUnanswered = 1 << 17
 
 // hl7 sends HL7 v2 messages down one MLLP socket, without waiting for their ACKs.
-// Each has a control id of its own, and only MSA-2 says whose an ACK is.
+// Each has a control id of its own, and only MSA-2 says which one an ACK answers.
 type hl7 struct {
 	*spool.Spool
 	reader *mllp.Reader
@@ -89,18 +89,41 @@ func (h *hl7) match(ack er7.Message) (*wire.Reply, error) {
 	defer h.mu.Unlock()
 	question, asked := h.unanswered[controlID]
 	if !asked {
-		return nil, &BadReply{NoAnswer: true, Why: errors.New("MSA-2 is not that of an unanswered call")}
+		return decodeUnasked(ack)
 	}
 	// After an error the call stays, because its reply may still follow.
 	body, err := question.DecodeAnswer(ack)
 	if err != nil {
-		return nil, &BadReply{
-			Calls: []string{question.Call}, Why: err,
-			Performed: errors.Is(err, zcall.ErrUnreadable), NoAnswer: errors.Is(err, zcall.ErrNoAnswer),
-		}
+		return nil, badACK(question.Call, body, err)
 	}
 	delete(h.unanswered, controlID)
 	return newReply(question.Call, body)
+}
+
+// decodeUnasked takes an ACK that answers no question, such as the second one for a message
+// that an interface engine delivered twice. If it says that a call was performed, that is
+// proof for the cell to weigh, however long ago and on whatever connection the call left.
+func decodeUnasked(ack er7.Message) (*wire.Reply, error) {
+	call := zcall.CallOf(ack)
+	body, err := zcall.Question{Call: call}.DecodeAnswer(ack)
+	switch {
+	case call == "" || len(body) == 0:
+		return nil, &BadReply{NoAnswer: true, Why: errors.New("MSA-2 is not that of an unanswered call")}
+	case err != nil:
+		return nil, badACK(call, body, err)
+	}
+	reply, err := newReply(call, body)
+	if err == nil {
+		reply.Unasked = true
+	}
+	return reply, err
+}
+
+func badACK(call string, body []byte, why error) *BadReply {
+	return &BadReply{
+		Calls: []string{call}, Body: body, Why: why,
+		Performed: errors.Is(why, zcall.ErrUnreadable), NoAnswer: errors.Is(why, zcall.ErrNoAnswer),
+	}
 }
 
 var acknowledgedID = regexp.MustCompile(`MSA\|\w*\|([^|\r\n]+)`)

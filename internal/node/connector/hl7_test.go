@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/er7"
@@ -30,10 +32,15 @@ func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
 	}
 	for _, ack := range []string{
 		"MSA|AA|<slow>\rZCL|slow|PERFORMED\rOBX|1|ST|ref||late",
-		// None of these is a reply or a void.
+		// These answer no question, but may prove that a call was performed twice.
 		"MSA|AA|<slow>\rZCL|slow|PERFORMED\rOBX|1|ST|ref||again",
 		"MSA|AA|<slow>\rZCL|next|PERFORMED",
 		"MSA|AA|\rZCL|next|PERFORMED",
+		// None of these is a reply or a void.
+		"MSA|AA|<slow>\rZCL|slow|VOID",
+		"MSA|AA|<slow>\rZCL|settled|VOID",
+		"MSA|AE|<slow>\rZCL|slow|PERFORMED",
+		"MSA|AA|<slow>",
 		"MSA|AA|<next>\rZCL|slow|PERFORMED",
 		"MSA|AA|<next>",
 		"MSA|AE|<next>\rZCL|next|PERFORMED",
@@ -50,9 +57,16 @@ func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
 		_, err := system.Write(mllp.Append(nil, append(er7.Header{}.Start(), strings.NewReplacer(controlIDs...).Replace(ack)...)))
 		must(t, err)
 	}
-	for _, want := range []string{`slow{"ref":"late"}`, `next{"ref":"own"}`, `settled`} {
-		if reply := nextGoodReply(t, connection); reply.Call+string(reply.Body) != want {
-			t.Fatalf("got %v, want %s", reply, want)
+	for _, want := range []*wire.Reply{
+		{Call: "slow", Body: []byte(`{"ref":"late"}`)},
+		{Call: "slow", Body: []byte(`{"ref":"again"}`), Unasked: true},
+		{Call: "next", Body: []byte(`{}`), Unasked: true},
+		{Call: "next", Body: []byte(`{}`), Unasked: true},
+		{Call: "next", Body: []byte(`{"ref":"own"}`)},
+		{Call: "settled"},
+	} {
+		if reply := nextGoodReply(t, connection); !proto.Equal(reply, want) {
+			t.Fatalf("got %v, want %v", reply, want)
 		}
 	}
 	connection.Close()

@@ -221,7 +221,7 @@ func decodeBody(body []byte, vote *wire.Vote) (*wire.Reply, error) {
 	calls := []string{vote.Call}
 	reply, err := DecodeLine(body)
 	if bad, isBad := errors.AsType[*BadReply](err); isBad {
-		return nil, &BadReply{Calls: calls, Performed: bad.Performed && bad.Calls[0] == vote.Call, Abridged: bad.Abridged, Why: bad.Why}
+		return nil, &BadReply{Calls: calls, Performed: bad.Performed && bad.Calls[0] == vote.Call, Body: bad.Body, Why: bad.Why}
 	}
 	if reply.Call != vote.Call || len(reply.Body) == 0 && len(vote.Request) > 0 {
 		return nil, &BadReply{Calls: calls, Why: errors.New("it does not answer what was asked")}

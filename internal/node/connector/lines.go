@@ -112,7 +112,7 @@ func DecodeLine(line []byte) (*wire.Reply, error) {
 	case isVoid:
 		return nil, garbled(err)
 	case err != nil:
-		return nil, &BadReply{Calls: []string{string(call)}, Performed: true, Why: err}
+		return nil, &BadReply{Calls: []string{string(call)}, Performed: true, Body: bytes.Clone(body), Why: err}
 	}
 	return newReply(string(call), bytes.Clone(body))
 }

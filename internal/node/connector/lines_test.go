@@ -131,21 +131,6 @@ func FuzzDecodeLine(f *testing.F) {
 	})
 }
 
-func TestAReplyThatIsTooLongIsReportedWithItsShortMembers(t *testing.T) {
-	_, err := DecodeLine([]byte(`{"call":"c","reply":{"note":"` + tooLong + `","released":true,"remaining":96}}`))
-	bad, _ := errors.AsType[*BadReply](err)
-	if got := string(bad.Reports()[0].Abridged); got != `{"released":true,"remaining":96}` {
-		t.Errorf("it kept %.100q", got)
-	}
-}
-
-func TestAbridgingDoesNotChooseBetweenTwoMembersOfOneName(t *testing.T) {
-	const members = `"released":true,"remaining":96,"released":false`
-	if got := string(abridge([]byte(`{"note":"` + tooLong + `", ` + members + `}`))); got != "{"+members+"}" {
-		t.Errorf("it kept %.100q", got)
-	}
-}
-
 func TestABlankLineIsNoReply(t *testing.T) {
 	connection, system := bothEnds(t)
 	go io.WriteString(system, "\r\n"+`{"call":"c","reply":{}}`+"\r\n")

@@ -53,9 +53,10 @@ func (n *node) takeReply(number uint64, reply *wire.Reply) {
 
 func (n *node) takeBadReply(number uint64, bad *connector.BadReply) {
 	n.complaints.add(bad.Why, bad.Calls...)
+	reports := bad.Reports(n.deployment.App)
 	// To wait for the loop keeps a stream of garbage from filling its queue.
 	n.loop.Call(func() {
-		for _, report := range bad.Reports() {
+		for _, report := range reports {
 			n.core.BadReply(number, report)
 		}
 	})

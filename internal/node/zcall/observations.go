@@ -67,35 +67,49 @@ func observe(raw json.RawMessage) (kind, value er7.Field, err error) {
 	return numberType, er7.Field(raw), nil
 }
 
-// readObservations is the reverse of appendObservations.
-func readObservations(message er7.Message) ([]byte, error) {
+// unreadableValue stands for a value that could not be read. It is not UTF-8, so no strict
+// reader of JSON takes it for one that was given.
+const unreadableValue = "\"\xff\""
+
+// readObservations is the reverse of appendObservations. Even with an error it returns
+// an object, since its sound members may prove what was done. What was given twice stays twice.
+func readObservations(message er7.Message) (object []byte, flaw error) {
 	object, seen := []byte{'{'}, map[string]bool{}
 	for i, obx := range message.All("OBX") {
-		key, values := obx.Field(3), obx.Repetitions(5)
-		var value any
-		switch kind, text := obx.Field(2), obx.Field(5); {
-		case seen[key] || kind != listType && len(values) > 1:
-			return nil, errors.New("an observation is given twice")
-		case !utf8.ValidString(key + strings.Join(values, " ")):
-			return nil, errors.New("an observation is not UTF-8")
-		case kind == textType:
-			value = text
-		case kind == listType:
-			value = values
-		case kind == numberType && wholeNumber.MatchString(text):
-			value = json.Number(text)
-		case kind == yesNoType && (text == "Y" || text == "N"):
-			value = text == "Y"
-		default:
-			return nil, errors.New("an OBX is not ST, a whole NM, an ID of Y or N, or CWE")
+		key := obx.Field(3)
+		value, err := readValue(obx)
+		if err != nil {
+			value, flaw = []byte(unreadableValue), err
+		} else if seen[key] {
+			flaw = errTwice
 		}
 		seen[key] = true
 		if i > 0 {
 			object = append(object, ',')
 		}
-		keyText, _ := json.Marshal(key) // None of these types can fail.
-		valueText, _ := json.Marshal(value)
-		object = append(append(append(object, keyText...), ':'), valueText...)
+		keyText, _ := json.Marshal(key) // Text can't fail.
+		object = append(append(append(object, keyText...), ':'), value...)
 	}
-	return append(object, '}'), nil
+	return append(object, '}'), flaw
+}
+
+var errTwice = errors.New("an observation is given twice")
+
+func readValue(obx er7.Segment) ([]byte, error) {
+	values := obx.Repetitions(5)
+	switch kind, text := obx.Field(2), obx.Field(5); {
+	case kind != listType && len(values) > 1:
+		return nil, errTwice
+	case !utf8.ValidString(obx.Field(3) + strings.Join(values, " ")):
+		return nil, errors.New("an observation is not UTF-8")
+	case kind == textType:
+		return json.Marshal(text)
+	case kind == listType:
+		return json.Marshal(values)
+	case kind == numberType && wholeNumber.MatchString(text):
+		return []byte(text), nil
+	case kind == yesNoType && (text == "Y" || text == "N"):
+		return json.Marshal(text == "Y")
+	}
+	return nil, errors.New("an OBX is not ST, a whole NM, an ID of Y or N, or CWE")
 }

@@ -70,9 +70,18 @@ func EncodeAnswer(header er7.Segment, call string, reply []byte) ([]byte, error)
 	return appendObservations(er7.Append(ack, name, er7.Text(call), performedResult), reply)
 }
 
+// CallOf returns the call that a message names, or "".
+func CallOf(message er7.Message) string {
+	if calls := message.All(name); len(calls) > 0 {
+		return calls[0].Field(1)
+	}
+	return ""
+}
+
 // DecodeAnswer reads the ACK of this question: its reply, or nil if the call is
 // void. Whatever is not plainly one or the other is an error. A bare AA is none
 // of them either, since an interface engine gives that for a message merely queued.
+// With ErrUnreadable comes as much of the reply as could be read.
 func (q Question) DecodeAnswer(ack er7.Message) (reply []byte, err error) {
 	statuses, calls := ack.All("MSA"), ack.All(name)
 	switch {
@@ -84,7 +93,7 @@ func (q Question) DecodeAnswer(ack er7.Message) (reply []byte, err error) {
 		return nil, errors.New("ZCL-1 does not name the call")
 	case calls[0].Field(2) == performedResult:
 		if reply, err = readObservations(ack); err != nil {
-			return nil, fmt.Errorf("%w, but %w", ErrUnreadable, err)
+			return reply, fmt.Errorf("%w, but %w", ErrUnreadable, err)
 		}
 		return reply, nil
 	case calls[0].Field(2) == voidResult && len(q.Request) == 0 && len(ack.All("OBX")) == 0:

@@ -34,7 +34,7 @@ func (r Reconciliation) submitDisputed(ctx context.Context, service Service, dis
 			continue // The system has other callers too.
 		}
 		for i, reply := range evidence.Replies {
-			evidence.Replies[i], _ = fit(r.App, call, reply, maxEvidenceBytes)
+			evidence.Replies[i] = asEvidence(r.App, call, reply)
 		}
 		submitting.Go(func() error {
 			ctx, cancel := r.patiently(ctx)

@@ -9,12 +9,10 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/once/strictjson"
 )
-
-// manualRef starts the ref of a reply that no outside system gave.
-const manualRef = "manual:"
 
 // Finding is what a person found out about one call in doubt.
 type Finding struct {
@@ -115,7 +113,7 @@ func markAsManual(object []byte, call string, rulesReadRef bool) ([]byte, error)
 	case ref[0] != nil:
 		return nil, errors.New("it must leave out ref")
 	}
-	marked, _ := json.Marshal(map[string]string{"ref": manualRef + call})
+	marked, _ := json.Marshal(map[string]string{"ref": wire.ManualRef + call})
 	if len(object) == len("{}") {
 		return marked, nil
 	}

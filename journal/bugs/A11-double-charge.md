@@ -1,0 +1,14 @@
+# A11. A double charge raised no incident, though both replies arrived
+
+**Showed.** `double-bill-raises-no-incident.py`: a proxy delivered one call to billing twice, and both replies reached the cell.
+
+**Cause.** Replies were compared only by their declared fields, and billing's has none.
+
+**Fix.** Two replies whose `ref`s differ are two performances (`samePerformance` in `internal/core/engine/repeat.go`). An abridged reply goes by its
+`logged_ref`, and a `manual:` or missing ref agrees with any. A reply that answers a call is also held against the proof that was kept while the call
+was out. If both replies come only after a person has resolved the call by hand, the cell has no ref to hold them against, and `reconcile` finds the
+repeat in the log.
+
+**Test.** `TestADoubleChargeIsAnIncident` and `TestRepliesThatDifferOnlyInTheirRefsAreTwoPerformances`.
+
+**Cost.** A system's `settle` must give the `ref` that its reply gave, or the cell raises `performed_twice`.
