@@ -17,7 +17,7 @@ yet full, and a catalog of the segments. These change in the checkpoint's own ba
 | --- | --- |
 | A torn tail, or a segment that no checkpoint names | No address points there. It is written over or removed. |
 | A missing, shortened or older segment | It disagrees with the catalog, so the disk is set aside at the start. |
-| Other bytes than were written | The read fails its checksum, and the replica stops and sets its disk aside. A segment is also checked before it is sent in a snapshot. |
+| Other bytes than were written | The read fails its checksum, and the replica stops and sets its disk aside. Both ends of a snapshot also check each segment and table. |
 
 Expiry is unchanged. The engine reads each record as it expires, raises the date before which a resend is refused, and prunes the
 index and the histories. A segment goes when its last record has, and no scan can still read it. A segment that has begun to expire

@@ -16,11 +16,29 @@ import (
 // disk or a wrong permission is no reason to set data aside. Nor are bytes that pass
 // their checksum and can't be decoded, since all five replicas may hold the same ones.
 func blame(err error) error {
-	_, machines := errors.AsType[syscall.Errno](err)
-	if err == nil || machines && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, replica.ErrUndecodable) {
+	if err == nil || machineFailed(err) || errors.Is(err, replica.ErrUndecodable) || errors.Is(err, replica.ErrDamaged) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", replica.ErrDamaged, err)
+}
+
+// machineFailed reports whether the system refused something, other than for want of the file.
+func machineFailed(err error) bool {
+	_, refused := errors.AsType[syscall.Errno](err)
+	return refused && !errors.Is(err, fs.ErrNotExist)
+}
+
+// isShortage reports a lack of descriptors or of hard links. That only fails a snapshot. It says nothing
+// against the files, and if it stopped a sender, one follower that lags would stop each leader in turn.
+func isShortage(err error) bool {
+	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
+	case syscall.EMFILE, syscall.ENFILE:
+		return true
+	case syscall.EPERM, syscall.EXDEV, syscall.EMLINK, syscall.ENOTSUP, syscall.ENOSYS:
+		_, linking := errors.AsType[*os.LinkError](err)
+		return linking
+	}
+	return false
 }
 
 // setAside moves everything into one folder. The note of the damage goes last, so

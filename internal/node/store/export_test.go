@@ -32,3 +32,17 @@ func OpenStateOn(t *testing.T, fs vfs.FS) (*Store, uint64, error) {
 
 // CloseState closes what OpenStateOn opened.
 func (s *Store) CloseState() error { return s.closeFiles() }
+
+// UseFS is for the files that are opened from now on, other than by a state that is already open.
+func (s *Store) UseFS(fs vfs.FS) { s.fs = fs }
+
+// ReopenState closes the state, and opens it again as Open would.
+func (s *Store) ReopenState() error {
+	if err := s.closeFiles(); err != nil {
+		return err
+	}
+	return blame(unpanicked(func() error {
+		_, err := s.openState()
+		return err
+	}))
+}

@@ -3,10 +3,10 @@ package store
 import (
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -20,7 +20,7 @@ func (s *Store) stateOptions() *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Cache:              s.cache,
-		FS:                 stoppingFS{s.fs, pebbleLogger{s.Fail}},
+		FS:                 stoppingFS{s.fs, pebbleLogger{s.Fail}, new(atomic.Bool)},
 		Logger:             pebbleLogger{s.Fail},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever on a full disk.
@@ -39,6 +39,25 @@ func (s *Store) stateOptions() *pebble.Options {
 	return options
 }
 
+// openPebble takes stateOptions. To open for writing starts work in the background, so until that is
+// done not even a lack of descriptors may be returned to Pebble: see stoppingFS.
+func openPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
+	bearsShortage := options.FS.(stoppingFS).bearsShortage
+	bearsShortage.Store(options.ReadOnly)
+	defer bearsShortage.Store(true)
+	return pebble.Open(dir, options)
+}
+
+// unpanicked turns a panic into an error. Pebble panics at some kinds of damage.
+func unpanicked(read func() error) (err error) {
+	defer func() {
+		if panicked := recover(); panicked != nil {
+			err = fmt.Errorf("reading it panicked: %v", panicked)
+		}
+	}()
+	return read()
+}
+
 type pebbleLogger struct{ fail func(error) }
 
 func (pebbleLogger) Infof(string, ...any) {}
@@ -51,59 +70,6 @@ func (pebbleLogger) Errorf(format string, args ...any) {
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.fail(fmt.Errorf("the disk failed: "+format, args...))
 	select {}
-}
-
-// stoppingFS makes every failed write or sync fatal at once. Left to itself, Pebble may
-// panic as it cleans up after one, and a panic while opening a disk passes for damage.
-type stoppingFS struct {
-	vfs.FS
-	logger pebbleLogger
-}
-
-func (fs stoppingFS) Unwrap() vfs.FS { return fs.FS }
-
-func (fs stoppingFS) OpenDir(name string) (vfs.File, error) { return fs.watch(fs.FS.OpenDir(name)) }
-
-func (fs stoppingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.watch(fs.FS.Create(name, category))
-}
-
-func (fs stoppingFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.watch(fs.FS.ReuseForWrite(old, name, category))
-}
-
-func (fs stoppingFS) watch(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
-	}
-	return stoppingFile{file, fs.logger}, nil
-}
-
-type stoppingFile struct {
-	vfs.File
-	logger pebbleLogger
-}
-
-func (f stoppingFile) Sync() error { return f.must(f.File.Sync()) }
-
-func (f stoppingFile) SyncData() error { return f.must(f.File.SyncData()) }
-
-func (f stoppingFile) SyncTo(length int64) (fullSync bool, err error) {
-	fullSync, err = f.File.SyncTo(length)
-	return fullSync, f.must(err)
-}
-
-func (f stoppingFile) Write(p []byte) (written int, err error) {
-	written, err = f.File.Write(p)
-	return written, f.must(err)
-}
-
-// must returns only if there was no error.
-func (f stoppingFile) must(err error) error {
-	if err != nil {
-		f.logger.Fatalf("%w", err)
-	}
-	return nil
 }
 
 // get returns a copy of the value, or nil.

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -11,8 +12,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"larchfield.example/unidose/internal/core/replica"
 )
 
 const (
@@ -37,6 +36,7 @@ type sender struct {
 	generation uint64
 	archive    *tar.Writer
 	sent       map[stateFile]bool
+	buffer     [32 << 10]byte
 }
 
 // SendSnapshot streams the state's files as they are, so the replica neither waits nor
@@ -46,10 +46,31 @@ type sender struct {
 // cell's log is much shorter than the time that gigabytes take. So the segments and tables go
 // first, in rounds that each send what is new since the one before. The checkpoint is chosen
 // only when little is left. The receiver removes whatever that turns out not to need.
+//
+// It checks each file before it sends it. A failure of its own files stops this replica, so that a
+// peer with sound ones takes the lead.
 func (s *Store) SendSnapshot(w io.Writer) error {
 	s.swap.RLock()
-	out := sender{s, s.generation, tar.NewWriter(w), map[stateFile]bool{}}
+	out := sender{store: s, generation: s.generation, archive: tar.NewWriter(w), sent: map[stateFile]bool{}}
 	s.swap.RUnlock()
+	err := out.sendAll()
+	if _, own := errors.AsType[*ownError](err); !own || isShortage(err) {
+		return err
+	}
+	// The files of a state that has been replaced prove nothing.
+	return out.hold(func() error {
+		err = blame(fmt.Errorf("sending a snapshot: %w", err))
+		s.Fail(err)
+		return err
+	})
+}
+
+// An ownError comes from the sender's files, and not from its connection.
+type ownError struct{ error }
+
+func (e *ownError) Unwrap() error { return e.error }
+
+func (out *sender) sendAll() error {
 	for range maxRounds {
 		bytes, err := out.sendRound()
 		if err != nil {
@@ -89,7 +110,7 @@ func (out *sender) sendRound() (bytes int64, err error) {
 		files = out.segments()
 		slices.Reverse(levels) // The deepest tables last the longest.
 		for _, table := range slices.Concat(levels...) {
-			files = append(files, stateFile{name: table.BackingSSTNum.String() + ".sst", bytes: int64(table.Size)})
+			files = append(files, stateFile{name: table.BackingSSTNum.String() + tableSuffix, bytes: int64(table.Size)})
 		}
 		return err
 	})
@@ -97,91 +118,113 @@ func (out *sender) sendRound() (bytes int64, err error) {
 		if err == nil && !out.sent[file] {
 			bytes += file.bytes
 			if err = out.send(out.store.path(stateFolder), file); errors.Is(err, fs.ErrNotExist) {
-				err = nil // It has expired, or been compacted.
+				err = nil // It has expired, or been compacted. If it is still needed, freeze finds that out.
 			}
 		}
 	}
 	return bytes, err
 }
 
-// sendCheckpoint freezes the state with hard links, and sends what the rounds have not.
+// sendCheckpoint freezes the state, and sends what the rounds have not.
 func (out *sender) sendCheckpoint() error {
-	s := out.store
-	folder, err := os.MkdirTemp(s.path(transferFolder), "out")
+	folder, err := os.MkdirTemp(out.store.path(transferFolder), "out")
 	if err != nil {
-		return err
+		return &ownError{err}
 	}
 	defer os.RemoveAll(folder)
 	frozen := filepath.Join(folder, stateFolder)
-	var segments []stateFile
-	if err := out.hold(func() (err error) {
-		segments = out.segments()
-		for _, segment := range segments {
-			err = errors.Join(err, os.Link(s.path(stateFolder, segment.name), filepath.Join(folder, segment.name)))
-		}
-		return errors.Join(err, s.state.Checkpoint(frozen, pebble.WithFlushedWAL()))
-	}); err != nil {
-		return err
-	}
-	for _, segment := range segments {
-		if err := out.send(folder, segment); err != nil {
-			return err
-		}
-	}
-	entries, err := os.ReadDir(frozen)
+	files, err := out.freeze(frozen)
 	if err != nil {
-		return err
+		return &ownError{err}
 	}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err == nil {
-			err = out.send(frozen, stateFile{name: entry.Name(), bytes: info.Size()})
-		}
-		if err != nil {
+	for _, file := range files {
+		if err := out.send(frozen, file); err != nil {
 			return err
 		}
 	}
 	return out.archive.Close()
 }
 
+// freeze copies the state with hard links, checks that the copy has the checkpoint, and lists its files.
+func (out *sender) freeze(frozen string) (files []stateFile, err error) {
+	s := out.store
+	var index uint64
+	if err := out.hold(func() error {
+		files, index = out.segments(), s.linked
+		err := s.state.Checkpoint(frozen, pebble.WithFlushedWAL())
+		for _, segment := range files {
+			if err == nil {
+				err = os.Link(s.path(stateFolder, segment.name), filepath.Join(frozen, segment.name))
+			}
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	checkpoint, err := s.inspect(frozen, true)
+	if err != nil {
+		return nil, err
+	}
+	if checkpoint.Index != index { // Pebble takes damage in its newest log for a torn write.
+		return nil, fmt.Errorf("its files hold the checkpoint at entry %d, and not that at %d", checkpoint.Index, index)
+	}
+	entries, err := os.ReadDir(frozen)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		if filepath.Ext(entry.Name()) != recordSegmentSuffix {
+			files = append(files, stateFile{name: entry.Name(), bytes: info.Size()})
+		}
+	}
+	return files, err
+}
+
 func (out *sender) send(folder string, file stateFile) error {
 	if out.sent[file] {
 		return nil
 	}
-	contents, err := os.Open(filepath.Join(folder, file.name))
+	path, header := filepath.Join(folder, file.name), &tar.Header{Name: file.name, Size: file.bytes}
+	contents, err := out.store.fs.Open(path)
 	if err != nil {
-		return err
+		return &ownError{err}
 	}
 	defer contents.Close()
 	if file.segment != (recordSegment{}) {
-		if err := out.check(file.segment, contents); err != nil {
-			return err
-		}
+		err = out.checkSegment(file.segment, contents, header)
+	} else if filepath.Ext(path) == tableSuffix {
+		err = out.store.checkTable(path)
 	}
-	if err := out.archive.WriteHeader(&tar.Header{Name: file.name, Size: file.bytes}); err != nil {
+	if err != nil {
+		return &ownError{err}
+	}
+	if err := out.archive.WriteHeader(header); err != nil {
 		return err
 	}
 	out.sent[file] = true
-	_, err = io.CopyN(out.archive, contents, file.bytes)
-	return err
+	for left := file.bytes; left > 0; left -= int64(len(out.buffer)) {
+		piece := out.buffer[:min(left, int64(len(out.buffer)))]
+		if _, err := io.ReadFull(contents, piece); err != nil {
+			return &ownError{fmt.Errorf("reading %s: %w", path, err)}
+		}
+		if _, err := out.archive.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// check stops this replica if the segment is damaged. Its records may not be read again until they
-// expire, which is at the same entry everywhere, so all who had a copy of the damage would stop together.
-func (out *sender) check(segment recordSegment, file io.ReaderAt) error {
+// checkSegment also puts the checksum of what it checked into the header.
+func (out *sender) checkSegment(segment recordSegment, file io.ReaderAt, header *tar.Header) error {
 	contents := make([]byte, segment.Bytes)
-	_, readErr := file.ReadAt(contents, 0)
-	return out.hold(func() error {
-		err := readErr
-		if err == nil {
-			err = checkBlocks(out.store.state, segment, contents)
-		}
-		if err != nil {
-			err = blame(fmt.Errorf("reading %s: %w", segment.name(), err))
-		}
-		if errors.Is(err, replica.ErrDamaged) {
-			out.store.Fail(err)
-		}
-		return err
-	})
+	_, err := file.ReadAt(contents, 0)
+	if err == nil {
+		header.PAXRecords = map[string]string{checksumRecord: fmt.Sprint(crc32.Checksum(contents, castagnoli))}
+		err = out.hold(func() error { return checkBlocks(out.store.state, segment, contents) })
+	}
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", segment.name(), err)
+	}
+	return nil
 }

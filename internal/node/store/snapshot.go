@@ -4,12 +4,12 @@ import (
 	"archive/tar"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2"
+	"regexp"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
@@ -21,24 +21,42 @@ type Snapshot struct {
 	folder     string
 }
 
-// ReceiveSnapshot reads what SendSnapshot wrote. The caller must Discard it.
+// ReceiveSnapshot reads what SendSnapshot wrote. The caller must Discard it. A bad snapshot or a
+// broken connection is only an error. A failure of this replica's own disk also stops it.
 func (s *Store) ReceiveSnapshot(r io.Reader) (*Snapshot, error) {
-	folder, err := os.MkdirTemp(s.path(transferFolder), "in")
-	if err != nil {
-		return nil, err
+	snapshot := &Snapshot{}
+	var err error
+	if snapshot.folder, err = os.MkdirTemp(s.path(transferFolder), "in"); err == nil {
+		err = s.unpack(tar.NewReader(remoteReader{r}), snapshot.folder)
 	}
-	snapshot := &Snapshot{folder: folder}
-	if err = unpack(tar.NewReader(r), folder); err == nil {
-		snapshot.Checkpoint, err = s.inspect(folder)
+	if err == nil {
+		snapshot.Checkpoint, err = s.inspect(snapshot.folder, false)
 	}
-	if err != nil {
-		snapshot.Discard()
-		return nil, err
+	if err == nil {
+		return snapshot, nil
 	}
-	return snapshot, nil
+	snapshot.Discard()
+	if machineFailed(err) && !isShortage(err) {
+		s.Fail(fmt.Errorf("the disk failed while it took a snapshot, which needs room beside the state that it replaces: %w", err))
+	}
+	return nil, err
 }
 
-func unpack(archive *tar.Reader, folder string) error {
+// A remoteReader keeps only the text of an error, so that a connection's does not pass for the disk's.
+type remoteReader struct{ io.Reader }
+
+func (r remoteReader) Read(p []byte) (int, error) {
+	read, err := r.Reader.Read(p)
+	if err != nil && err != io.EOF {
+		err = errors.New(err.Error())
+	}
+	return read, err
+}
+
+// stateFileName allows no name that a sound disk could refuse, or that leads out of the folder.
+var stateFileName = regexp.MustCompile(`^\w[\w.-]{0,99}$`)
+
+func (s *Store) unpack(archive *tar.Reader, folder string) error {
 	for {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
@@ -47,10 +65,18 @@ func unpack(archive *tar.Reader, folder string) error {
 		if err != nil {
 			return err
 		}
-		if header.Typeflag != tar.TypeReg || !filepath.IsLocal(header.Name) || filepath.Base(header.Name) != header.Name {
+		if header.Typeflag != tar.TypeReg || !stateFileName.MatchString(header.Name) {
 			return fmt.Errorf("a snapshot holds %q", header.Name)
 		}
-		if err := receiveFile(filepath.Join(folder, header.Name), archive); err != nil {
+		path, checksum := filepath.Join(folder, header.Name), crc32.New(castagnoli)
+		switch err = receiveFile(path, io.TeeReader(archive, checksum)); {
+		case err != nil:
+		case filepath.Ext(path) == tableSuffix:
+			err = s.checkTable(path)
+		case filepath.Ext(path) == recordSegmentSuffix && header.PAXRecords[checksumRecord] != fmt.Sprint(checksum.Sum32()):
+			err = fmt.Errorf("the checksum of %s is wrong", header.Name)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -68,26 +94,6 @@ func receiveFile(path string, contents io.Reader) error {
 		err = errors.Join(err, durable.SyncData(file))
 	}
 	return errors.Join(err, file.Close())
-}
-
-// inspect opens a snapshot, which also shows that all its files have come.
-func (s *Store) inspect(folder string) (*wire.Checkpoint, error) {
-	options := s.stateOptions()
-	options.ErrorIfNotExists, options.DisableAutomaticCompactions = true, true
-	// A bad snapshot is the sender's trouble, and no reason to stop.
-	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
-	state, err := pebble.Open(folder, options)
-	if err != nil {
-		return nil, err
-	}
-	checkpoint, err := readCheckpoint(state)
-	if err == nil && checkpoint == nil {
-		err = errors.New("a snapshot has no checkpoint")
-	}
-	if err == nil {
-		_, err = openRecords(s.fs, folder, state)
-	}
-	return checkpoint, errors.Join(err, state.Close())
 }
 
 // Discard removes the snapshot or, once it is installed, the state it replaced.

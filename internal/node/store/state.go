@@ -20,7 +20,7 @@ var checkpointKey = []byte("\x00checkpoint")
 // openState returns nil if no checkpoint was ever written.
 func (s *Store) openState() (checkpoint *wire.Checkpoint, err error) {
 	dir := s.path(stateFolder)
-	if s.state, err = pebble.Open(dir, s.stateOptions()); err != nil {
+	if s.state, err = openPebble(dir, s.stateOptions()); err != nil {
 		return nil, err
 	}
 	if checkpoint, err = readCheckpoint(s.state); err != nil {
@@ -73,7 +73,6 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	err := errors.Join(
 		s.records.write(batch, records),
 		batch.Set(checkpointKey, checkpoint, nil), link(batch, s.linked, write.Checkpoint.Index))
-	s.linked = write.Checkpoint.Index
 	for _, w := range writes {
 		if w.Value == nil {
 			err = errors.Join(err, batch.Delete([]byte(w.Key), nil))
@@ -88,6 +87,7 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
+	s.linked = write.Checkpoint.Index
 	s.expired.Store(s.records.Expired)
 	return errors.Join(s.records.removeUnlisted(s.frozen.leastExpired(s.records.Expired)), blame(s.absence.renew(s.state)))
 }

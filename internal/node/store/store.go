@@ -116,7 +116,7 @@ func (s *Store) load() (saved replica.Saved, err error) {
 	if err := s.undoTransfers(); err != nil {
 		return saved, err
 	}
-	if err := s.loadFiles(&saved); err != nil {
+	if err := unpanicked(func() error { return s.loadFiles(&saved) }); err != nil {
 		return saved, blame(err)
 	}
 	saved.Disk, saved.Marker, saved.SetAside = s, s.marker.read(), s.exists(damagedFolder)
@@ -124,11 +124,6 @@ func (s *Store) load() (saved replica.Saved, err error) {
 }
 
 func (s *Store) loadFiles(saved *replica.Saved) (err error) {
-	defer func() {
-		if panicked := recover(); panicked != nil {
-			err = fmt.Errorf("reading it panicked: %v", panicked)
-		}
-	}()
 	if err := s.log.open(s.path(logFolder), s.KeepLogBytes, saved); err != nil {
 		return err
 	}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Both ends of a snapshot check it. Damage in a file may lie unread for days, and then be read at the
+// same entry on every replica that has a copy. A cell survives the loss of only two disks.
+
+const (
+	tableSuffix = ".sst"
+	// checksumRecord is the record of an archive's header that has a segment's checksum. The checksums
+	// of its blocks come only with the checkpoint, and a pass over gigabytes then would outlast the log.
+	checksumRecord = "UNIDOSE.crc32c"
+)
+
+// checkTable reads every block of one of Pebble's tables from its file, past the cache.
+func (s *Store) checkTable(path string) error {
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := s.stateOptions()
+	options.EnsureDefaults()
+	err = unpanicked(func() error {
+		table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+		if err != nil {
+			return errors.Join(err, readable.Close())
+		}
+		return errors.Join(table.ValidateBlockChecksums(), table.Close())
+	})
+	if err != nil {
+		return fmt.Errorf("checking %s: %w", path, err)
+	}
+	return nil
+}
+
+// inspect opens a snapshot, which checks Pebble's other files and shows that none is missing.
+func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoint, err error) {
+	options := s.stateOptions()
+	options.ErrorIfNotExists, options.DisableAutomaticCompactions, options.ReadOnly = true, true, readOnly
+	// The caller knows whose fault a bad snapshot is.
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	err = unpanicked(func() error {
+		state, err := openPebble(folder, options)
+		if err != nil {
+			return err
+		}
+		if checkpoint, err = readCheckpoint(state); err == nil && checkpoint == nil {
+			err = errors.New("a snapshot has no checkpoint")
+		}
+		if err == nil {
+			_, err = openRecords(s.fs, folder, state)
+		}
+		return errors.Join(err, state.Close())
+	})
+	return checkpoint, err
+}

@@ -1,0 +1,14 @@
+# D1. One flipped bit spread through snapshots, and an order was lost
+
+**Showed.** `one-flipped-bit-loses-an-order.py`, `snapshot_damage_test.go`. Two followers copied a leader's bad table. All three later read it, and set their
+disks aside with the only copies of an order.
+
+**Cause.** Only segments were checked before they were sent, and the receiver read only a few keys.
+
+**Fix.** Both ends check every block of each table, from the file and past Pebble's cache (`internal/node/store/inspect.go`). The sender does so before it sends
+the table, and a mismatch is its own damage. The receiver does so as each arrives, and refuses the snapshot. A segment travels with a checksum of the bytes that
+its sender checked, so the receiver needs no pass at the end.
+
+**Test.** `TestAFlippedBitAnywhereInATableStopsItsSender` and `TestAFileThatIsSpoiledOnItsWayIsRefusedAndStopsNobody`.
+
+**Cost.** Each end reads and decompresses each table once more. A segment's header in the archive has a checksum.
