@@ -37,8 +37,14 @@ type cell struct {
 // slow machine isn't taken for a fault, unless an edit says otherwise.
 func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
+	return startShippedCell(t, append([]func(*config.Deployment){slackTiming}, edits...)...)
+}
+
+// startShippedCell leaves the timeouts as `init` writes them.
+func startShippedCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
+	t.Helper()
 	binary := takeTurn(t)
-	d := clustertest.Deploy(t, append([]func(*config.Deployment){slackTiming}, edits...)...)
+	d := clustertest.Deploy(t, edits...)
 	c := &cell{t: t, deployment: d}
 	c.Cluster = cluster.New(d, cluster.Options{Binary: binary, DirOf: c.folderOf})
 	_, err := layout.WriteBundles(d)

@@ -32,6 +32,18 @@ func TestKillingTheLeaderUnderLoadFailsNoOrder(t *testing.T) {
 	}
 }
 
+// The other tests have slack timeouts, so that a busy machine does not pass for a fault.
+func TestKillingTheLeaderUnderTheTimeoutsThatShipFailsNoOrder(t *testing.T) {
+	c := startShippedCell(t)
+	traffic := c.play()
+	leader := c.byRank()[0]
+	c.kill(leader)
+	traffic.awaitAcknowledged()
+	c.restart(leader)
+	traffic.finish()
+	c.auditAllAcknowledged()
+}
+
 func TestTwoReplicasDieAndReturnAndThenCarryTheCell(t *testing.T) {
 	c := startCell(t)
 	traffic := c.play()

@@ -696,7 +696,7 @@ These four were reproduced at 6033e26. [Builds](builds.md#old-work-keeps-its-mea
 - **`Record.Reply` gave another call's reply, or panicked.** It counted through an old record by the new build's list of calls. It now goes by the
   record's own names (`TestAnOldRecordGivesEachCallItsOwnReply`).
 - **Rules that read the clock left five healthy replicas with five different records.** A replica stopped only if three peers agreed against it. The cell
-  now halts when no three can agree (`TestACellHaltsWhenNoThreeCanAgreeAndGoesOnFromOneDisk`, `TestAMissingDigestIsNoDisagreement`).
+  now halts when no three can agree (`TestACellHaltsWhenNoThreeCanAgreeAndGoesOnFromOneDisk`, `TestAMissingDigestIsAwaitedAndThenThreeThatDifferHaltTheCell`).
 
 ## The cell held proof and ignored it
 

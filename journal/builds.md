@@ -64,7 +64,7 @@ That costs one more encoding for each JSON value that is read, which was not mea
 A request that is read only in part is neither run nor shown, but it may still expire. To refuse there too would stop all five replicas
 days after the change, at an entry that only the same build may decide.
 
-**No three agree.** Each replica could halt itself, but it would forget at a restart, and three replicas alone can never prove it again. So
+**No three agree.** Each replica could halt itself, but it would forget at a restart, and might then hear too few peers to prove it again. So
 the leader puts what the digests prove into each tick, and the engine halts. The halt needs no command to end it. Each checkpoint's
 digest covers all the earlier ones, so replicas that have differed agree again only after one has copied another's state.
 

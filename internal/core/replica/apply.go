@@ -37,9 +37,14 @@ type applier struct {
 	unwritten unwritten
 	// digests has those of the latest checkpoints, oldest first.
 	digests []*wire.Digest
+	// outvotedBy has the peers whose digest was commoner than its own, last at the entry outvotedAt.
+	outvotedBy replicaSet
+	outvotedAt uint64
 	// keepLogUntil is when peers should have caught up from their snapshots.
 	keepLogUntil time.Duration
 	snapshotsOut int
+	// snapshotsBegun counts those for each peer.
+	snapshotsBegun [Size + 1]uint64
 }
 
 func (r *Replica) apply() {

@@ -27,8 +27,8 @@ type cell struct {
 	stuck, writing [replica.Size + 1]bool
 	// noCheckpoints says whose disk never finishes one.
 	noCheckpoints [replica.Size + 1]bool
-	// unverified leaves out Verify, which is most of the cost of a long run.
-	unverified bool
+	// snapshots has those that were asked for. None is ever sent.
+	snapshots []replica.SnapshotSend
 	// dequeued counts the requests that any replica has dequeued.
 	dequeued int
 	// committedReports has the ids that any replica has acknowledged to a shim.
@@ -73,9 +73,10 @@ func (c *cell) step(id uint64) []replica.Answer {
 	r := c.replicas[id]
 	r.Advance(c.now, time.Unix(1_800_000_000, 0).Add(c.now))
 	effects := r.Flush()
-	if c.stopped[id] = effects.Stop; effects.Stop == nil && !c.unverified {
+	if c.stopped[id] = effects.Stop; effects.Stop == nil {
 		r.Verify()
 	}
+	c.snapshots = append(c.snapshots, effects.Snapshots...)
 	c.dequeued += len(effects.Dequeued)
 	for _, out := range effects.Shims {
 		c.committedReports = append(c.committedReports, out.Message.Committed...)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -23,9 +22,6 @@ const (
 	fewWrites = 16
 )
 
-// ErrDiverged means that this replica's state is not that of its peers.
-var ErrDiverged = errors.New("this replica's state has diverged from its cell's")
-
 func (r *Replica) checkpoint(id entryID) {
 	a := &r.applier
 	saved, writes := r.engine.Save()
@@ -34,7 +30,7 @@ func (r *Replica) checkpoint(id entryID) {
 	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
 	a.unwritten.add(&wire.Checkpoint{
 		Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved,
-		Build: a.span.build, SpanOpen: !a.span.closed,
+		Build: a.span.build, SpanOpen: !a.span.closed, OutvotedBy: uint32(a.outvotedBy),
 	}, writes)
 }
 
@@ -83,6 +79,7 @@ func (r *Replica) CheckpointWritten() {
 	}
 	// Raft still reads the entries that it hasn't counted as applied.
 	r.log.compact(min(r.log.saved.index, r.node.BasicStatus().Applied), keepBytes)
+	r.log.foundBytes = min(r.log.foundBytes, r.log.bytes)
 }
 
 // restore puts the engine at a checkpoint that is on the disk, or nil for none.
@@ -96,53 +93,7 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	a.index, a.unwritten = checkpoint.GetIndex(), unwritten{}
 	a.span = span{checkpoint.GetBuild(), !checkpoint.GetSpanOpen(), a.index}
 	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest(), Stretch: restored.Lineage().Stretch}}
+	a.outvotedBy, a.outvotedAt = replicaSet(checkpoint.GetOutvotedBy())&^(1<<r.ID), a.index
 	copy(a.seqs[:], checkpoint.GetSeqs())
-	return nil
-}
-
-// A poll is what this replica and the peers that it hears have for one checkpoint.
-type poll struct {
-	// commonest is the digest that most have, and agreeing how many have it.
-	commonest         uint64
-	agreeing, missing int
-}
-
-// pollDigests leaves out a peer in another stretch at the same index. It has a different
-// log, which is for watchForks to deal with.
-func (r *Replica) pollDigests(own *wire.Digest) poll {
-	p, counts := poll{own.Value, 1, Size - 1}, map[uint64]int{own.Value: 1}
-	for _, peer := range r.heard() {
-		for _, theirs := range peer.heartbeat.Digests {
-			if theirs.Index == own.Index && theirs.Stretch == own.Stretch {
-				p.missing--
-				if counts[theirs.Value]++; counts[theirs.Value] > p.agreeing {
-					p.commonest, p.agreeing = theirs.Value, counts[theirs.Value]
-				}
-				break
-			}
-		}
-	}
-	return p
-}
-
-// compareDigests stops this replica if three peers agree against it.
-func (r *Replica) compareDigests() {
-	for _, own := range r.applier.digests {
-		if p := r.pollDigests(own); p.agreeing >= quorum && p.commonest != own.Value {
-			r.fail(fmt.Errorf("%w: digest %016x at entry %d, where three peers have %016x",
-				ErrDiverged, own.Value, own.Index, p.commonest))
-		}
-	}
-}
-
-// comparison is that of the newest checkpoint whose digests prove something, or nil. A
-// digest that is missing might agree with any other. The leader puts the comparison in the
-// log, so that a halt reaches every replica and outlasts a restart.
-func (r *Replica) comparison() *wire.Comparison {
-	for _, own := range slices.Backward(r.applier.digests) {
-		if p := r.pollDigests(own); p.agreeing >= quorum || p.agreeing+p.missing < quorum {
-			return &wire.Comparison{Index: own.Index, Agreed: p.agreeing >= quorum}
-		}
-	}
 	return nil
 }

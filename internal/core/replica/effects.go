@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -59,10 +61,14 @@ type CheckpointWrite struct {
 }
 
 // SnapshotSend asks for the latest written checkpoint, with all the stored state
-// that goes with it, to be copied to a peer.
+// that goes with it, to be copied to a peer. The peer may take it only if, a Pause after the
+// copy has ended, StandsBySnapshot says so.
 type SnapshotSend struct {
 	To    uint64
 	Offer *wire.SnapshotOffer
+	Pause time.Duration
+
+	number uint64
 }
 
 // reset keeps the slices' memory for the next Flush.

@@ -33,6 +33,8 @@ type log struct {
 	*raft.MemoryStorage
 	term, vote uint64
 	bytes      int
+	// foundBytes is the least that it has had since the start.
+	foundBytes int
 	// saved is the newest checkpoint on the disk.
 	saved entryID
 
@@ -82,6 +84,7 @@ func openLog(saved Saved) (*log, error) {
 	if term, err := l.Term(l.saved.index); err != nil || term != l.saved.term {
 		l.restart(l.saved)
 	}
+	l.foundBytes = l.bytes
 	if l.term < l.saved.term {
 		l.term, l.vote, l.dirty = l.saved.term, raft.None, true
 	}
@@ -165,9 +168,12 @@ func sizeOf(entries []*raftpb.Entry) (bytes int) {
 
 // logIsFull reports whether the replica must take no more entries. That bounds its memory
 // while its disk is stuck.
+//
+// Only a checkpoint shortens the log, and that needs a new entry to be committed. So a replica
+// always starts with room, even if its log was kept under a larger setting.
 func (r *Replica) logIsFull() bool {
 	const maxHeld = 1 << 14
-	return r.log.bytes > catchUpFactor*r.KeepLogBytes+maxUnsavedBytes || len(r.log.held) > maxHeld
+	return r.log.bytes > max(catchUpFactor*r.KeepLogBytes, r.log.foundBytes)+maxUnsavedBytes || len(r.log.held) > maxHeld
 }
 
 // writeLog starts a write of all that has gathered during the last one.

@@ -10,11 +10,11 @@ import (
 func (c *cell) leaderID() uint64 { return c.replicas[1].Status().Leader }
 
 func TestThePreferredReplicaWinsATieAndKeepsTheLead(t *testing.T) {
-	for _, preferred := range []uint64{2, 5} {
+	for preferred := uint64(1); preferred <= replica.Size; preferred++ {
 		c := newCellPreferring(t, preferred)
 		c.run(5 * time.Second)
 		term := c.replicas[1].Status().Term
-		c.run(15 * time.Second)
+		c.run(time.Minute)
 		if now := c.replicas[1].Status().Term; c.leaderID() != preferred || now != term {
 			t.Errorf("%d leads and %d is preferred; the term went from %d to %d", c.leaderID(), preferred, term, now)
 		}
@@ -34,7 +34,6 @@ func (c *cell) slowly(id uint64, d time.Duration, while func() bool) {
 func TestAPreferredReplicaThatIsSlowOnlyWhileItLeadsMustWaitForAnotherTurn(t *testing.T) {
 	const preferred = 3
 	c := newCellPreferring(t, preferred)
-	c.unverified = true
 	leads := func() bool { return c.leaderID() == preferred }
 	c.run(5 * time.Second)
 	c.slowly(preferred, 10*time.Second, leads)

@@ -11,13 +11,14 @@ func (r *Replica) serving() bool {
 	return r.trust.trusted && r.fresh() && !r.behind() && !r.crawling()
 }
 
+// behind reports whether its peers have a better state than its own: a much later one, or a commoner.
 func (r *Replica) behind() bool {
 	for _, peer := range r.heard() {
 		if peer.heartbeat.Ticks > r.engine.Ticks()+maxTicksBehind {
 			return true
 		}
 	}
-	return false
+	return r.outvoted()
 }
 
 // serveClients answers every waiting request if the replica has stopped serving, so that

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
 )
 
 // clockRules note what their replica's own clock reads, as no rules may.
@@ -99,15 +101,100 @@ func TestACellHaltsWhenNoThreeCanAgreeAndGoesOnFromOneDisk(t *testing.T) {
 	}
 }
 
-func TestAMissingDigestIsNoDisagreement(t *testing.T) {
-	for _, readings := range [][]int{{1, 2, 3}, {1, 1, 2, 3}} {
+func TestAMissingDigestIsAwaitedAndThenThreeThatDifferHaltTheCell(t *testing.T) {
+	for _, readings := range [][]int{{1, 2, 3}, {1, 1, 2}, {1, 1, 2, 3}} {
 		t.Run(fmt.Sprint(readings), func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {
 				s.readClocks(readings...)
+				s.wait(2 * time.Second)
+				s.expect(s.diverged() == 0, "the cell has halted, though those that are late might agree with one that is up")
 				s.wait(5 * time.Second)
-				s.expect(s.diverged() == 0, "the cell has halted, though those that are down might agree with one that is up")
+				s.expect(s.diverged() == len(readings), "%d replicas say that they can't agree", s.diverged())
 				s.keepOneDisk()
 			})
 		})
 	}
+}
+
+// spoilLeader has bad memory halve the leader's window for doses, while two followers are down.
+// They will need snapshots.
+func (s scene) spoilLeader() (bad *replicaNode, away, sound []*replicaNode) {
+	replicas := s.cell.leaderFirst()
+	for _, r := range replicas {
+		r.tampered = true // expectOnlyItStops judges them.
+	}
+	bad, away, sound = replicas[0], replicas[1:3], replicas[3:]
+	for _, r := range away {
+		r.crash()
+	}
+	s.wait(3 * time.Second)
+	bad.core.Engine().Settings().WindowMs /= 2
+	return bad, away, sound
+}
+
+func (s scene) expectOnlyItStops(bad *replicaNode) {
+	s.t.Helper()
+	s.await("a replica stops", func() bool { return s.cell.count(func(r *replicaNode) bool { return !r.up }) > 0 })
+	s.expect(errors.Is(bad.stopped, replica.ErrDiverged), "%s had the bad memory, but another has stopped", bad)
+	s.await("the others serve", func() bool { return s.cell.count(func(r *replicaNode) bool { return r.status().Serving }) == 4 })
+	for _, r := range s.cell.replicas {
+		s.expect(r == bad || r.core.Engine().Settings().WindowMs == s.setup.settings().WindowMs, "%s has the wrong window", r)
+		r.tampered = false
+	}
+	s.awaitDispensed(s.placed(plainDrug))
+	s.wait(2 * time.Second) // So that its snapshot is from after any halt.
+	bad.swapDisk(blankDisk())
+}
+
+func shortLogSetup() setup {
+	setup := defaultSetup()
+	setup.keepLogBytes = 1
+	return setup
+}
+
+func TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem(t *testing.T) {
+	play(t, shortLogSetup(), func(s scene) {
+		bad, away, _ := s.spoilLeader()
+		s.wait(10 * time.Second)
+		for _, r := range away {
+			r.start()
+		}
+		s.expectOnlyItStops(bad)
+	})
+}
+
+func TestAnOutvotedReplicaSendsNoSnapshotWhileThoseWhoOutvotedItAreSilent(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("it restarts: ", restarts), func(t *testing.T) {
+			play(t, shortLogSetup(), func(s scene) {
+				bad, away, sound := s.spoilLeader()
+				s.await("it stops serving", func() bool { return !bad.status().Serving })
+				s.wait(3 * time.Second)
+				for _, r := range sound {
+					r.crash()
+				}
+				if restarts {
+					bad.crash()
+					bad.start()
+				}
+				for _, r := range away {
+					r.start()
+				}
+				s.wait(10 * time.Second)
+				for _, r := range sound {
+					r.start()
+				}
+				s.expectOnlyItStops(bad)
+			})
+		})
+	}
+}
+
+func TestACellGoesOnFromOneDiskThatWasOutvoted(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.readClocks(1, 2, 2, 3, 3)
+		s.await("the cell halts", func() bool { return s.diverged() == replica.Size })
+		s.wait(3 * time.Second)
+		s.keepOneDisk()
+	})
 }

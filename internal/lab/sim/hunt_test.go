@@ -52,9 +52,10 @@ var habitats = map[string]func(setup) bool{
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
-	"a badly placed leader holds on":                 "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
-	"a new leader asks the wall clocks for the time": "TestTheTimeOutlivesEveryProcessOfARollingRestartUnderWrongClocks",
-	"a lane is settled oldest first":                 "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
+	"an outvoted replica goes on as if it were sound": "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
+	"a badly placed leader holds on":                  "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
+	"a new leader asks the wall clocks for the time":  "TestTheTimeOutlivesEveryProcessOfARollingRestartUnderWrongClocks",
+	"a lane is settled oldest first":                  "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 }
 
 // dwellsOn reports whether the fault is one of only a few that the run draws from.

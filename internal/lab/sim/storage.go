@@ -65,11 +65,11 @@ func (r *replicaNode) sendSnapshot(send replica.SnapshotSend) {
 	end := func(delivered bool) {
 		if !ended && r.incarnation == incarnation {
 			ended = true
-			r.after(w.hop(), func() { r.core.SnapshotSent(send.To, delivered) })
+			r.after(w.hop(), func() { r.core.SnapshotSent(send, delivered) })
 		}
 	}
 	w.after(time.Second, func() { end(false) })
-	w.after(w.spread(ms, 500*ms), func() {
+	arrive := func() {
 		if !passes(r, peer) || copied.checkpoint == nil {
 			end(false)
 			return
@@ -78,6 +78,13 @@ func (r *replicaNode) sendSnapshot(send replica.SnapshotSend) {
 			peer.core.SnapshotReceived(r.id, send.Offer, copied.checkpoint, func() error { return peer.install(copied) })
 			end(passes(peer, r))
 		})
+	}
+	r.after(send.Pause, func() {
+		if r.core.StandsBySnapshot() {
+			w.after(w.spread(ms, 400*ms), arrive)
+		} else {
+			end(false)
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package replicad
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"time"
@@ -27,7 +28,7 @@ func (n *Node) sendSnapshot(send replica.SnapshotSend) {
 	peer, started := n.member(send.To), time.Now()
 	conn, err := transport.Dial(n.ctx, n.identity, peer.Name, peer.Peer, transport.Snapshot)
 	if err == nil {
-		err = n.streamSnapshot(conn, send.Offer)
+		err = n.streamSnapshot(conn, send)
 		conn.Close()
 	}
 	if err != nil {
@@ -36,15 +37,21 @@ func (n *Node) sendSnapshot(send replica.SnapshotSend) {
 		slog.Info("sent a snapshot", "to", peer.Name, "took", time.Since(started))
 	}
 	time.Sleep(snapshotGap)
-	n.loop.Post(func() { n.core.SnapshotSent(send.To, err == nil) })
+	n.loop.Post(func() { n.core.SnapshotSent(send, err == nil) })
 }
 
-func (n *Node) streamSnapshot(conn *transport.Conn, offer *wire.SnapshotOffer) error {
-	conn.Send(offer)
+func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend) error {
+	conn.Send(send.Offer)
 	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)}); err != nil {
 		return err
 	}
-	// The peer returns the offer once it has dealt with the snapshot.
+	time.Sleep(send.Pause)
+	var stands bool
+	if !n.loop.Call(func() { stands = n.core.StandsBySnapshot() }) || !stands {
+		return errors.New("this replica's peers contradict its state, or it has stopped")
+	}
+	// The offer is repeated to let the peer install the snapshot, and comes back once it has dealt with it.
+	conn.Send(send.Offer)
 	return conn.Receive(&wire.SnapshotOffer{})
 }
 
@@ -78,6 +85,10 @@ func (n *Node) receiveSnapshot(from uint64, conn *transport.Conn) {
 		return
 	}
 	defer snapshot.Discard()
+	if err := conn.Receive(offer); err != nil {
+		slog.Warn("a snapshot's sender did not stand by it", "from", conn.Name, "error", err)
+		return
+	}
 	install := func() error {
 		slog.Info("installing a snapshot", "from", conn.Name, "entry", snapshot.Checkpoint.Index)
 		return n.store.Install(snapshot)

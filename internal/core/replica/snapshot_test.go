@@ -1,0 +1,82 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// growLog puts that many bytes into the log.
+func (c *cell) growLog(leader uint64, bytes int) {
+	const orderBytes = 64 << 10
+	for range bytes / orderBytes {
+		admit := &wire.Admit{Tenant: "h1", Id: "o1", Request: make([]byte, orderBytes)}
+		c.replicas[leader].Submit(&replica.Request{Tenant: "h1", Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}})
+		c.run(30 * time.Millisecond)
+	}
+}
+
+// silence drops the messages that the filter picks.
+func (c *cell) silence(picks func(from, to uint64) bool) {
+	c.garble = func(from uint64, message *wire.PeerMessage) {
+		for to, r := range c.replicas {
+			if r != nil && r.Incarnation == message.ForIncarnation && picks(from, uint64(to)) {
+				*message = wire.PeerMessage{Incarnation: message.Incarnation}
+			}
+		}
+	}
+}
+
+// newCellSendingASnapshot has a leader that has asked for one.
+func newCellSendingASnapshot(t *testing.T) (c *cell, leader uint64) {
+	c = newCell(t)
+	leader = c.leaderID()
+	away := leader%replica.Size + 1
+	c.silence(func(from, to uint64) bool { return from == away || to == away })
+	c.growLog(leader, 2<<20)
+	c.run(2 * time.Second)
+	c.garble = nil
+	if c.run(time.Second); len(c.snapshots) != 1 {
+		t.Fatalf("%d snapshots were asked for", len(c.snapshots))
+	}
+	return c, leader
+}
+
+func TestTheFailureOfAnEarlierSnapshotDoesNotStartAThird(t *testing.T) {
+	c, leader := newCellSendingASnapshot(t)
+	c.silence(func(_, _ uint64) bool { return true })
+	c.run(2 * time.Second)
+	// Nobody hears another candidate, so the same leader is elected again.
+	c.silence(func(from, to uint64) bool { return from != leader && to != leader })
+	for began := c.now; len(c.snapshots) < 2; c.run(10 * time.Millisecond) {
+		if c.now > began+10*time.Second {
+			t.Fatal("no second snapshot was asked for")
+		}
+	}
+	c.garble = nil
+
+	c.replicas[leader].SnapshotSent(c.snapshots[0], false)
+	if c.run(time.Second); len(c.snapshots) != 2 {
+		t.Fatal("a third snapshot would break off the second")
+	}
+	c.replicas[leader].SnapshotSent(c.snapshots[1], false)
+	if c.run(time.Second); len(c.snapshots) != 3 {
+		t.Error("the latest snapshot failed, and is not tried again")
+	}
+}
+
+func TestALeaderThatIsOutvotedDuringASnapshotDoesNotStandByIt(t *testing.T) {
+	c, leader := newCellSendingASnapshot(t)
+	if !c.replicas[leader].StandsBySnapshot() {
+		t.Fatal("nobody contradicts it")
+	}
+	down := (leader+1)%replica.Size + 1
+	c.silence(func(from, to uint64) bool { return from == down || to == down })
+	c.replicas[leader].Engine().Settings().WindowMs /= 2
+	c.run(2 * time.Second)
+	if c.stopped[leader] != nil || c.replicas[leader].StandsBySnapshot() {
+		t.Errorf("it must go on, and not stand by its state: %v", c.stopped[leader])
+	}
+}

@@ -1,0 +1,12 @@
+# T5. CI skipped the tests of a failing sync without a word
+
+**Showed.** `.ci/run` did not install `strace`, and the tests that need it skipped. No test of real processes ran under the timeouts that ship.
+
+**Cause.** A missing tool was a reason to skip everywhere, and every cell in `e2e` began with slack timeouts.
+
+**Fix.** `.ci/run` installs `strace` and sets `CI`, under which its absence is a failure. One test kills the leader under load with the timeouts and the
+deadline that `init` writes.
+
+**Test.** `TestKillingTheLeaderUnderTheTimeoutsThatShipFailsNoOrder`, and the two tests in `e2e/fsync_linux_test.go`.
+
+**Cost.** None.
