@@ -9,4 +9,4 @@
 
 **Test.** Those three tests, which pass in their stronger form.
 
-**Cost.** They take longer.
+**Cost.** They take longer. To make up for that, `Verify` recounts a log only when one of its ends has moved.

@@ -33,6 +33,7 @@ type log struct {
 	*raft.MemoryStorage
 	term, vote uint64
 	bytes      int
+	recount    recount
 	// foundBytes is the least that it has had since the start.
 	foundBytes int
 	// saved is the newest checkpoint on the disk.

@@ -14,13 +14,23 @@ func (r *Replica) Verify() {
 	r.verifyRequests()
 }
 
+// A recount is the size that Verify last found a log to have.
+type recount struct {
+	base, last entryID
+	bytes      int
+}
+
 func (r *Replica) verifyLog() {
 	l, applied := r.log, r.applier.index
 	base, last := l.base(), l.last()
 	invariant.Assert(base.index <= l.saved.index && l.saved.index <= applied, "the log reaches back to a checkpoint of what is applied")
 	invariant.Assert(applied <= r.status.GetCommit() && r.status.GetCommit() <= last.index, "what is applied is committed, and in the log")
 	invariant.Assert(l.term == r.status.GetTerm(), "the log has Raft's term")
-	invariant.Assert(l.bytes == sizeOf(l.slice(base.index+1, last.index)), "the log's size equals a recount")
+	// Two logs with the same ends have the same entries, so one recount serves until an end moves.
+	if l.recount.base != base || l.recount.last != last {
+		l.recount = recount{base, last, sizeOf(l.slice(base.index+1, last.index))}
+	}
+	invariant.Assert(l.bytes == l.recount.bytes, "the log's size equals a recount")
 	invariant.Assert(l.dirty || len(l.held) == 0, "a message is held only for a write that will be made")
 }
 

@@ -144,8 +144,10 @@ type Checkpoint struct {
 	// An encoded EngineState.
 	Engine []byte `protobuf:"bytes,5,opt,name=engine,proto3" json:"engine,omitempty"`
 	// The build that the latest entry named, and whether that build's span goes on.
-	Build         uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
-	SpanOpen      bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
+	Build    uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
+	SpanOpen bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
+	// A bit for the id of each peer that had outvoted its writer, so that a restart does not clear its name.
+	OutvotedBy    uint32 `protobuf:"varint,15,opt,name=outvoted_by,json=outvotedBy,proto3" json:"outvoted_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *Checkpoint) GetSpanOpen() bool {
 		return x.SpanOpen
 	}
 	return false
+}
+
+func (x *Checkpoint) GetOutvotedBy() uint32 {
+	if x != nil {
+		return x.OutvotedBy
+	}
+	return 0
 }
 
 type EngineState struct {
@@ -2311,7 +2320,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xad\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xce\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2320,7 +2329,9 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\"\x85\b\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12\x1f\n" +
+	"\voutvoted_by\x18\x0f \x01(\rR\n" +
+	"outvotedBy\"\x85\b\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +

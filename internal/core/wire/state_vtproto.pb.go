@@ -54,6 +54,9 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	if this.SpanOpen != that.SpanOpen {
 		return false
 	}
+	if this.OutvotedBy != that.OutvotedBy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1085,6 +1088,11 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutvotedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutvotedBy))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.SpanOpen {
 		i--
@@ -3040,6 +3048,9 @@ func (m *Checkpoint) SizeVT() (n int) {
 	if m.SpanOpen {
 		n += 2
 	}
+	if m.OutvotedBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutvotedBy))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4041,6 +4052,25 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpanOpen = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutvotedBy", wireType)
+			}
+			m.OutvotedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutvotedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9296,6 +9326,25 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SpanOpen = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutvotedBy", wireType)
+			}
+			m.OutvotedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutvotedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
