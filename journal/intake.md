@@ -26,8 +26,8 @@ those tables. What HL7 and FHIR have in common is judged once, in `pharmacy/inta
 ignored. "Dose" no longer counts as a unit, since one dose may be two tablets. The same order through HL7 and FHIR, with a
 namespace at each, is refused the second time, because we do not know that `EPIC` and `urn:oid:1.2.3` are one system.
 
-**What is still open.** A record never changes, so an order that came through JSON has no namespace for good. Two HL7 senders who
-then send the same id, patient, drug and quantity, with the same date or none, both pass for its resend.
+A record never changes, so an order that came through JSON has no namespace for good. Two HL7 senders could at first both pass for its
+resend. [The cell now remembers the first](bugs/A13-two-senders-one-resend.md).
 
 ## One rule for the parts of a field
 

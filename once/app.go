@@ -38,7 +38,8 @@ type App[R any] struct {
 	// [*FieldError] names the field too.
 	Check func(request R) error
 	// Same reports whether a request that repeats an id is a resend of the first. If not,
-	// it is refused. By default the two must be equal.
+	// it is refused. By default the two must be equal. The first resend through each other
+	// door is kept, and stands as first for the later ones through that door.
 	Same func(first, resend R) bool
 	// Stamp may change a request as it is admitted, given the cell's time. It reports
 	// whether it has. An App that sets it must set Same too, since a resend is not stamped.

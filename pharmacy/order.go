@@ -42,7 +42,7 @@ type Validity struct{ NotBeforeNS, NotAfterNS int64 }
 // Unread returns what is left of an order whose text a door refuses. It can only be the
 // resend of an order that came from the same text.
 func (o Order) Unread() Order {
-	return Order{Hospital: o.Hospital, OrderID: o.OrderID, Digest: o.Digest, ResendOnly: true}
+	return Order{Hospital: o.Hospital, OrderID: o.OrderID, Origin: Origin{Door: o.Door}, Digest: o.Digest, ResendOnly: true}
 }
 
 // IsNamed reports whether an order could have this hospital and id.

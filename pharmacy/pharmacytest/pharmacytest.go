@@ -24,7 +24,7 @@ func Admit(order pharmacy.Order) (*wire.Admit, error) {
 		return nil, err
 	}
 	encoded, err := request.AppendBinary(nil)
-	return &wire.Admit{Tenant: order.Hospital, Id: order.OrderID, Request: encoded}, err
+	return &wire.Admit{Tenant: order.Hospital, Id: order.OrderID, Request: encoded, Door: order.Door}, err
 }
 
 // Record is an order's record as a client sees it.

@@ -102,7 +102,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 		return Receipt{Refusal: Malformed}
 	}
 	key := indexKey(admit.Tenant, admit.Id)
-	if receipt, known := e.resend(admit.Tenant, key, program); known {
+	if receipt, known := e.resend(admit, key, program); known {
 		return receipt
 	}
 	if e.stage(admit.Tenant) == wire.Move_FROZEN {
@@ -148,22 +148,6 @@ func (e *Engine) startProgram(request []byte) (Program, error) {
 		return spare.program, spare.program.Restart(request)
 	}
 	return e.rules.Start(request)
-}
-
-// resend answers a request whose id is already in use.
-func (e *Engine) resend(tenant, key string, program Program) (receipt Receipt, known bool) {
-	var first Program
-	if task := e.named(key); task != nil {
-		first, receipt.Admission = task.program, task.number
-	} else if receipt.Record = e.currentRecord(tenant, key); receipt.Record != nil {
-		_, first = e.decodeRecord(receipt.Record)
-	} else {
-		return Receipt{}, false
-	}
-	if first == nil || !first.Same(program) {
-		return Receipt{Refusal: Taken}, true
-	}
-	return receipt, true
 }
 
 // checkDate refuses a request that is dated too long ago or too far ahead. That makes it

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -218,10 +219,16 @@ func (e *Engine) adopt(tenant *wire.Tenancy, record *wire.Task, program Program)
 		e.pruneHistories(record.Tenant, program.Plan())
 		return
 	}
-	if e.supersede(indexKey(record.Tenant, record.Id), record.EndedMs) {
-		record.Copied = true
-		e.file(indexKey(record.Tenant, record.Id), markOf(record.Tenant, program.Plan().Subject), record)
+	if key := indexKey(record.Tenant, record.Id); e.lacksResends(key, record) || e.supersede(key, record.EndedMs) {
+		e.fileCopy(key, record, program)
 	}
+}
+
+// fileCopy gives the index key to a record that is not this cell's to export, or has been exported before.
+func (e *Engine) fileCopy(key string, record *wire.Task, program Program) {
+	e.supersede(key, math.MaxInt64)
+	record.Copied = true
+	e.file(key, markOf(record.Tenant, program.Plan().Subject), record)
 }
 
 // supersede frees an index key for a task from another cell. It reports false if the

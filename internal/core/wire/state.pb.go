@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8, 0}
+	return file_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12, 0}
+	return file_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -1123,8 +1123,10 @@ type Task struct {
 	// It reads histories without the entries of those neighbours.
 	OverlooksDisplaced bool    `protobuf:"varint,112,opt,name=overlooks_displaced,json=overlooksDisplaced,proto3" json:"overlooks_displaced,omitempty"`
 	Waits              []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The first resend through each other door. No client is shown them. See engine/resend.go.
+	Resends       []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1381,6 +1383,66 @@ func (x *Task) GetWaits() []*Wait {
 	return nil
 }
 
+func (x *Task) GetResends() []*Sending {
+	if x != nil {
+		return x.Resends
+	}
+	return nil
+}
+
+// Sending is a request as it came through one door.
+type Sending struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Door          string                 `protobuf:"bytes,1,opt,name=door,proto3" json:"door,omitempty"`
+	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sending) Reset() {
+	*x = Sending{}
+	mi := &file_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sending) ProtoMessage() {}
+
+func (x *Sending) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sending.ProtoReflect.Descriptor instead.
+func (*Sending) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Sending) GetDoor() string {
+	if x != nil {
+		return x.Door
+	}
+	return ""
+}
+
+func (x *Sending) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // Wait is the first thing that held up one of a task's calls, or its use of the stored state.
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1400,7 +1462,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1474,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1487,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Wait) GetCall() string {
@@ -1480,7 +1542,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1554,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1567,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -1529,7 +1591,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1603,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1616,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -1615,7 +1677,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1689,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1702,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settled) GetCall() string {
@@ -1715,7 +1777,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1789,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1802,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -1888,7 +1950,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1962,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1975,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -2048,7 +2110,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2122,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2135,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -2145,7 +2207,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2219,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2232,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -2207,7 +2269,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2281,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2294,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -2267,7 +2329,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2341,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2354,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -2416,7 +2478,7 @@ const file_state_proto_rawDesc = "" +
 	"usualTicks\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xb6\a\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xe3\a\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2454,7 +2516,11 @@ const file_state_proto_rawDesc = "" +
 	"\tinherited\x18  \x01(\bR\tinherited\x12'\n" +
 	"\x0fdisplaced_above\x18o \x01(\x04R\x0edisplacedAbove\x12/\n" +
 	"\x13overlooks_displaced\x18p \x01(\bR\x12overlooksDisplaced\x12#\n" +
-	"\x05waits\x18q \x03(\v2\r.unidose.WaitR\x05waitsJ\x04\b\x15\x10\x16\"\xe4\x01\n" +
+	"\x05waits\x18q \x03(\v2\r.unidose.WaitR\x05waits\x12+\n" +
+	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresendsJ\x04\b\x15\x10\x16\"7\n" +
+	"\aSending\x12\x12\n" +
+	"\x04door\x18\x01 \x01(\tR\x04door\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xe4\x01\n" +
 	"\x04Wait\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.unidose.Wait.CauseR\x05cause\x12\x19\n" +
@@ -2564,7 +2630,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -2576,58 +2642,60 @@ var file_state_proto_goTypes = []any{
 	(*SystemHealth)(nil),   // 7: unidose.SystemHealth
 	(*Vote)(nil),           // 8: unidose.Vote
 	(*Task)(nil),           // 9: unidose.Task
-	(*Wait)(nil),           // 10: unidose.Wait
-	(*History)(nil),        // 11: unidose.History
-	(*HistoryEntry)(nil),   // 12: unidose.HistoryEntry
-	(*Settled)(nil),        // 13: unidose.Settled
-	(*Call)(nil),           // 14: unidose.Call
-	(*Binding)(nil),        // 15: unidose.Binding
-	(*LogHead)(nil),        // 16: unidose.LogHead
-	(*LogFrame)(nil),       // 17: unidose.LogFrame
-	(*Marker)(nil),         // 18: unidose.Marker
-	(*LogFrame_Entry)(nil), // 19: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 20: unidose.Settings
-	(*Timekeeping)(nil),    // 21: unidose.Timekeeping
-	(*Tenancy)(nil),        // 22: unidose.Tenancy
-	(*TrailState)(nil),     // 23: unidose.TrailState
-	(*Lineage)(nil),        // 24: unidose.Lineage
-	(*RollCall)(nil),       // 25: unidose.RollCall
-	(*Fence)(nil),          // 26: unidose.Fence
-	(*Incident)(nil),       // 27: unidose.Incident
-	(*Resolve)(nil),        // 28: unidose.Resolve
+	(*Sending)(nil),        // 10: unidose.Sending
+	(*Wait)(nil),           // 11: unidose.Wait
+	(*History)(nil),        // 12: unidose.History
+	(*HistoryEntry)(nil),   // 13: unidose.HistoryEntry
+	(*Settled)(nil),        // 14: unidose.Settled
+	(*Call)(nil),           // 15: unidose.Call
+	(*Binding)(nil),        // 16: unidose.Binding
+	(*LogHead)(nil),        // 17: unidose.LogHead
+	(*LogFrame)(nil),       // 18: unidose.LogFrame
+	(*Marker)(nil),         // 19: unidose.Marker
+	(*LogFrame_Entry)(nil), // 20: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 21: unidose.Settings
+	(*Timekeeping)(nil),    // 22: unidose.Timekeeping
+	(*Tenancy)(nil),        // 23: unidose.Tenancy
+	(*TrailState)(nil),     // 24: unidose.TrailState
+	(*Lineage)(nil),        // 25: unidose.Lineage
+	(*RollCall)(nil),       // 26: unidose.RollCall
+	(*Fence)(nil),          // 27: unidose.Fence
+	(*Incident)(nil),       // 28: unidose.Incident
+	(*Resolve)(nil),        // 29: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
-	20, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	21, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	21, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	22, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
 	6,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	9,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	22, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	23, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
-	24, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	25, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	26, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	27, // 9: unidose.EngineState.incidents:type_name -> unidose.Incident
+	23, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	24, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
+	25, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	26, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	27, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
+	28, // 9: unidose.EngineState.incidents:type_name -> unidose.Incident
 	4,  // 10: unidose.EngineState.parking:type_name -> unidose.Parking
 	5,  // 11: unidose.Parking.queues:type_name -> unidose.ParkedQueue
 	8,  // 12: unidose.Epoch.stream:type_name -> unidose.Vote
 	7,  // 13: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	14, // 14: unidose.Task.calls:type_name -> unidose.Call
-	28, // 15: unidose.Task.resolutions:type_name -> unidose.Resolve
-	13, // 16: unidose.Task.settled:type_name -> unidose.Settled
-	10, // 17: unidose.Task.waits:type_name -> unidose.Wait
-	0,  // 18: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	12, // 19: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 20: unidose.Call.stage:type_name -> unidose.Call.Stage
-	15, // 21: unidose.Call.binding:type_name -> unidose.Binding
-	18, // 22: unidose.LogHead.marker:type_name -> unidose.Marker
-	18, // 23: unidose.LogHead.inherited:type_name -> unidose.Marker
-	16, // 24: unidose.LogFrame.head:type_name -> unidose.LogHead
-	19, // 25: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 14: unidose.Task.calls:type_name -> unidose.Call
+	29, // 15: unidose.Task.resolutions:type_name -> unidose.Resolve
+	14, // 16: unidose.Task.settled:type_name -> unidose.Settled
+	11, // 17: unidose.Task.waits:type_name -> unidose.Wait
+	10, // 18: unidose.Task.resends:type_name -> unidose.Sending
+	0,  // 19: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	13, // 20: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 21: unidose.Call.stage:type_name -> unidose.Call.Stage
+	16, // 22: unidose.Call.binding:type_name -> unidose.Binding
+	19, // 23: unidose.LogHead.marker:type_name -> unidose.Marker
+	19, // 24: unidose.LogHead.inherited:type_name -> unidose.Marker
+	17, // 25: unidose.LogFrame.head:type_name -> unidose.LogHead
+	20, // 26: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2647,7 +2715,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

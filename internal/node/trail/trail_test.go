@@ -207,3 +207,13 @@ func TestAClosedTrailHasStoredEveryReadThatItTookAndTakesNoMore(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderThatWasResentThroughAnotherDoorWasPlacedAndExportedOnce(t *testing.T) {
+	c := enginetest.New(t)
+	order := c.Order("o1", "ann", "d1")
+	c.Dispense(order)
+	order.Door = "hl7"
+	c.Offer(order)
+	file(c, &wire.Event{By: "all", What: "export", Slots: &wire.Slots{Through: c.LastSlot()}})
+	want(t, search(t, c, Query{Tenant: "h1", Subject: "ann"}), "placed order o1", "all read export o1")
+}

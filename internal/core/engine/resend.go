@@ -1,0 +1,79 @@
+package engine
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// One door may say more of a request than another can, such as whose id it bears. Two requests
+// that differ only in that would both pass for the resend of one that said nothing. So a task
+// keeps the first resend that comes through each other door, and later ones are held to it.
+
+// resend answers a request whose id is already in use.
+func (e *Engine) resend(admit *wire.Admit, key string, program Program) (receipt Receipt, known bool) {
+	var task *wire.Task
+	var first Program
+	running := e.named(key)
+	if running != nil {
+		task, first, receipt.Admission = &running.Task, running.program, running.number
+	} else if receipt.Record = e.currentRecord(admit.Tenant, key); receipt.Record != nil {
+		task, first = e.decodeRecord(receipt.Record)
+	} else {
+		return Receipt{}, false
+	}
+	same, newDoor := e.compareSendings(task, first, admit.Door, program)
+	switch {
+	case !same:
+		return Receipt{Refusal: Taken}, true
+	case !newDoor:
+		return receipt, true
+	case running == nil && e.moveWouldMiss(task):
+		return Receipt{Refusal: Moving}, true
+	}
+	request := program.Date(task.AdmittedMs) // It will stand where a first sending does.
+	if len(request) == 0 {
+		request = slices.Clone(admit.Request)
+	}
+	task.Resends = append(task.Resends, &wire.Sending{Door: e.keepName(admit.Door), Request: request})
+	switch {
+	case running != nil:
+	case task.Parked:
+		e.table.set(string(e.table.get(key)), wire.Marshal(task))
+	default: // A slot never changes, and a move that has passed the old one will come to the new.
+		e.fileCopy(key, task, first)
+	}
+	return receipt, true
+}
+
+// compareSendings holds a request to the earlier one through its own door. If there is none,
+// it must agree with them all.
+func (e *Engine) compareSendings(task *wire.Task, first Program, door string, program Program) (same, newDoor bool) {
+	if first == nil || door == task.Door {
+		return first != nil && first.Same(program), false
+	}
+	same = first.Same(program)
+	for _, sending := range task.Resends {
+		earlier, err := e.rules.Start(sending.Request)
+		agrees := err == nil && earlier.Same(program)
+		if sending.Door == door {
+			return agrees, false
+		}
+		same = same && agrees
+	}
+	return same, true
+}
+
+// moveWouldMiss reports whether a move may have copied all that it will of a stored task.
+func (e *Engine) moveWouldMiss(task *wire.Task) bool {
+	return e.stage(task.Tenant) == wire.Move_FROZEN || task.Parked && e.tenancy(task.Tenant).GetMove() != nil
+}
+
+// lacksResends reports whether this cell has an earlier copy of that very record.
+func (e *Engine) lacksResends(key string, record *wire.Task) bool {
+	if len(record.Resends) == 0 {
+		return false
+	}
+	held := &wire.Task{}
+	return held.UnmarshalVTUnsafe(e.storedRecord(key)) == nil && held.EndedMs == record.EndedMs && len(held.Resends) < len(record.Resends)
+}
