@@ -87,7 +87,9 @@ func (c *cell) log(name string) string {
 }
 
 func (c *cell) member(name string) config.Replica {
-	return c.deployment.Cells[0].Replicas[slices.Index(replicas, name)]
+	cell, id, err := c.deployment.Replica(name)
+	must(c.t, err)
+	return cell.Replicas[id-1]
 }
 
 func (c *cell) context() context.Context {

@@ -113,6 +113,14 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	d.ask("POST /v1/stream", order, "", 415, "Content-Type", "text/plain")
 
 	d.ask(page, order, "", 409)
+	d.ask(step, order, `{"offer":`+move+`}`, 400)
+	c.grow()
+	eventually(t, func() error { // Until the replica has read of the new cell, it refuses the name.
+		if got := c.caller.send("a1", http.MethodPut, "/v1/moves/h900", []byte(`{"offer":`+move+`}`)); got.status != http.StatusNoContent {
+			return fmt.Errorf("the offer got %v", got)
+		}
+		return nil
+	})
 	d.ask(step, order, `{"offer":`+move+`}`, 204)
 	d.ask(page, order, "", 200)
 	d.ask(step, order, `{"undo":`+move+`}`, 204)

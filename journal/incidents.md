@@ -37,7 +37,7 @@ counted against the very orders that were queued behind the doubt.
 
 ## After a move
 
-A shim reports to the cell that made the call, and cells never talk to each other. To hold a move until no reply can come
+A shim reports to the cell that made the call, and no cell reports to another. To hold a move until no reply can come
 would take ten minutes, and a shim's journal has no limit at all. To leave it to `reconcile` would leave the dose uncounted
 until somebody ran it. So the old cell keeps the incident, and asks the shim each second to report the reply to the new cell
 too. A first design had the shim confirm this, so that the old cell could drop its copy. But between hand-over and receipt each

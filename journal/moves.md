@@ -37,9 +37,7 @@ carry `moves`, and the audit replays the order that they claim. It also checks t
 step with positions, and real time across cells, none of which it checked before. Those seeds then passed with no other change
 to the cells, so a serial order existed all along.
 
-**Left.** If the mover dies between the hand-over and the receipt, the hospital gets 503 until it is run again. Cells
-could finish that themselves, but they have no connection to each other. The receipt is not signed: an admin's token is
-trusted to pass on what the source said.
+**Since then** a destination [asks the source](bugs/R7-mover-dies.md) how a move ended, and pages and homes are [signed](bugs/S3-forged-page.md).
 
 ## When a cell is restored
 

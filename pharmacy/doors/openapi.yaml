@@ -432,7 +432,7 @@ paths:
     post:
       operationId: vouch
       summary: Attest that this replica's disk is current
-      description: "Role: admin, of every hospital. The replica logs who did it."
+      description: "Role: admin, of every hospital. The cell records it as an act, once it has a majority."
       responses:
         "204": {description: The replica has been told.}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -476,7 +476,7 @@ paths:
     put:
       operationId: putStep
       summary: Take one step of a hospital's move, for `unidose move`
-      description: "Role: admin, of every hospital. Each step is safe to repeat."
+      description: "Role: admin, of every hospital. Each step is safe to repeat, and one that changes the stage is recorded as an act. A page or a home must be just as a replica gave it out, with its `seal`, and `to` must name a cell with the same outside systems. Otherwise it gets 400."
       requestBody:
         description: The protobuf JSON of a MoveStep, of internal/core/wire.
         required: true

@@ -24,11 +24,15 @@ func (e *Engine) act(act *wire.Act) Receipt {
 	if err := e.carryOut(act); err != nil {
 		return Receipt{Refusal: Declined, Why: err.Error()}
 	}
+	e.fileAct(act)
+	e.table.set(actIDKey(act.Id), []byte(actKey(e.state.Acts)))
+	return Receipt{}
+}
+
+func (e *Engine) fileAct(act *wire.Act) {
 	act.AtMs = e.state.NowMs
 	e.state.Acts++
 	e.table.set(actKey(e.state.Acts), wire.Marshal(act))
-	e.table.set(actIDKey(act.Id), []byte(actKey(e.state.Acts)))
-	return Receipt{}
 }
 
 func (e *Engine) carryOut(act *wire.Act) error {
@@ -41,6 +45,8 @@ func (e *Engine) carryOut(act *wire.Act) error {
 		return e.confirmTime(kind.ConfirmTime.GetTimeMs())
 	case *wire.Act_RevokeKeys:
 		return nil // Its record is all the state that it needs. Each replica's shell reads that.
+	case *wire.Act_Vouch:
+		return nil // It took effect when it was given.
 	case *wire.Act_Unfence:
 		return e.liftFence(act.Id, kind.Unfence)
 	}

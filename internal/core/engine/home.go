@@ -51,6 +51,19 @@ func (e *Engine) Tenancies() []byte {
 	return wire.Marshal(&wire.Tenancies{List: e.state.Tenants, Fenced: e.state.Fence != nil})
 }
 
+// Home returns the tenant's, as an encoded wire.Home.
+func (e *Engine) Home(tenant string) []byte { return wire.Marshal(e.tenancyOrFounding(tenant).Home) }
+
+// Arrivals returns the moves of which this cell has the last page, and has not heard the end.
+func (e *Engine) Arrivals() (moves []*wire.Move) {
+	for _, tenant := range e.state.Tenants {
+		if tenant.Move.GetStage() == wire.Move_COPIED {
+			moves = append(moves, atStage(tenant.Move, wire.Move_COPIED))
+		}
+	}
+	return moves
+}
+
 // CompareHomes is positive if a is the later. In one history the versions would tell. But a
 // restored cell may undo a move that it had handed over, and the hand-over is what counts.
 func CompareHomes(a, b *wire.Home) int {

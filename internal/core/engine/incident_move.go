@@ -63,3 +63,22 @@ func (e *Engine) Relays(shim string) (relays []*wire.Relay) {
 	}
 	return relays
 }
+
+// relayedReply rests on the word of one replica of another cell, whose key may be stolen. So it
+// never answers a call. It is proof only about a task that has been in that cell, and only within
+// its tenant's share of the incidents, so that it can't halt this one. One that is passed over
+// comes again.
+func (e *Engine) relayedReply(reply *wire.Reply) Refusal {
+	a, made := e.findAttempt(reply.Call)
+	if !made || e.boundCall(reply.Call) != nil || !e.hasBeenIn(a.task, reply.RelayedBy) || e.roomForEvidence(a.task.Tenant) != nil {
+		return Accepted
+	}
+	return e.lateReply(reply)
+}
+
+// hasBeenIn reports whether the task's tenant has left that cell since the task was admitted.
+func (e *Engine) hasBeenIn(task *wire.Task, cell string) bool {
+	return slices.ContainsFunc(e.tenancy(task.Tenant).GetHome().GetDepartures(), func(left *wire.Departure) bool {
+		return left.Cell == cell && left.Version > task.Moves
+	})
+}

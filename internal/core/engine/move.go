@@ -2,6 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -18,7 +20,42 @@ import (
 // maxFrozenTicks is how long a tenant is held for a mover that may have died.
 const maxFrozenTicks = 50
 
+// progress is all that a step can change of a move's stage. A page in the middle, or a resend, changes none of it.
+type progress struct {
+	home, awaited *wire.Home
+	fence         *wire.Fence
+	version       uint64
+	stage         wire.Move_Stage
+}
+
+func (e *Engine) progressOf(name string) progress {
+	tenant := e.tenancy(name)
+	return progress{tenant.GetHome(), tenant.GetAwaited(), e.state.Fence, tenant.GetMove().GetVersion(), tenant.GetMove().GetStage()}
+}
+
+// moveStep takes a step, and records it as an act if it has got the move anywhere.
 func (e *Engine) moveStep(step *wire.MoveStep) Refusal {
+	before := e.progressOf(TenantOf(step))
+	refusal := e.takeStep(step)
+	if e.progressOf(TenantOf(step)) != before {
+		e.fileAct(actOf(step))
+	}
+	return refusal
+}
+
+func actOf(step *wire.MoveStep) *wire.Act {
+	shown := &wire.MoveStep{Kind: step.Kind}
+	if page := step.GetCopy(); page != nil {
+		shown.Kind = &wire.MoveStep_Copy{Copy: &wire.Page{Move: page.Move, Last: page.Last}}
+	}
+	why := fmt.Sprintf("%s is in cell %s", TenantOf(step), step.GetLearn().GetCell())
+	if move := moveOf(step); move != nil {
+		why = fmt.Sprintf("%s from cell %s to cell %s", move.Tenant, move.From, move.To)
+	}
+	return &wire.Act{By: step.By, Why: wire.KindOfStep(step) + ": " + why, Kind: &wire.Act_Move{Move: shown}}
+}
+
+func (e *Engine) takeStep(step *wire.MoveStep) Refusal {
 	if e.Halt() != "" {
 		return Halted
 	}
@@ -41,8 +78,11 @@ func (e *Engine) moveStep(step *wire.MoveStep) Refusal {
 
 // TenantOf returns the tenant that a step is about.
 func TenantOf(step *wire.MoveStep) string {
-	move := cmp.Or(step.GetOffer(), step.GetFreeze(), step.GetUndo(), step.GetHandOver(), step.GetCopy().GetMove())
-	return cmp.Or(move.GetTenant(), step.GetLearn().GetTenant())
+	return cmp.Or(moveOf(step).GetTenant(), step.GetLearn().GetTenant())
+}
+
+func moveOf(step *wire.MoveStep) *wire.Move {
+	return cmp.Or(step.GetOffer(), step.GetFreeze(), step.GetUndo(), step.GetHandOver(), step.GetCopy().GetMove())
 }
 
 func sameMove(a, b *wire.Move) bool {
@@ -108,12 +148,14 @@ func (e *Engine) handOver(move *wire.Move) Refusal {
 	return Accepted
 }
 
+// undo may come to the destination too, if the source has been restored and has forgotten the move.
+// Should the move prove to have been handed over after all, its records are copied again.
 func (e *Engine) undo(move *wire.Move) Refusal {
-	tenant := e.outgoing(move)
-	if tenant == nil {
+	tenant := e.tenancy(move.GetTenant())
+	if !sameMove(tenant.GetMove(), move) || tenant.Awaited != nil {
 		return OutOfStep
 	}
-	e.endMove(tenant, e.cell)
+	e.endMove(tenant, move.From)
 	return Accepted
 }
 
@@ -131,9 +173,11 @@ func (e *Engine) rehome(tenant *wire.Tenancy, home *wire.Home) {
 
 // HomeAfter returns a tenant's home once a move has ended and left it with that owner.
 func HomeAfter(before *wire.Home, move *wire.Move, owner string) *wire.Home {
-	home := &wire.Home{Tenant: move.Tenant, Cell: owner, Version: move.Version, From: before.From, Arrived: before.Arrived}
+	home := &wire.Home{Tenant: move.Tenant, Cell: owner, Version: move.Version, From: before.From, Arrived: before.Arrived, Departures: before.Departures}
 	if owner == move.To {
 		home.From, home.Arrived = move.From, move.Version
+		others := slices.DeleteFunc(slices.Clone(before.Departures), func(left *wire.Departure) bool { return left.Cell == move.From })
+		home.Departures = append(others, &wire.Departure{Cell: move.From, Version: move.Version})
 	}
 	return home
 }

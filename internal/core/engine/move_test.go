@@ -205,3 +205,39 @@ func TestAReadThatWaitsThroughAMoveThatIsUndoneComesAfterAllEarlierOrders(t *tes
 		}
 	}
 }
+
+func TestEachStepThatGetsAMoveAnywhereIsOneAct(t *testing.T) {
+	a, b := twoCells(t)
+	m := begin(t, a, b)
+	for range 2 {
+		step(t, a, offer(m), engine.Accepted)
+		step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.Accepted)
+	}
+	step(t, a, handOver(b), engine.OutOfStep)
+	move(t, a, b)
+	step(t, b, learnFrom(a), engine.Accepted)
+	if inA, inB := a.ActCount(), b.ActCount(); inA != 3 || inB != 3 {
+		t.Errorf("the source has %d acts, and the destination %d", inA, inB)
+	}
+}
+
+func TestTheDateOfAnotherCellsRecordGetsNoOtherHospitalRefused(t *testing.T) {
+	a, b := twoCells(t)
+	a.Tick(10 * et.Retention)
+	a.Dispense(a.Order("o1", "ann", "saline"))
+	m := begin(t, a, b)
+	page, record := a.Page(et.Hospital, 0), &wire.Task{}
+	_ = record.UnmarshalVT(page.Records[0])
+	record.EndedMs = b.Now.UnixMilli()
+	page.Records[0] = wire.Marshal(record)
+	step(t, b, copyOf(page), engine.Accepted)
+	step(t, b, undo(m), engine.Accepted)
+	b.Tick(2 * et.Retention)
+
+	other := &wire.Move{Tenant: "h2", Version: 1, From: "a", To: "b"}
+	step(t, b, copyOf(&wire.Page{Move: other, Last: true, WindowStartMs: b.Now.UnixMilli()}), engine.Accepted)
+	step(t, b, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: engine.HomeAfter(&wire.Home{}, other, "b")}}, engine.Accepted)
+	order := b.Order("o2", "bob", "saline")
+	order.Hospital = "h2"
+	wantRefusal(t, b, order, engine.Accepted)
+}

@@ -145,7 +145,11 @@ func (e *Engine) expire(limit int) {
 		e.table.set(slot, nil)
 		state.ExpiredSlot++
 		recordMarks.expired(e.table, state.ExpiredSlot)
-		state.ForgottenMs = max(state.ForgottenMs, dateMS(e.oldest.program))
+		forgottenMS := &state.ForgottenMs
+		if tenant := e.tenancy(record.Tenant); record.Cell != e.cell && tenant != nil {
+			forgottenMS = &tenant.ForgottenMs // Another cell's date gets no other tenant refused.
+		}
+		*forgottenMS = max(*forgottenMS, dateMS(e.oldest.program))
 		e.oldest.program = nil
 	}
 }

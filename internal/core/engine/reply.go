@@ -14,6 +14,9 @@ const maxSettledVoids = 4
 
 // reply takes a shim's report of what a system said.
 func (e *Engine) reply(reply *wire.Reply) Refusal {
+	if reply.RelayedBy != "" {
+		return e.relayedReply(reply)
+	}
 	call := e.boundCall(reply.Call)
 	if call == nil {
 		return e.lateReply(reply)

@@ -73,6 +73,9 @@ func (e *Engine) Tokens() *wire.Tokens { return e.tokens.list }
 func (e *Engine) Bars(sender string) bool { return e.tokens.byName[sender].Ended(e.state.NowMs) }
 
 func senderOf(command *wire.Command) string {
+	if command.GetAct().GetVouch() != "" {
+		return "" // The replica records what a token did earlier, even if it has been revoked since.
+	}
 	return cmp.Or(command.GetAdmit().GetBy(), command.GetResolve().GetBy(), command.GetAct().GetBy(),
 		command.GetMove().GetBy(), command.GetEvidence().GetBy(), command.GetClosure().GetBy())
 }

@@ -87,7 +87,7 @@ func (r *Replica) refuse(shim string, command *wire.Command) {
 func (r *Replica) RefusedReports() uint64 { return r.refusedReports }
 
 // relays returns the shim's replies that proved an incident of a tenant which had
-// already left. Cells never talk to each other, but a shim talks to all of them.
+// already left. Only the shim that heard a reply is believed about it, and it talks to every cell.
 func (r *Replica) relays(link *shimLink) []*wire.Relay {
 	if r.now < link.relayAt {
 		return nil

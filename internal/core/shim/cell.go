@@ -27,6 +27,8 @@ type cell struct {
 	announce bool
 	outbox   outbox
 	memory   memory
+	// relayAt is when each replica may next ask for relays.
+	relayAt [cellSize + 1]time.Duration
 }
 
 type replica struct {
@@ -56,7 +58,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	if latest := &c.latest; message.Epoch > latest.number || message.Epoch == latest.number && !message.Open {
 		latest.number, latest.nonce, latest.shim, latest.open = message.Epoch, message.Nonce, message.Shim, message.Open
 	}
-	s.relay(message.Relays)
+	c.relay(id, message.Relays)
 	if c.epoch != nil && message.Open && message.Nonce == c.epoch.nonce {
 		c.count(id, message.First, message.Votes)
 	}

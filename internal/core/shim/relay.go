@@ -2,18 +2,44 @@ package shim
 
 import (
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// relay reports replies to the cell that their tenant has moved to. They are asked for
-// again every second, so a cell that is not taking reports is passed over, which keeps
-// its outbox bounded.
-func (s *Shim) relay(relays []*wire.Relay) {
-	for _, relay := range relays {
-		i := slices.Index(s.Cells, relay.Cell)
-		if i >= 0 && relay.Reply != nil && s.cells[i].outbox.sentBytes < maxReportBytes {
-			s.cells[i].outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: relay.Reply}})
+// relayHeartbeats is the least gap between two lists of relays from one replica. An honest
+// one leaves a second.
+const relayHeartbeats = 2
+
+// relay reports replies to the cell that their tenant has moved to. They rest on one replica's
+// word, so each is marked with that replica's cell, and they may take only a little of the
+// other cell's outbox. Those that are passed over are asked for again every second.
+func (c *cell) relay(id uint64, relays []*wire.Relay) {
+	s := c.shim
+	if len(relays) == 0 || s.now < c.relayAt[id] {
+		return
+	}
+	c.relayAt[id] = s.now + relayHeartbeats*s.heartbeatInterval()
+	// Starting anywhere gives each of a long list its turn.
+	first, room := int(s.now.Milliseconds())%len(relays), maxReportBytes
+	for _, relay := range slices.Concat(relays[first:], relays[:first]) {
+		i, reply := slices.Index(s.Cells, relay.Cell), relay.Reply
+		if i < 0 || reply == nil || s.cells[i].outbox.sentBytes >= maxReportBytes || systemOf(reply.Call) != s.System {
+			continue
+		}
+		marked := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, RelayedBy: s.Cells[c.index]}
+		if size := marked.SizeVT(); size <= room && len(reply.Body) <= wire.MaxReplyBytes {
+			room -= size
+			s.cells[i].outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: marked}})
 		}
 	}
+}
+
+func systemOf(call string) string {
+	parts := strings.Split(call, ":")
+	if len(parts) != 6 {
+		return ""
+	}
+	system, _, _ := strings.Cut(parts[4], ".")
+	return system
 }

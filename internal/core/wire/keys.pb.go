@@ -315,6 +315,60 @@ func (x *KeyNews) GetRevocations() []*Revocation {
 	return nil
 }
 
+// Seal is a node's signature over a message that somebody else carries to another node.
+type Seal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's, in DER.
+	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_keys_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_keys_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_keys_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Seal) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Seal) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_keys_proto protoreflect.FileDescriptor
 
 const file_keys_proto_rawDesc = "" +
@@ -343,7 +397,10 @@ const file_keys_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.HoldingR\x04list\"l\n" +
 	"\aKeyNews\x12*\n" +
 	"\aholding\x18\x01 \x01(\v2\x10.unidose.HoldingR\aholding\x125\n" +
-	"\vrevocations\x18\x02 \x03(\v2\x13.unidose.RevocationR\vrevocationsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\vrevocations\x18\x02 \x03(\v2\x13.unidose.RevocationR\vrevocations\"F\n" +
+	"\x04Seal\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignatureB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_keys_proto_rawDescOnce sync.Once
@@ -357,13 +414,14 @@ func file_keys_proto_rawDescGZIP() []byte {
 	return file_keys_proto_rawDescData
 }
 
-var file_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_keys_proto_goTypes = []any{
 	(*Revocation)(nil),  // 0: unidose.Revocation
 	(*Revocations)(nil), // 1: unidose.Revocations
 	(*Holding)(nil),     // 2: unidose.Holding
 	(*Holdings)(nil),    // 3: unidose.Holdings
 	(*KeyNews)(nil),     // 4: unidose.KeyNews
+	(*Seal)(nil),        // 5: unidose.Seal
 }
 var file_keys_proto_depIdxs = []int32{
 	0, // 0: unidose.Revocations.list:type_name -> unidose.Revocation
@@ -388,7 +446,7 @@ func file_keys_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keys_proto_rawDesc), len(file_keys_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -758,6 +758,8 @@ type Act struct {
 	//	*Act_Unfence
 	//	*Act_RevokeKeys
 	//	*Act_MergeTokens
+	//	*Act_Move
+	//	*Act_Vouch
 	Kind          isAct_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -873,6 +875,24 @@ func (x *Act) GetMergeTokens() *Tokens {
 	return nil
 }
 
+func (x *Act) GetMove() *MoveStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
+func (x *Act) GetVouch() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return ""
+}
+
 type isAct_Kind interface {
 	isAct_Kind()
 }
@@ -898,6 +918,16 @@ type Act_MergeTokens struct {
 	MergeTokens *Tokens `protobuf:"bytes,90,opt,name=merge_tokens,json=mergeTokens,proto3,oneof"`
 }
 
+type Act_Move struct {
+	// These two only record what was done in another way. A page has only its move.
+	Move *MoveStep `protobuf:"bytes,120,opt,name=move,proto3,oneof"`
+}
+
+type Act_Vouch struct {
+	// The name of the replica.
+	Vouch string `protobuf:"bytes,121,opt,name=vouch,proto3,oneof"`
+}
+
 func (*Act_ChangeSettings) isAct_Kind() {}
 
 func (*Act_ConfirmTime) isAct_Kind() {}
@@ -907,6 +937,10 @@ func (*Act_Unfence) isAct_Kind() {}
 func (*Act_RevokeKeys) isAct_Kind() {}
 
 func (*Act_MergeTokens) isAct_Kind() {}
+
+func (*Act_Move) isAct_Kind() {}
+
+func (*Act_Vouch) isAct_Kind() {}
 
 // Admit asks for a task. Its id is unique within its tenant.
 type Admit struct {
@@ -995,6 +1029,8 @@ type Reply struct {
 	// The connection that it came on owed no answer to this call. So it answers nothing,
 	// and is only held against the answer that the call has had.
 	Unasked bool `protobuf:"varint,3,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	// Unless empty, the shim did not hear this, but was asked to pass it on by a replica of that cell.
+	RelayedBy string `protobuf:"bytes,20,opt,name=relayed_by,json=relayedBy,proto3" json:"relayed_by,omitempty"`
 	// The name in the certificate of the shim that reported it. A replica fills it in.
 	Shim          string `protobuf:"bytes,8,opt,name=shim,proto3" json:"shim,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1050,6 +1086,13 @@ func (x *Reply) GetUnasked() bool {
 		return x.Unasked
 	}
 	return false
+}
+
+func (x *Reply) GetRelayedBy() string {
+	if x != nil {
+		return x.RelayedBy
+	}
+	return ""
 }
 
 func (x *Reply) GetShim() string {
@@ -1528,7 +1571,7 @@ const file_log_proto_rawDesc = "" +
 	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimony\x12/\n" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosureB\x06\n" +
-	"\x04kind\"\xe8\x02\n" +
+	"\x04kind\"\xa9\x03\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1539,18 +1582,22 @@ const file_log_proto_rawDesc = "" +
 	"\aunfence\x182 \x01(\v2\x0e.unidose.FenceH\x00R\aunfence\x127\n" +
 	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
 	"revokeKeys\x124\n" +
-	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokensB\x06\n" +
+	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokens\x12'\n" +
+	"\x04move\x18x \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12\x16\n" +
+	"\x05vouch\x18y \x01(\tH\x00R\x05vouchB\x06\n" +
 	"\x04kind\"m\n" +
 	"\x05Admit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"]\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"|\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
-	"\aunasked\x18\x03 \x01(\bR\aunasked\x12\x12\n" +
+	"\aunasked\x18\x03 \x01(\bR\aunasked\x12\x1d\n" +
+	"\n" +
+	"relayed_by\x18\x14 \x01(\tR\trelayedBy\x12\x12\n" +
 	"\x04shim\x18\b \x01(\tR\x04shim\"\x86\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
@@ -1651,12 +1698,13 @@ var file_log_proto_depIdxs = []int32{
 	21, // 21: unidose.Act.unfence:type_name -> unidose.Fence
 	22, // 22: unidose.Act.revoke_keys:type_name -> unidose.Revocations
 	23, // 23: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	8,  // 24: unidose.Resolve.reply:type_name -> unidose.Reply
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 24: unidose.Act.move:type_name -> unidose.MoveStep
+	8,  // 25: unidose.Resolve.reply:type_name -> unidose.Reply
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1692,6 +1740,8 @@ func file_log_proto_init() {
 		(*Act_Unfence)(nil),
 		(*Act_RevokeKeys)(nil),
 		(*Act_MergeTokens)(nil),
+		(*Act_Move)(nil),
+		(*Act_Vouch)(nil),
 	}
 	file_log_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

@@ -77,7 +77,7 @@ func (x Move_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Move_Stage.Descriptor instead.
 func (Move_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{2, 0}
+	return file_placement_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Placement is where every tenant began. It is the same in every cell's log, and
@@ -144,8 +144,12 @@ type Home struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The move that brought the tenant to that cell: its source and its version. Both
 	// are empty where the tenant began.
-	From          string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
-	Arrived       uint64 `protobuf:"varint,5,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	From    string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Arrived uint64 `protobuf:"varint,5,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// The latest from each cell that the tenant has ever left.
+	Departures []*Departure `protobuf:"bytes,6,rep,name=departures,proto3" json:"departures,omitempty"`
+	// That of the replica which gave this out. It never enters a log.
+	Seal          *Seal `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +219,73 @@ func (x *Home) GetArrived() uint64 {
 	return 0
 }
 
+func (x *Home) GetDepartures() []*Departure {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+func (x *Home) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+type Departure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// That of the move.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_placement_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Departure) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *Departure) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Move is one attempt to move a tenant. Only the owner starts one, so the tenant
 // and the version name it.
 type Move struct {
@@ -231,7 +302,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_placement_proto_msgTypes[2]
+	mi := &file_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +314,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[2]
+	mi := &file_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +327,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{2}
+	return file_placement_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Move) GetTenant() string {
@@ -322,7 +393,7 @@ type Tenancy struct {
 
 func (x *Tenancy) Reset() {
 	*x = Tenancy{}
-	mi := &file_placement_proto_msgTypes[3]
+	mi := &file_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +405,7 @@ func (x *Tenancy) String() string {
 func (*Tenancy) ProtoMessage() {}
 
 func (x *Tenancy) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[3]
+	mi := &file_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +418,7 @@ func (x *Tenancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenancy.ProtoReflect.Descriptor instead.
 func (*Tenancy) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{3}
+	return file_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tenancy) GetHome() *Home {
@@ -438,7 +509,7 @@ type Tenancies struct {
 
 func (x *Tenancies) Reset() {
 	*x = Tenancies{}
-	mi := &file_placement_proto_msgTypes[4]
+	mi := &file_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +521,7 @@ func (x *Tenancies) String() string {
 func (*Tenancies) ProtoMessage() {}
 
 func (x *Tenancies) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[4]
+	mi := &file_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +534,7 @@ func (x *Tenancies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenancies.ProtoReflect.Descriptor instead.
 func (*Tenancies) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{4}
+	return file_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tenancies) GetList() []*Tenancy {
@@ -516,14 +587,16 @@ type Page struct {
 	ParkedTail    uint64   `protobuf:"varint,34,opt,name=parked_tail,json=parkedTail,proto3" json:"parked_tail,omitempty"`
 	// The tenant was handed over, and is being copied again to a destination that lost it. The
 	// parked tasks are then those that the source has left behind in these slots.
-	Again         bool `protobuf:"varint,35,opt,name=again,proto3" json:"again,omitempty"`
+	Again bool `protobuf:"varint,35,opt,name=again,proto3" json:"again,omitempty"`
+	// That of the replica which gave this out. It never enters a log.
+	Seal          *Seal `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_placement_proto_msgTypes[5]
+	mi := &file_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +608,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[5]
+	mi := &file_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +621,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{5}
+	return file_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Page) GetMove() *Move {
@@ -691,6 +764,13 @@ func (x *Page) GetAgain() bool {
 	return false
 }
 
+func (x *Page) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 type StoredValue struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	State   string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -704,7 +784,7 @@ type StoredValue struct {
 
 func (x *StoredValue) Reset() {
 	*x = StoredValue{}
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +796,7 @@ func (x *StoredValue) String() string {
 func (*StoredValue) ProtoMessage() {}
 
 func (x *StoredValue) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +809,7 @@ func (x *StoredValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredValue.ProtoReflect.Descriptor instead.
 func (*StoredValue) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{6}
+	return file_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredValue) GetState() string {
@@ -780,7 +860,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +872,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +885,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{7}
+	return file_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveStep) GetKind() isMoveStep_Kind {
@@ -890,6 +970,7 @@ type MoveStep_Freeze struct {
 }
 
 type MoveStep_Undo struct {
+	// The destination takes this too, in place of a source that has been restored.
 	Undo *Move `protobuf:"bytes,3,opt,name=undo,proto3,oneof"`
 }
 
@@ -942,7 +1023,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1035,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1048,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{8}
+	return file_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Standing) GetCell() string {
@@ -1037,16 +1118,24 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\aunidose\x1a\x0eincident.proto\"F\n" +
+	"\x0fplacement.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
+	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
-	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"z\n" +
+	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\xd1\x01\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x18\n" +
-	"\aarrived\x18\x05 \x01(\x04R\aarrived\"\xcc\x01\n" +
+	"\aarrived\x18\x05 \x01(\x04R\aarrived\x122\n" +
+	"\n" +
+	"departures\x18\x06 \x03(\v2\x12.unidose.DepartureR\n" +
+	"departures\x12!\n" +
+	"\x04seal\x18\a \x01(\v2\r.unidose.SealR\x04seal\"9\n" +
+	"\tDeparture\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcc\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1079,7 +1168,7 @@ const file_placement_proto_rawDesc = "" +
 	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\"I\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\x82\x05\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\xa5\x05\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1104,7 +1193,8 @@ const file_placement_proto_rawDesc = "" +
 	"parkedLive\x12\x1f\n" +
 	"\vparked_tail\x18\" \x01(\x04R\n" +
 	"parkedTail\x12\x14\n" +
-	"\x05again\x18# \x01(\bR\x05again\"e\n" +
+	"\x05again\x18# \x01(\bR\x05again\x12!\n" +
+	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04seal\"e\n" +
 	"\vStoredValue\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -1143,42 +1233,47 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_placement_proto_goTypes = []any{
 	(Move_Stage)(0),     // 0: unidose.Move.Stage
 	(*Placement)(nil),   // 1: unidose.Placement
 	(*Home)(nil),        // 2: unidose.Home
-	(*Move)(nil),        // 3: unidose.Move
-	(*Tenancy)(nil),     // 4: unidose.Tenancy
-	(*Tenancies)(nil),   // 5: unidose.Tenancies
-	(*Page)(nil),        // 6: unidose.Page
-	(*StoredValue)(nil), // 7: unidose.StoredValue
-	(*MoveStep)(nil),    // 8: unidose.MoveStep
-	(*Standing)(nil),    // 9: unidose.Standing
-	(*Incident)(nil),    // 10: unidose.Incident
+	(*Departure)(nil),   // 3: unidose.Departure
+	(*Move)(nil),        // 4: unidose.Move
+	(*Tenancy)(nil),     // 5: unidose.Tenancy
+	(*Tenancies)(nil),   // 6: unidose.Tenancies
+	(*Page)(nil),        // 7: unidose.Page
+	(*StoredValue)(nil), // 8: unidose.StoredValue
+	(*MoveStep)(nil),    // 9: unidose.MoveStep
+	(*Standing)(nil),    // 10: unidose.Standing
+	(*Seal)(nil),        // 11: unidose.Seal
+	(*Incident)(nil),    // 12: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
-	0,  // 1: unidose.Move.stage:type_name -> unidose.Move.Stage
-	2,  // 2: unidose.Tenancy.home:type_name -> unidose.Home
-	3,  // 3: unidose.Tenancy.move:type_name -> unidose.Move
-	2,  // 4: unidose.Tenancy.awaited:type_name -> unidose.Home
-	4,  // 5: unidose.Tenancies.list:type_name -> unidose.Tenancy
-	3,  // 6: unidose.Page.move:type_name -> unidose.Move
-	7,  // 7: unidose.Page.values:type_name -> unidose.StoredValue
-	10, // 8: unidose.Page.incidents:type_name -> unidose.Incident
-	3,  // 9: unidose.MoveStep.offer:type_name -> unidose.Move
-	3,  // 10: unidose.MoveStep.freeze:type_name -> unidose.Move
-	3,  // 11: unidose.MoveStep.undo:type_name -> unidose.Move
-	3,  // 12: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	6,  // 13: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 14: unidose.MoveStep.learn:type_name -> unidose.Home
-	4,  // 15: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 1: unidose.Home.departures:type_name -> unidose.Departure
+	11, // 2: unidose.Home.seal:type_name -> unidose.Seal
+	0,  // 3: unidose.Move.stage:type_name -> unidose.Move.Stage
+	2,  // 4: unidose.Tenancy.home:type_name -> unidose.Home
+	4,  // 5: unidose.Tenancy.move:type_name -> unidose.Move
+	2,  // 6: unidose.Tenancy.awaited:type_name -> unidose.Home
+	5,  // 7: unidose.Tenancies.list:type_name -> unidose.Tenancy
+	4,  // 8: unidose.Page.move:type_name -> unidose.Move
+	8,  // 9: unidose.Page.values:type_name -> unidose.StoredValue
+	12, // 10: unidose.Page.incidents:type_name -> unidose.Incident
+	11, // 11: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 12: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 13: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 14: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 15: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	7,  // 16: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 17: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 18: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1187,7 +1282,8 @@ func file_placement_proto_init() {
 		return
 	}
 	file_incident_proto_init()
-	file_placement_proto_msgTypes[7].OneofWrappers = []any{
+	file_keys_proto_init()
+	file_placement_proto_msgTypes[8].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),
 		(*MoveStep_Freeze)(nil),
 		(*MoveStep_Undo)(nil),
@@ -1201,7 +1297,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,7 @@ import (
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // Node is the replica that serves the API.
@@ -27,6 +28,9 @@ type Node interface {
 	Stalls() *stall.Log
 	Vouch(by string) error
 	Holdings() *wire.Holdings
+	Identity() *keys.Identity
+	// NowMS returns the cell's time, or zero while the replica is not serving.
+	NowMS() int64
 }
 
 type api struct {

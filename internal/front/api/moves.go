@@ -30,6 +30,9 @@ func (a *api) getStanding(w http.ResponseWriter, r *http.Request, grant access.G
 	if err != nil {
 		return err
 	}
+	if err := errors.Join(a.sealHome(standing.Tenant.Home), a.sealHome(standing.Tenant.Awaited)); err != nil {
+		return err
+	}
 	return writeMessage(w, standing)
 }
 
@@ -51,6 +54,9 @@ func (a *api) getPage(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err != nil {
 		return err
 	}
+	if err := a.sealPage(page); err != nil {
+		return err
+	}
 	return writeMessage(w, page)
 }
 
@@ -66,6 +72,9 @@ func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant
 	}
 	if err != nil || protojson.Unmarshal(body, step) != nil {
 		return errNotStep
+	}
+	if err := a.vetStep(step); err != nil {
+		return err
 	}
 	if err := a.service.Step(r.Context(), grant, tenant, step); err != nil {
 		return err

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
@@ -56,14 +57,40 @@ func (s Service) Page(ctx context.Context, grant access.Grant, tenant string, af
 	if page == nil {
 		return nil, ErrOutOfStep
 	}
-	if len(page.Records)+len(page.Parked) > 0 {
-		event := eventOf(grant, "move", tenant, "", "")
-		event.Slots = &wire.Slots{After: page.After, Through: page.Through}
-		if err := s.noteRead(ctx, event); err != nil {
-			return nil, err
-		}
+	if err := s.notePage(ctx, grant, page); err != nil {
+		return nil, err
 	}
 	return page, nil
+}
+
+// notePage puts all that a page shows in the trail. Only its records have slots. A history comes
+// only with a task that claims it.
+func (s Service) notePage(ctx context.Context, grant access.Grant, page *wire.Page) error {
+	tenant := page.Move.Tenant
+	var events []*wire.Event
+	for _, encoded := range page.Parked {
+		task := &wire.Task{}
+		if err := task.UnmarshalVTUnsafe(encoded); err != nil {
+			return err
+		}
+		events = append(events, eventOf(grant, "move", tenant, s.App.Subject(task.Request), strings.Clone(task.Id)))
+	}
+	for _, incident := range page.Incidents {
+		_, id, _ := engine.ParseCall(incident.Call)
+		events = append(events, eventOf(grant, "incident", tenant, s.App.Subject(incident.Request), id))
+	}
+	for _, value := range page.Values {
+		if !value.History && len(value.Value) > 0 {
+			key := strings.ToValidUTF8(string(value.Key[:min(len(value.Key), app.MaxNameLength)]), "")
+			events = append(events, eventOf(grant, "move", tenant, key, ""))
+		}
+	}
+	if err := s.noteList(ctx, events); err != nil || len(page.Records) == 0 {
+		return err
+	}
+	event := eventOf(grant, "move", tenant, "", "")
+	event.Slots = &wire.Slots{After: page.After, Through: page.Through}
+	return s.noteRead(ctx, event)
 }
 
 // Step puts one step of a tenant's move into the log.

@@ -181,7 +181,7 @@ var plantedBugs = []plantedBug{
 	{"a moved hospital's incidents are left behind", "internal/core/engine/copy.go",
 		"e.adoptIncidents(page.Incidents)", ""},
 	{"proof that comes after a move is not relayed", "internal/core/shim/cell.go",
-		"s.relay(message.Relays)", ""},
+		"c.relay(id, message.Relays)", ""},
 	{"only the latest shim that was asked to settle is believed", "internal/core/engine/doubt.go",
 		"binding.Settlers = append(binding.Settlers, system.Shim)", "binding.Settlers = []string{system.Shim}"},
 	{"a lane's length is never counted down", "internal/core/engine/lane.go",

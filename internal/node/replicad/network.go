@@ -25,6 +25,8 @@ func (n *Node) attend(conn *transport.Conn) {
 	isShim := err == nil && system.Serves(n.cell.Name)
 
 	switch {
+	case conn.Protocol == transport.Homes:
+		n.tellHome(conn)
 	case isPeer && conn.Protocol == transport.Snapshot:
 		var briefed bool
 		if n.loop.Call(func() { briefed = n.briefing.Done() }) && briefed {

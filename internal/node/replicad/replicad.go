@@ -46,6 +46,12 @@ type Node struct {
 	receiving sync.Mutex
 	offered   atomic.Pointer[transport.Conn]
 
+	// askingForHomes has the name of each replica of another cell whose question is being answered.
+	askingForHomes sync.Map
+	// noting is held to write the note of a vouch. occasion tells this process's from those of others.
+	noting   sync.Mutex
+	occasion string
+
 	quota       quota
 	scans       *scanQueue
 	askedStatus atomic.Pointer[statusReading]
@@ -92,7 +98,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n := &Node{
 		deployment: deployment, cell: cell, id: id, identity: identity,
 		logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
-		links: transport.Links{}, scans: newScanQueue(),
+		links: transport.Links{}, scans: newScanQueue(), occasion: fmt.Sprint(rand.Uint64()),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	listener, err := net.Listen("tcp", config.ListenAddress(n.member(id).Peer))
@@ -118,6 +124,8 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.latest.Store(deployment)
 	go deployment.Watch(n.ctx, n.latest.Store)
 	n.connect(listener)
+	go n.followArrivals()
+	go n.recordVouches()
 	return n, nil
 }
 
@@ -126,6 +134,9 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 func (n *Node) Deployment() *config.Deployment { return n.latest.Load() }
 
 func (n *Node) member(id uint64) config.Replica { return n.cell.Replicas[id-1] }
+
+// ownName stands in the acts that the replica gives by itself. No token can have it.
+func (n *Node) ownName() string { return "replica:" + n.member(n.id).Name }
 
 func (n *Node) openCore() error {
 	founding, err := layout.ReadPlacement(n.deployment)
@@ -140,6 +151,9 @@ func (n *Node) openCore() error {
 	saved, err := n.openStore()
 	if err != nil {
 		return err
+	}
+	if err := n.noteVouchInMarker(saved.Marker); err != nil {
+		return errors.Join(err, n.store.Close())
 	}
 	d := n.deployment
 	n.core, err = replica.New(replica.Config{

@@ -93,5 +93,8 @@ func (n *Node) Vouch(by string) error {
 			err = n.core.Vouch()
 		}
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return n.noteVouch(by, n.occasion, "the disk of "+n.member(n.id).Name+" is current")
 }

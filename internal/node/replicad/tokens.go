@@ -52,7 +52,7 @@ func (n *Node) CatchUp() bool {
 func (n *Node) Offer(ctx context.Context, news *wire.Tokens) error {
 	act := &wire.Act{
 		// Replicas whose files agree make one act between them.
-		Id: xxhash.Sum64(wire.Marshal(news)), By: "replica:" + n.member(n.id).Name, Why: "they are in its tokens.toml",
+		Id: xxhash.Sum64(wire.Marshal(news)), By: n.ownName(), Why: "they are in its tokens.toml",
 		Kind: &wire.Act_MergeTokens{MergeTokens: news},
 	}
 	answer := n.Do(ctx, &replica.Request{Tenant: tokensShare, Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}}, tokensWait)

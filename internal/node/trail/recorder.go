@@ -59,7 +59,7 @@ type pendingEvent struct {
 	since time.Time
 }
 
-type listing struct{ by, what, tenant, id string }
+type listing struct{ by, what, tenant, subject, id string }
 
 // NewRecorder returns the named replica's recorder, which stores nothing until Run.
 func NewRecorder(name string, node Node) *Recorder {
@@ -89,7 +89,7 @@ func (r *Recorder) add(event *wire.Event) {
 func (r *Recorder) AddListed(event *wire.Event) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if key := (listing{event.By, event.What, event.Tenant, event.Id}); !r.listed[key] && !r.closed {
+	if key := (listing{event.By, event.What, event.Tenant, event.Subject, event.Id}); !r.listed[key] && !r.closed {
 		r.listed[key] = true
 		r.add(event)
 	}

@@ -24,6 +24,8 @@ var (
 	Messages = Protocol(fmt.Sprintf("unidose/%d", wire.Version))
 	// Snapshot connections carry one snapshot.
 	Snapshot = Protocol(fmt.Sprintf("unidose-snapshot/%d", wire.Version))
+	// Homes connections are between cells, and carry one question about where a tenant is.
+	Homes = Protocol(fmt.Sprintf("unidose-homes/%d", wire.Version))
 )
 
 // idle is how long a read or write may get nowhere. TCP alone would take minutes
@@ -75,7 +77,7 @@ func Keep(ctx context.Context, identity *keys.Identity, name, address string, ha
 func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, handle func(*Conn)) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	config := identity.Accepting()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot)}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot), string(Homes)}, true
 	port := gate.Guard(listener, limits)
 	for {
 		raw, err := port.Accept()

@@ -114,6 +114,10 @@ func (c *copier) look(ctx context.Context) error {
 }
 
 func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
+	return withFreshSeal(func() (bool, error) { return c.carryPage(ctx) })
+}
+
+func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
 	page, err := c.Cells.Page(ctx, c.move.From, c.Tenant, c.progress.Slot, c.swept, c.parked)
 	if err != nil {
 		return false, err

@@ -20,6 +20,13 @@ import (
 // ErrOutOfStep is a cell's word that the move is not at the stage for a step.
 var ErrOutOfStep = errors.New("the move was undone, by another command, by a new incident or because it held up new requests too long")
 
+// ErrBadSeal is a cell's word that it can't tell a page or a home from a forgery. The key that
+// sealed it may have been replaced on the way, and then a fresh one will do.
+var ErrBadSeal = errors.New("a cell does not believe what was brought from another")
+
+// maxFetches is how often a page or a home is fetched before its seal is given up on.
+const maxFetches = 3
+
 // ErrHandedOver is why a move can no longer be undone.
 var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
 
@@ -91,7 +98,7 @@ func (m Mover) Undo(ctx context.Context, to string) error {
 		return err
 	}
 	if move := owner.Tenant.Move; move.GetTo() == to {
-		if err := m.undo(ctx, move); err != nil {
+		if err := undo(ctx, m.Cells, move.From, move); err != nil {
 			return err
 		}
 		if owner, err = m.locate(ctx, owner.Cell); err != nil {
@@ -112,6 +119,19 @@ func (m Mover) Undo(ctx context.Context, to string) error {
 // was handed to a cell that has not heard, it gives that cell the receipt. If that cell
 // has forgotten the records, it first copies them again.
 func (m Mover) locate(ctx context.Context, cell string) (*wire.Standing, error) {
+	return withFreshSeal(func() (*wire.Standing, error) { return m.follow(ctx, cell) })
+}
+
+// withFreshSeal is for work that fetches something sealed from one cell, and takes it to another.
+func withFreshSeal[T any](carry func() (T, error)) (T, error) {
+	for fetches := 1; ; fetches++ {
+		if result, err := carry(); !errors.Is(err, ErrBadSeal) || fetches == maxFetches {
+			return result, err
+		}
+	}
+}
+
+func (m Mover) follow(ctx context.Context, cell string) (*wire.Standing, error) {
 	var told *wire.Home
 	for {
 		standing, err := m.Cells.Standing(ctx, cell, m.Tenant)
@@ -179,12 +199,12 @@ func (m Mover) giveUp(ctx context.Context, move *wire.Move, why error) error {
 	if move == nil {
 		return why
 	}
-	return errors.Join(why, m.undo(ctx, move))
+	return errors.Join(why, undo(ctx, m.Cells, move.From, move))
 }
 
 // undo is content with a move that has already ended, in either way.
-func (m Mover) undo(ctx context.Context, move *wire.Move) error {
-	if err := m.step(ctx, move.From, &wire.MoveStep{Kind: &wire.MoveStep_Undo{Undo: move}}); !errors.Is(err, ErrOutOfStep) {
+func undo(ctx context.Context, cells Cells, cell string, move *wire.Move) error {
+	if err := cells.Step(ctx, cell, move.Tenant, &wire.MoveStep{Kind: &wire.MoveStep_Undo{Undo: move}}); !errors.Is(err, ErrOutOfStep) {
 		return err
 	}
 	return nil

@@ -75,3 +75,28 @@ func TestAMoveWhoseFreezeMetAPassingDoubtIsUndone(t *testing.T) {
 		t.Errorf("the next move ended with %v", err)
 	}
 }
+
+// rekeyed refuses the seal of the first page, and of the first home.
+type rekeyed struct {
+	cells
+	refused map[string]bool
+}
+
+func (r rekeyed) Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error {
+	if kind := wire.KindOfStep(step); (kind == "copy" || kind == "learn") && !r.refused[kind] {
+		r.refused[kind] = true
+		return mover.ErrBadSeal
+	}
+	return r.cells.Step(ctx, cell, hospital, step)
+}
+
+func TestWhatWasSealedWithAKeyThatHasSinceBeenReplacedIsFetchedAfresh(t *testing.T) {
+	founding := &wire.Placement{Cells: []string{"a"}}
+	m := mover.Mover{App: pharmacy.Definition, Tenant: et.Hospital, Say: t.Logf, Copied: func(mover.Progress) {}, Cells: rekeyed{cells{
+		byName: map[string]*et.Cell{"a": et.NewIn(t, "a", founding), "b": et.NewIn(t, "b", founding)},
+		around: func(_ *wire.MoveStep, take func()) { take() },
+	}, map[string]bool{}}}
+	if err := m.Move(t.Context(), "b"); err != nil {
+		t.Error(err)
+	}
+}

@@ -48,12 +48,8 @@ func (r Remote) Page(ctx context.Context, cell, tenant string, after uint64, swe
 	return page, r.get(ctx, cell, movePath(tenant)+"/records?"+query, page)
 }
 
-// Step implements Cells. It refuses to offer a tenant to a cell that has other
-// outside systems, which know nothing of its earlier calls.
+// Step implements Cells.
 func (r Remote) Step(ctx context.Context, cell, tenant string, step *wire.MoveStep) error {
-	if offer := step.GetOffer(); offer != nil && !r.Deployment.ShareSystems(offer.From, offer.To) {
-		return fmt.Errorf("cells %s and %s have different outside systems", offer.From, offer.To)
-	}
 	body, err := protojson.Marshal(step)
 	if err != nil {
 		return err
@@ -87,9 +83,18 @@ func (r Remote) do(ctx context.Context, name, method, path string, in, out any) 
 	err = r.Client.DoInCell(ctx, cell.Replicas[0].URL(), method, path, in, out)
 	if problem, ok := errors.AsType[*onceclient.Problem](err); ok && problem.Status == http.StatusConflict {
 		return ErrOutOfStep
+	} else if ok && fieldOf(problem) == "seal" {
+		err = fmt.Errorf("%w: %w", ErrBadSeal, err)
 	}
 	if err != nil {
 		return fmt.Errorf("cell %s: %w", name, err)
 	}
 	return nil
+}
+
+// fieldOf returns the field that a problem is about, or "".
+func fieldOf(problem *onceclient.Problem) string {
+	var about struct{ Field string }
+	_ = json.Unmarshal(problem.JSON, &about)
+	return about.Field
 }

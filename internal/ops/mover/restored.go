@@ -41,6 +41,7 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 			fence.Unasked, unasked = append(fence.Unasked, cell), errors.Join(cmp.Or(unasked, ErrUnasked), err)
 		}
 	}
+	var ended []*wire.Move
 	for undone := true; undone; {
 		var begun []*wire.Move
 		for _, cell := range cells.Names() {
@@ -58,12 +59,17 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 		// way. So its destination is told that it is undone, and is asked again which came first.
 		undone = false
 		for _, move := range begun {
-			if home := latest[move.Tenant]; home.Cell == fenced {
+			if latest[move.Tenant].Cell == fenced && !slices.ContainsFunc(ended, move.EqualVT) {
 				ask(move.To, func() error {
-					undone = true
-					return cells.Step(ctx, move.To, move.Tenant, learn(laterOf(home, engine.HomeAfter(home, move, fenced))))
+					undone, ended = true, append(ended, move)
+					return undo(ctx, cells, move.To, move)
 				})
 			}
+		}
+	}
+	for _, move := range ended {
+		if home := latest[move.Tenant]; home.Cell == fenced {
+			latest[move.Tenant] = laterOf(home, engine.HomeAfter(home, move, fenced))
 		}
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(latest)) {
@@ -104,7 +110,7 @@ func (m Mover) compareHomes(ctx context.Context) error {
 		cancel()
 	}
 	for _, cell := range slices.Sorted(maps.Keys(known)) {
-		if home := latest[m.Tenant]; !known[cell].EqualVT(home) {
+		if home := latest[m.Tenant]; engine.CompareHomes(known[cell], home) != 0 || known[cell].Cell != home.Cell {
 			if err := m.tell(ctx, cell, home); errors.Is(err, ErrTwoOwners) {
 				return err
 			}
