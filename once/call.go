@@ -166,6 +166,7 @@ func (c *Call[Q, A]) send(t *Task, index int, given Q) {
 }
 
 func (c *Call[Q, A]) indexIn(t *Task) (index int, listed bool) {
+	t.countStep()
 	for i, call := range t.plan.calls {
 		if other, ok := call.(*Call[Q, A]); ok && other == c {
 			return i, true

@@ -58,7 +58,6 @@ func TestAMistakeFailsOnlyItsOwnTaskAndSendsNothing(t *testing.T) {
 		"twice":               func(t *once.Task, r transfer) error { screen.Start(t, r); screen.Start(t, r); return nil },
 		"have not made":       func(t *once.Task, r transfer) error { _, _ = credit.Wait(t); return nil },
 		"they would not":      func(t *once.Task, r transfer) error { debit.Expect(t, false); return nil },
-		"is listed first":     func(t *once.Task, r transfer) error { debit.Expect(t, true); credit.Start(t, posting{}); return nil },
 		`be named "position"`: func(t *once.Task, r transfer) error { t.Note("position", 1); return nil },
 	} {
 		t.Run(says, func(t *testing.T) {
@@ -151,4 +150,65 @@ func TestALateReplyIsReadAsThatOfItsOwnCall(t *testing.T) {
 	c.commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: wronglyVoid}}})
 	c.reply("1", capture, `{"Ref":"r"}`)
 	c.want("1", "done")
+}
+
+func TestALoopThatOverlooksErrNotYetOnlyWaits(t *testing.T) {
+	for name, isDone := range map[string]func(*once.Task, transfer) bool{
+		"for a reply": func(t *once.Task, _ transfer) bool { got, _ := debit.Wait(t); return got.OK },
+		"for a value": func(t *once.Task, r transfer) bool {
+			_, _ = debit.Wait(t)
+			_, err := balance.Get(t, r.From)
+			return err == nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			turns := 0
+			c := bank(t, func(t *once.Task, r transfer) error {
+				// The bound is only so that the test can fail.
+				for debit.Start(t, posting{r.From, 1}); !isDone(t, r) && turns < 1e6; turns++ {
+				}
+				return nil
+			})
+			c.submit("1", transfer{"a", "b", 5})
+			c.want("1", "pending")
+			c.reply("1", debit, yes)
+			if c.want("1", "done"); turns == 1e6 {
+				t.Error("the loop was never ended")
+			}
+		})
+	}
+}
+
+func TestAnExpectedCallMayBeLeftOutForALaterOneToItsSystem(t *testing.T) {
+	for _, saysSo := range []bool{false, true} {
+		c := bank(t, func(t *once.Task, r transfer) error {
+			debit.Expect(t, true)
+			if _, err := screen.Do(t, r); err != nil {
+				return err
+			}
+			if saysSo {
+				debit.Expect(t, false)
+			}
+			credit.Start(t, posting{r.To, 1})
+			return once.Reject("declined")
+		})
+		c.submit("1", transfer{"a", "b", 5})
+		c.reply("1", screen, no)
+		c.reply("1", credit, yes)
+		c.want("1", "rejected: declined")
+	}
+}
+
+func TestACallThatWasPassedOverIsNeverSent(t *testing.T) {
+	c := bank(t, func(t *once.Task, r transfer) error {
+		debit.Expect(t, true)
+		credit.Start(t, posting{r.To, 1})
+		debit.Start(t, posting{r.From, -1})
+		return nil
+	})
+	c.submit("1", transfer{"a", "b", 5})
+	c.wantSent("bank", `{"Account":"b","Cents":1}`)
+	if fault := c.record("1").Fault; !strings.Contains(fault, "lists later") {
+		t.Errorf("the fault is %q", fault)
+	}
 }

@@ -37,10 +37,7 @@ func (r *rules[R]) CheckReply(call int, reply []byte) (err error) {
 func (r *rules[R]) Start(request []byte) (engine.Program, error) {
 	p := &program[R]{rules: r, task: Task{recordFields: &r.recordFields}}
 	p.task.replies = append(p.task.replySpace[:0], make([]any, len(r.specs))...)
-	if err := p.Restart(request); err != nil {
-		return nil, err
-	}
-	return p, nil
+	return p, p.Restart(request)
 }
 
 type program[R any] struct {
@@ -52,7 +49,16 @@ type program[R any] struct {
 	task Task
 }
 
-func (p *program[R]) Restart(request []byte) (err error) {
+func (p *program[R]) Restart(request []byte) error {
+	err := p.makePlan(request)
+	if err != nil {
+		p.task.plan.reset(p.rules.App.Calls)
+		p.Plan().Unknown = true
+	}
+	return err
+}
+
+func (p *program[R]) makePlan(request []byte) (err error) {
 	defer contain("Plan", &err)
 	r := p.rules
 	p.encoded, p.request, p.lent, p.task.decoded = request, *new(R), false, 0
@@ -100,6 +106,9 @@ func (p *program[R]) stamp(now time.Time) (stamped []byte, err error) {
 func (p *program[R]) Same(other engine.Program) bool {
 	defer contain("Same", nil)
 	resend := other.(*program[R])
+	if p.Plan().Unknown {
+		return false
+	}
 	if p.rules.Same != nil {
 		return p.rules.Same(p.lend(), resend.lend())
 	}
@@ -130,7 +139,7 @@ func (p *program[R]) Amend(call int, believed, truth []byte) []engine.Change {
 }
 
 func (p *program[R]) Run(task *engine.Task) engine.Outcome {
-	p.task.task = task
+	p.task.task, p.task.idleSteps = task, 0
 	defer func() {
 		if task.InStep() {
 			return // A panic there is the library's own, and must stop the replica.
@@ -141,6 +150,10 @@ func (p *program[R]) Run(task *engine.Task) engine.Outcome {
 			task.Misused("the rules panicked")
 		}
 	}()
+	if p.Plan().Unknown {
+		task.Misused("the rules can't plan the request")
+		return engine.Outcome{}
+	}
 	if task.MayDiffer() && !p.isWhole() {
 		task.Misused("the rules can't read all of the request")
 		return engine.Outcome{}

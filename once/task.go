@@ -32,6 +32,22 @@ type Task struct {
 	replies    []any
 	decoded    uint64
 	replySpace [4]any
+	// idleSteps counts those that this run of the rules has taken since it had to stop.
+	idleSteps int
+}
+
+// maxIdleSteps is far more than rules take if they check their errors together.
+const maxIdleSteps = 4096
+
+// countStep unwinds rules that overlook ErrNotYet in a loop, which would otherwise never
+// return. Their pass has stopped, so the panic is ignored like all else that they do.
+func (t *Task) countStep() {
+	if !t.task.Stopped() {
+		return
+	}
+	if t.idleSteps++; t.idleSteps > maxIdleSteps {
+		panic(ErrNotYet)
+	}
 }
 
 // Tenant returns whom the task belongs to, such as one customer organisation. Tenants
@@ -48,12 +64,17 @@ func (t *Task) AdmittedAt() time.Time { return time.UnixMilli(t.task.AdmittedMs)
 // Commit says that the task has made its last use of its state. Its changes are then
 // stored, and the tasks behind it go on, without waiting for its remaining calls. That
 // happens as soon as the task can no longer fail, which is once a call that is not
-// [ReadOnly] has been answered. Without Commit, it happens when the task ends.
-func (t *Task) Commit() { t.task.Commit() }
+// [ReadOnly] has been answered, or once the rules have returned and only [Deferrable] calls
+// wait to be sent. Without Commit, it happens when the task ends.
+func (t *Task) Commit() {
+	t.countStep()
+	t.task.Commit()
+}
 
 // Note puts a named value into the task's record, for the client to see. It replaces an
 // earlier note of that name. The record must have no other field of that name.
 func (t *Task) Note(name string, value any) {
+	t.countStep()
 	switch {
 	case !isName(name):
 		t.task.Misused("a note can't be named " + strconv.Quote(name) + ": " + nameRule)
@@ -84,6 +105,7 @@ func (t *Task) decodeReply(call int, reply []byte) error {
 
 // claimed returns the index of a claim in the plan. To use any other state is a fault.
 func (t *Task) claimed(claim engine.Claim, anyTag bool) (index int, ok bool) {
+	t.countStep()
 	if index = t.plan.find(claim, anyTag); index < 0 {
 		t.task.Misused("the rules used a key or tag of " + claim.State + " that Plan did not claim")
 	}

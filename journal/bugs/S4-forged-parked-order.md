@@ -4,8 +4,8 @@
 
 **Cause** The page had a parked order that could still fail, which no cell would park. A running engine and a restored one then treated it differently.
 
-**Fix** That of [S3](S3-forged-page.md): the page is refused at the door.
+**Fix** That of [S3](S3-forged-page.md): the page is refused at the door. The engine also refuses a parked task that can fail.
 
-**Test** `TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace`.
+**Test** `TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace` and `TestAParkedOrderThatCouldStillFailIsNotTaken`.
 
 **Cost** That of S3.

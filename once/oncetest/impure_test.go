@@ -2,8 +2,15 @@ package oncetest_test
 
 import (
 	crypto "crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"log"
 	"maps"
 	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/smtp"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -20,6 +27,8 @@ var (
 	sales     atomic.Int64
 	perItem   = map[string]int{}
 	closed    bool
+	socket    net.Conn
+	journal   io.Writer
 )
 
 // CloseTheShop is never called, but the kit can't know that.
@@ -72,6 +81,42 @@ func TestRulesThatAreNotDeterministicAreNamedFromTheirSource(t *testing.T) {
 		{"the environment", "does I/O", func(t *once.Task, r purchase) error {
 			return sellUnless(os.Getenv("CLOSED") != "", t, r)
 		}},
+		{"mail", "smtp.SendMail", func(t *once.Task, r purchase) error {
+			_ = smtp.SendMail("", nil, "", nil, nil)
+			return nil
+		}},
+		{"a round trip", "http.RoundTrip", func(t *once.Task, r purchase) error {
+			_, _ = http.DefaultTransport.RoundTrip(nil)
+			return nil
+		}},
+		{"a socket", "net.Write", func(t *once.Task, r purchase) error {
+			_, _ = socket.Write(nil)
+			return nil
+		}},
+		{"a socket that is handed on", "through socket", func(t *once.Task, r purchase) error {
+			fmt.Fprint(socket)
+			return nil
+		}},
+		{"any writer", "through journal", func(t *once.Task, r purchase) error {
+			_, _ = journal.Write(nil)
+			return nil
+		}},
+		{"the standard output", "through Stdout", func(t *once.Task, r purchase) error {
+			fmt.Fprint(os.Stdout)
+			return nil
+		}},
+		{"printing", "fmt.Println", func(t *once.Task, r purchase) error {
+			fmt.Println()
+			return nil
+		}},
+		{"the log", "log.Fatal", func(t *once.Task, r purchase) error {
+			log.Fatal()
+			return nil
+		}},
+		{"the machine's zones", "time.LoadLocation", func(t *once.Task, r purchase) error {
+			_, _ = time.LoadLocation("")
+			return nil
+		}},
 		{"a goroutine", "uses a goroutine", func(t *once.Task, r purchase) error {
 			go func() {}()
 			return sell(t, r)
@@ -118,6 +163,10 @@ func TestSafeUsesOfMapsAndTimesPass(t *testing.T) {
 			total += price
 		}
 		t.Note("total", total)
+		sum := sha256.New()
+		fmt.Fprint(sum, net.ParseIP("::1").String())
+		_, _ = sum.Write([]byte(r.Item))
+		t.Note("sum", sum.Sum(nil))
 		t.Note("items", slices.Sorted(maps.Keys(prices)))
 		return sellUnless(t.AdmittedAt().After(r.At.Add(time.Hour)), t, r)
 	}), drawPurchase, oncetest.Seeds(2))

@@ -33,7 +33,8 @@
 // a rule such as time.Now().Hour() > 17. Run therefore reads the source code of the App's
 // functions, and of all that they call in their own module. It refuses code that reads the
 // clock, ranges over a map, draws random numbers, does I/O, starts a goroutine or uses a
-// variable that changes. If a line is safe all the same, as a sum over a map is, end it
+// variable that changes. Of the standard library it takes only the packages that are known
+// just to compute, such as strings, math and slices. If a line is safe all the same, as a sum over a map is, end it
 // with the comment
 //
 //	//oncetest:allow and your reason

@@ -2,6 +2,7 @@ package oncetest_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -178,4 +179,24 @@ func TestUnusualApplicationsPass(t *testing.T) {
 			},
 		}, drawPurchase, oncetest.Seeds(10))
 	})
+}
+
+func TestATaskWhoseOnlyCallIsDeferredKeepsThePromises(t *testing.T) {
+	type thanks struct{}
+	thank := once.NewCall[pick, thanks]("mail", once.Deferrable)
+	mail := once.NewStandin("mail", func() func(pick) thanks { return func(pick) thanks { return thanks{} } })
+	oncetest.Run(t, &once.App[purchase]{
+		Name: "shop", Calls: []once.AnyCall{thank}, Standins: []once.Standin{mail},
+		Plan: func(p *once.Plan, r purchase) {
+			p.Dated(r.At)
+			bought.Claim(p, r.Buyer)
+		},
+		Run: func(t *once.Task, r purchase) error {
+			count, err := bought.Get(t, r.Buyer)
+			bought.Set(t, r.Buyer, count+1)
+			t.Commit()
+			thank.Start(t, pick{t.Tenant(), t.ID(), fmt.Sprint(count)})
+			return err
+		},
+	}, drawPurchase, oncetest.FirstSeed(1), oncetest.Seeds(20))
 }

@@ -87,6 +87,8 @@ func (r *review) at(pos token.Pos) string {
 
 const (
 	mapOrder = "ranges over a map, whose order is random. Use slices.Sorted(maps.Keys(m))."
+	useStart = "uses a goroutine or a channel. To make calls side by side, use Call.Start."
+	useCall  = " Make it a once.Call, or put the answer in the request."
 	useState = " Each replica has its own, and loses it when it restarts. Use a once.State."
 )
 
@@ -101,7 +103,11 @@ func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
 	}
 	switch node := node.(type) {
 	case *ast.GoStmt, *ast.SelectStmt, *ast.SendStmt:
-		return "uses a goroutine or a channel. To make calls side by side, use Call.Start."
+		return useStart
+	case *ast.UnaryExpr:
+		if node.Op == token.ARROW {
+			return useStart
+		}
 	case *ast.RangeStmt:
 		if _, isMap := c.info.TypeOf(node.X).Underlying().(*types.Map); isMap {
 			return mapOrder
@@ -109,10 +115,17 @@ func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
 	case *ast.Ident:
 		switch object := c.info.Uses[node].(type) {
 		case *types.Func:
-			return problemOfCalling(object, stack)
+			return r.problemOfCalling(object, stack)
+		case *types.Builtin:
+			if strings.HasPrefix(object.Name(), "print") {
+				return "does I/O with " + object.Name() + "." + useCall
+			}
 		case *types.Var:
 			if isGlobal(object) && object.Pkg().Path() == "time" && object.Name() == "Local" {
 				return localZone
+			}
+			if !c.contains(object) && r.leadsOutside(object) {
+				return "does I/O, or may, through " + object.Name() + "." + useCall
 			}
 			if pos, changed := r.changedAt[r.declarationOf(object)]; changed && r.lineOf(pos) != r.lineOf(node.Pos()) && !r.allowed[r.lineOf(pos)] {
 				return "reads the global variable " + object.Name() + ", which " + r.at(pos) + " changes." + useState
@@ -124,7 +137,7 @@ func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
 
 const localZone = "uses the machine's time zone. Use UTC or a time.FixedZone."
 
-func problemOfCalling(function *types.Func, stack []ast.Node) string {
+func (r *review) problemOfCalling(function *types.Func, stack []ast.Node) string {
 	if function.Pkg() == nil {
 		return ""
 	}
@@ -144,8 +157,8 @@ func problemOfCalling(function *types.Func, stack []ast.Node) string {
 		return "draws random numbers" + with + "Derive what you need from Task.ID, or have the client send it."
 	case is("maps", "Keys Values All") && !isSorted(stack), is("reflect", "MapKeys MapRange"):
 		return mapOrder
-	case is("os os/exec syscall database/sql flag runtime", ""), is("net", "Dial Listen Lookup"), is("net/http", "Do Get Head Post"):
-		return "does I/O, or asks about its machine," + with + "Make it a once.Call, or put the answer in the request."
+	case r.mayDoIO(function):
+		return "does I/O or asks about its machine, or may," + strings.TrimSuffix(with, " ") + useCall
 	}
 	return ""
 }

@@ -30,6 +30,8 @@ type source struct {
 	changedAt map[declaration]token.Pos
 	// allowed has the lines that end with the comment that allows them.
 	allowed map[line]bool
+	// judged has the paths of the standard packages and of ours, which are known and not read.
+	judged map[string]bool
 }
 
 type code struct {
@@ -76,13 +78,15 @@ var loadSource = sync.OnceValues(func() (*source, error) {
 		return nil, err
 	}
 	var others []string
+	judged := map[string]bool{}
 	for p := range packages.Postorder(roots) {
 		ours := strings.HasPrefix(p.PkgPath+"/", library+"once/") || strings.HasPrefix(p.PkgPath, library+"internal/")
+		judged[p.PkgPath] = (p.Module == nil || ours) && !slices.Contains(roots, p)
 		if p.Module != nil && p.Module.Main && !ours && !slices.Contains(roots, p) {
 			others = append(others, p.PkgPath)
 		}
 	}
-	s := &source{files: token.NewFileSet(), declared: map[declaration]code{}, changedAt: map[declaration]token.Pos{}, allowed: map[line]bool{}}
+	s := &source{files: token.NewFileSet(), declared: map[declaration]code{}, changedAt: map[declaration]token.Pos{}, allowed: map[line]bool{}, judged: judged}
 	if err := s.load(true, "."); err != nil || len(others) == 0 {
 		return s, err
 	}

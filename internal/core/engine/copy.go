@@ -87,12 +87,11 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 
 // addValues adds the stored values that a record claims, and returns their size.
 func (v *View) addValues(page *wire.Page, record *wire.Task) (bytes int) {
-	program, err := v.rules.Start(record.Request)
-	if err != nil {
-		v.table.fail(fmt.Errorf("decoding a record: %w", err))
-		return 0
+	plan := programOf(v.rules, record).Plan()
+	if plan.Unknown && record.AdmittedMs > v.outlivedMS {
+		page.Unplanned = record.Id
 	}
-	for _, claim := range program.Plan().Claims {
+	for _, claim := range plan.Claims {
 		bytes += v.addValue(page, claim)
 	}
 	return bytes
@@ -171,7 +170,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	}
 	records, programs, ok := e.decodePage(page)
 	parked, resumable := e.decodeParked(page)
-	if !ok || !resumable || !soundIncidents(page) || !e.adoptValues(page) {
+	if !ok || !resumable || page.Unplanned != "" || !soundIncidents(page) || !e.adoptValues(page) {
 		return Malformed
 	}
 	for i, record := range records {
@@ -201,11 +200,7 @@ func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []P
 			record.EndedMs == 0 || record.Parked || !NamesItsCalls(record) {
 			return nil, nil, false
 		}
-		program, err := e.rules.Start(record.Request)
-		if err != nil {
-			return nil, nil, false
-		}
-		records, programs = append(records, record), append(programs, program)
+		records, programs = append(records, record), append(programs, programOf(e.rules, record))
 	}
 	return records, programs, true
 }
@@ -215,7 +210,7 @@ func (e *Engine) adopt(tenant *wire.Tenancy, record *wire.Task, program Program)
 	if record.EndedMs <= e.expiredMS() {
 		// An expired record is not stored. Otherwise a tenant that kept moving would keep its
 		// records for ever.
-		tenant.ForgottenMs = max(tenant.ForgottenMs, dateMS(program))
+		tenant.ForgottenMs = max(tenant.ForgottenMs, e.dateMS(record, program))
 		e.pruneHistories(record.Tenant, program.Plan())
 		return
 	}

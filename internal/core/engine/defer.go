@@ -51,6 +51,23 @@ func (e *Engine) probeIsDue(s *system) bool {
 	return h.Probes == 0 || s.inDoubt == 0 || e.state.Ticks >= h.ProbeTick+probeGapTicks<<min(h.Probes-1, maxProbeDoublings)
 }
 
+// mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
+// committed, and all that remains is to send calls that can be deferred. Such a task has no answered
+// call to take it past its point of no return, and would otherwise fail for want of their systems.
+func (t *Task) mayCommitUnsent() (unsent bool) {
+	if !t.engine.pass.commitAsked || !t.canFail() || t.Stranded {
+		return false
+	}
+	for i := range t.calls {
+		if call := &t.calls[i]; call.unfinished() && t.hasMade(i) {
+			if unsent = call.Stage == wire.Call_NEEDED && call.deferrable(); !unsent {
+				return false
+			}
+		}
+	}
+	return unsent
+}
+
 // parkIfDeferred follows a pass that took the rules to their end, and left the task with no
 // claim. It parks the task if all that remains is to send calls that are being deferred.
 func (t *Task) parkIfDeferred() {

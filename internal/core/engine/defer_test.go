@@ -261,3 +261,15 @@ func TestACopyOfAnOwedCallThatTheSourceHasSinceSentIsNeverSent(t *testing.T) {
 		wantParked(t, b, 0, 0)
 	}
 }
+
+func TestAParkedOrderThatCouldStillFailIsNotTaken(t *testing.T) {
+	a, b := owingCells(t, "o1")
+	begin(t, a, b)
+	page, task := a.Page(et.Hospital, 0), &wire.Task{}
+	_ = task.UnmarshalVT(page.Parked[0])
+	for _, call := range task.Calls {
+		call.Stage = wire.Call_PLANNED
+	}
+	page.Parked[0] = wire.Marshal(task)
+	step(t, b, copyOf(page), engine.Malformed)
+}

@@ -1,6 +1,10 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A fault is a mistake in the rules: they panicked, or misused a step. It harms only
 // the task that met it. That task fails if it still can. If it has already changed
@@ -32,11 +36,13 @@ func (t *Task) takeFault(why string) {
 
 // faultedCall is the call under which the incident of a task that can't fail is filed.
 func (t *Task) faultedCall() *call {
-	first := 0
-	for !t.calls[first].Stranded && !t.calls[first].changesOutside() {
-		first++
+	for i := range t.calls {
+		if call := &t.calls[i]; call.Stranded || call.changesOutside() {
+			return call
+		}
 	}
-	return &t.calls[first]
+	// It has committed, and has yet to send anything.
+	return &t.calls[max(0, slices.IndexFunc(t.Calls, func(call *wire.Call) bool { return call.Stage == wire.Call_NEEDED }))]
 }
 
 // setFault counts the task's calls afresh, since their standing depends on it.

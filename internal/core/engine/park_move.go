@@ -48,12 +48,22 @@ func (e *Engine) decodeParked(page *wire.Page) (tasks []*wire.Task, ok bool) {
 			slices.ContainsFunc(task.Calls, isOut) || e.state.Settings.GetTotal() {
 			return nil, false
 		}
-		if _, err := e.rules.Start(task.Request); err != nil {
+		if !e.isPastFailing(task) {
 			return nil, false
 		}
 		tasks = append(tasks, task)
 	}
 	return tasks, page.Again || page.ParkedThrough == max(page.ParkedAfter, page.ParkedLive)+uint64(len(tasks))
+}
+
+// isPastFailing is what every parked task is. It takes one that has this build's calls.
+func (e *Engine) isPastFailing(task *wire.Task) bool {
+	for i, call := range task.Calls {
+		if call.Stage == wire.Call_ANSWERED && !e.calls[i].Harmless {
+			return true
+		}
+	}
+	return task.Committed
 }
 
 func (e *Engine) adoptParked(page *wire.Page, tasks []*wire.Task, resumed bool) {

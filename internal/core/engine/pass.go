@@ -122,6 +122,12 @@ func (t *Task) run() {
 		}
 		t.doubtUnmadeCalls()
 	}
+	if finished && t.mayCommitUnsent() {
+		t.Committed = true
+		e.table.digest.addNumber(t.Admission)
+		t.run()
+		return
+	}
 	t.awaitCalls()
 	if finished && p.fault == "" && !t.HoldsClaims {
 		t.ending, t.endingCalls = outcome, p.made

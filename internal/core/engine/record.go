@@ -104,23 +104,30 @@ func (e *Engine) storedRecord(key string) []byte {
 // into the table's bytes, which must not be changed or appended to.
 func (e *Engine) decodeRecord(encoded []byte) (*wire.Task, Program) {
 	record := &wire.Task{}
-	err := record.UnmarshalVTUnsafe(encoded)
-	var program Program
-	if err == nil {
-		program, err = e.rules.Start(record.Request)
-	}
-	if err != nil {
-		e.table.fail(fmt.Errorf("decoding a record: %w", err))
+	if err := record.UnmarshalVTUnsafe(encoded); err != nil || encoded == nil {
+		e.table.fail(fmt.Errorf("a record is missing or damaged: %v", err))
 		return record, nil
 	}
-	return record, program
+	return record, programOf(e.rules, record)
+}
+
+// programOf is for a task that was admitted, perhaps by another build. If these rules can't plan
+// it, that must harm no other task.
+func programOf(rules Rules, task *wire.Task) Program {
+	program, _ := rules.Start(task.Request)
+	return program
 }
 
 // expiredMS is the latest that a record can have ended and be past its retention.
 func (e *Engine) expiredMS() int64 { return e.before(e.state.NowMs, e.retentionMS()) }
 
-// dateMS is the date of a program's request, rounded up.
-func dateMS(program Program) int64 { return (program.Plan().DatedNS + nsPerMS - 1) / nsPerMS }
+// dateMS is the date of a record's request, rounded up. If that is unknown, it is the latest that could have been admitted.
+func (e *Engine) dateMS(record *wire.Task, program Program) int64 {
+	if program.Plan().Unknown {
+		return record.AdmittedMs + e.state.Settings.GetAheadMs()
+	}
+	return (program.Plan().DatedNS + nsPerMS - 1) / nsPerMS
+}
 
 // expire forgets up to limit records that are past their retention.
 func (e *Engine) expire(limit int) {
@@ -149,7 +156,7 @@ func (e *Engine) expire(limit int) {
 		if tenant := e.tenancy(record.Tenant); record.Cell != e.cell && tenant != nil {
 			forgottenMS = &tenant.ForgottenMs // Another cell's date gets no other tenant refused.
 		}
-		*forgottenMS = max(*forgottenMS, dateMS(e.oldest.program))
+		*forgottenMS = max(*forgottenMS, e.dateMS(record, e.oldest.program))
 		e.oldest.program = nil
 	}
 }

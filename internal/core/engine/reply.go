@@ -112,8 +112,8 @@ func (e *Engine) readable(a attempt, body []byte) []byte {
 
 // understands asks a fresh program, because the task's own may keep what it reads.
 func (e *Engine) understands(request []byte, call int, reply []byte) bool {
-	fresh, err := e.rules.Start(request)
-	return err == nil && fresh.Understands(call, reply)
+	fresh, _ := e.rules.Start(request)
+	return fresh.Understands(call, reply)
 }
 
 // secondReply reports whether a shim that can know gives other bytes than those that

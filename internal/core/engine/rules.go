@@ -13,7 +13,9 @@ type Rules interface {
 	// CheckReply says why a reply to the call could not be acted on, in words that may
 	// be logged. It returns nil for a good reply.
 	CheckReply(call int, reply []byte) error
-	// Start decodes a request, which never changes, so the program may point into it.
+	// Start decodes a request, which never changes, so the program may point into it. With an
+	// error it still returns a program, since an earlier build may have admitted the request. That one
+	// judges replies as usual, but its Plan is Unknown, it is the Same as none, and its Run is a fault.
 	Start(request []byte) (Program, error)
 }
 
@@ -84,6 +86,8 @@ type Program interface {
 
 // Plan declares, at admission, all that a task may have to wait for.
 type Plan struct {
+	// Unknown says that the rules can't plan the request, so the rest is empty.
+	Unknown bool
 	// DatedNS is when the request says that it was made, unless it is Undated.
 	DatedNS int64
 	Undated bool

@@ -68,8 +68,9 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 }
 
 func (e *Engine) restoreTask(saved *wire.Task) error {
+	// A task that was parked is in no lane, so it needs no plan. With none it meets a fault, and waits to be mended.
 	program, err := e.rules.Start(saved.Request)
-	if err != nil {
+	if err != nil && saved.Resumed == 0 {
 		return err
 	}
 	if saved.CallNames != e.callNames || !NamesItsCalls(saved) {

@@ -59,10 +59,9 @@ func (t *Task) Expect(index int, needed bool) {
 		return
 	}
 	switch call := &t.calls[index]; {
-	case call.Stage != wire.Call_PLANNED:
-	case !needed:
+	case !needed && t.mayLeaveOut(index):
 		call.drop()
-	default:
+	case needed && call.Stage == wire.Call_PLANNED:
 		call.change(func() { call.Stage = wire.Call_NEEDED })
 		// Tasks that wait for one system must not fill the cell, or tasks that need none of it
 		// would be refused too. But one that is merely busy, as after a stall somewhere else, is
@@ -72,6 +71,13 @@ func (t *Task) Expect(index int, needed bool) {
 		}
 	}
 	t.endStep()
+}
+
+// mayLeaveOut reports whether a call is at most expected, and has never been made. A stranded
+// task skips some attempts at each harmless call, so their count says nothing.
+func (t *Task) mayLeaveOut(index int) bool {
+	call := &t.calls[index]
+	return call.Stage == wire.Call_PLANNED || call.Stage == wire.Call_NEEDED && !t.hasMade(index) && (call.Voids == 0 || call.spec.Harmless)
 }
 
 // MayDiffer is false only if these same rules have run the task since its admission.
@@ -129,7 +135,7 @@ func (t *Task) mayMake(index int) bool {
 	for i := 0; i < index && !t.Stopped(); i++ {
 		switch earlier := &t.calls[i]; {
 		case earlier.system != call.system || t.hasMade(i) || earlier.Stage == wire.Call_DROPPED:
-		case earlier.Stage == wire.Call_PLANNED:
+		case t.mayLeaveOut(i):
 			earlier.drop()
 		default:
 			t.Misused("the rules made the call " + call.spec.Name + " before " + earlier.spec.Name + ", which is listed first")
@@ -223,7 +229,7 @@ func (t *Task) reachable(call, held *call) bool {
 	return true
 }
 
-// canFail reports whether the task is certain to have changed nothing outside.
+// canFail reports whether the task is certain to have changed nothing, outside or in its state.
 func (t *Task) canFail() bool {
 	for i := range t.calls {
 		call := &t.calls[i]
@@ -231,17 +237,17 @@ func (t *Task) canFail() bool {
 			return false
 		}
 	}
-	return true
+	return !t.Committed
 }
 
-// hasActed reports whether the task is certain to have changed something outside.
+// hasActed reports whether the task is certain to have changed something outside, or its state.
 func (t *Task) hasActed() bool {
 	for i := range t.calls {
 		if call := &t.calls[i]; !call.spec.Harmless && call.Stage == wire.Call_ANSWERED {
 			return true
 		}
 	}
-	return false
+	return t.Committed
 }
 
 // decide fixes the task's outcome and lets go of all that it holds.

@@ -16,6 +16,7 @@ type View struct {
 	open []Write
 
 	lastSlot, expiredSlot, acts uint64
+	outlivedMS                  int64
 	trail                       *wire.TrailState
 	// parked has each tenant's queue.
 	parked map[string]places
@@ -28,7 +29,7 @@ func (e *Engine) View(disk Disk) *View {
 	open, trail := len(layers)-1, e.state.Trail
 	return &View{
 		rules: e.rules, table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
-		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts, parked: e.parkedPlaces(),
+		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts, parked: e.parkedPlaces(), outlivedMS: e.outlivedMS(),
 		trail: &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks, RecordMarks: trail.RecordMarks},
 	}
 }

@@ -588,6 +588,9 @@ type Page struct {
 	// The tenant was handed over, and is being copied again to a destination that lost it. The
 	// parked tasks are then those that the source has left behind in these slots.
 	Again bool `protobuf:"varint,35,opt,name=again,proto3" json:"again,omitempty"`
+	// Unless empty, the id of a task whose entries may still count, and which the source's rules can't
+	// plan. Only its plan names its histories, so the page lacks them and must not be taken.
+	Unplanned string `protobuf:"bytes,71,opt,name=unplanned,proto3" json:"unplanned,omitempty"`
 	// That of the replica which gave this out. It never enters a log.
 	Seal          *Seal `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -762,6 +765,13 @@ func (x *Page) GetAgain() bool {
 		return x.Again
 	}
 	return false
+}
+
+func (x *Page) GetUnplanned() string {
+	if x != nil {
+		return x.Unplanned
+	}
+	return ""
 }
 
 func (x *Page) GetSeal() *Seal {
@@ -1168,7 +1178,7 @@ const file_placement_proto_rawDesc = "" +
 	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\"I\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\xa5\x05\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\xc3\x05\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1193,7 +1203,8 @@ const file_placement_proto_rawDesc = "" +
 	"parkedLive\x12\x1f\n" +
 	"\vparked_tail\x18\" \x01(\x04R\n" +
 	"parkedTail\x12\x14\n" +
-	"\x05again\x18# \x01(\bR\x05again\x12!\n" +
+	"\x05again\x18# \x01(\bR\x05again\x12\x1c\n" +
+	"\tunplanned\x18G \x01(\tR\tunplanned\x12!\n" +
 	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04seal\"e\n" +
 	"\vStoredValue\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x10\n" +

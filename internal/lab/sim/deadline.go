@@ -16,10 +16,7 @@ type punctualRules struct {
 
 func (r *punctualRules) Start(request []byte) (engine.Program, error) {
 	program, err := r.Rules.Start(request)
-	if err != nil {
-		return nil, err
-	}
-	return punctualProgram{program, r}, nil
+	return punctualProgram{program, r}, err
 }
 
 type punctualProgram struct {
@@ -42,7 +39,7 @@ func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	call, e := task.Calls[decisive], core.Engine()
 	madeBefore := made(call)
 	outcome := p.Program.Run(task)
-	if !madeBefore && made(call) && !call.Stranded && e.NowMS() >= task.AdmittedMs+e.Settings().GetDeadlineMs() {
+	if !madeBefore && made(call) && !call.Stranded && !task.Committed && e.NowMS() >= task.AdmittedMs+e.Settings().GetDeadlineMs() {
 		node.w.fail("task %s made its decisive call after its deadline", task.Id)
 	}
 	return outcome

@@ -3,6 +3,7 @@ package mover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -124,6 +125,9 @@ func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
 	}
 	if page.GetMove().GetVersion() != c.move.Version {
 		return false, ErrOutOfStep
+	}
+	if page.Unplanned != "" {
+		return false, c.giveUp(ctx, c.move, fmt.Errorf("%s %s: %w", c.App.Words.Task, page.Unplanned, ErrUnplanned))
 	}
 	if err := c.step(ctx, c.move.To, &wire.MoveStep{Kind: &wire.MoveStep_Copy{Copy: page}}); err != nil {
 		return false, err

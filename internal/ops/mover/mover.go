@@ -27,6 +27,9 @@ var ErrBadSeal = errors.New("a cell does not believe what was brought from anoth
 // maxFetches is how often a page or a home is fetched before its seal is given up on.
 const maxFetches = 3
 
+// ErrUnplanned is why a tenant may not go without a history that only a task's plan could name.
+var ErrUnplanned = errors.New("this build's rules can't plan it, and what it did may still count: mend the rules, or wait until it is older than the window")
+
 // ErrHandedOver is why a move can no longer be undone.
 var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
 

@@ -1,0 +1,12 @@
+# L11. The test kit passed rules that do I/O
+
+**Showed** in `test-kit-passes-io.py`: mail, an HTTP round trip, a write to a socket and `log.Fatal`.
+
+**Cause** The kit listed a few functions that are forbidden.
+
+**Fix** It now lists the standard packages that only compute (`once/oncetest/pure.go`), and refuses a call into any other. It also refuses a file, a socket or
+a writer that the rules did not make themselves. Calls into other modules are still not followed, as the kit's documentation says.
+
+**Test** The new cases of `TestRulesThatAreNotDeterministicAreNamedFromTheirSource`.
+
+**Cost** A harmless use of a package that is not listed needs `//oncetest:allow`, and so does `time.LoadLocation`.
