@@ -10,3 +10,5 @@ folder until the log has it, so neither a crash nor the token's revocation loses
 **Test** `TestEachStepThatGetsAMoveAnywhereIsOneAct` and `TestAVouchIsAnActThoughItsReplicaCrashesAndItsTokenIsRevokedFirst`.
 
 **Cost** Two new kinds of act, `move` and `vouch`. A move adds about six acts.
+
+**Tests replaced** `TestAnIDThatWasUsedAgainOutlivesItsOldRecord` wanted a move to leave nothing on the disk after retention. It now wants exactly its acts.

@@ -2,7 +2,6 @@ package shim
 
 import (
 	"slices"
-	"strings"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -33,13 +32,4 @@ func (c *cell) relay(id uint64, relays []*wire.Relay) {
 			s.cells[i].outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: marked}})
 		}
 	}
-}
-
-func systemOf(call string) string {
-	parts := strings.Split(call, ":")
-	if len(parts) != 6 {
-		return ""
-	}
-	system, _, _ := strings.Cut(parts[4], ".")
-	return system
 }

@@ -1112,6 +1112,8 @@ type Task struct {
 	Settled []*Settled `protobuf:"bytes,60,rep,name=settled,proto3" json:"settled,omitempty"`
 	// An incident has changed a history since the task read it.
 	StaleReads bool `protobuf:"varint,61,opt,name=stale_reads,json=staleReads,proto3" json:"stale_reads,omitempty"`
+	// It has stored its changes before making any call that changes something outside.
+	Committed bool `protobuf:"varint,130,opt,name=committed,proto3" json:"committed,omitempty"`
 	// It waits on the disk to make its deferred calls.
 	Parked bool `protobuf:"varint,30,opt,name=parked,proto3" json:"parked,omitempty"`
 	// Unless zero, it was parked, and is back in memory under this number.
@@ -1337,6 +1339,13 @@ func (x *Task) GetSettled() []*Settled {
 func (x *Task) GetStaleReads() bool {
 	if x != nil {
 		return x.StaleReads
+	}
+	return false
+}
+
+func (x *Task) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
 	}
 	return false
 }
@@ -2478,7 +2487,7 @@ const file_state_proto_rawDesc = "" +
 	"usualTicks\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xe3\a\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\x82\b\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2510,7 +2519,8 @@ const file_state_proto_rawDesc = "" +
 	"\bstranded\x182 \x01(\bR\bstranded\x12*\n" +
 	"\asettled\x18< \x03(\v2\x10.unidose.SettledR\asettled\x12\x1f\n" +
 	"\vstale_reads\x18= \x01(\bR\n" +
-	"staleReads\x12\x16\n" +
+	"staleReads\x12\x1d\n" +
+	"\tcommitted\x18\x82\x01 \x01(\bR\tcommitted\x12\x16\n" +
 	"\x06parked\x18\x1e \x01(\bR\x06parked\x12\x18\n" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
 	"\tinherited\x18  \x01(\bR\tinherited\x12'\n" +
