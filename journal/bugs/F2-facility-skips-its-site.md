@@ -15,7 +15,7 @@ site read the message.
 ## Can a resend be read otherwise than its first sending, across the upgrade?
 
 Yes, but no cell of this build can hold the record of that first sending. The format was raised with this fix, so an older disk is refused, and the
-two builds never serve one cell together. The new cell knows none of the old one's orders, however they are spelt, and would take any resend within
+two builds never serve one cell together. A new cell knows none of the old one's orders, however they are spelt, and would take any resend within
 `orders.window` for new. So every sender's queue must be drained, and each order have its final answer, before the old cell is stopped. That also
 covers this fix and F6.
 

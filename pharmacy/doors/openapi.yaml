@@ -562,7 +562,7 @@ components:
   schemas:
     ID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$", description: Not dots alone.}
     Quantity: {type: integer, minimum: 1, maximum: 1000}
-    Time: {type: string, format: date-time}
+    Time: {type: string, format: date-time, description: "Strictly RFC 3339. A t or a z is shown in upper case."}
     System: {type: string, enum: [formulary, cabinet, billing, register]}
     Reply: {type: object, description: As the outside system gave it.}
     Message: {type: object, description: "A message between unidose's own parts, which may change with the version."}
