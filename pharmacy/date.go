@@ -1,7 +1,6 @@
 package pharmacy
 
 import (
-	"regexp"
 	"strings"
 	"time"
 
@@ -13,16 +12,21 @@ import (
 // counts from it. Every order must bring its own: one that the cell dated would look
 // new each time that it was sent.
 
-// rfc3339 is stricter than time.Parse, which takes an hour of one digit, a decimal comma and an offset of 24:60.
-var rfc3339 = regexp.MustCompile(`^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)$`)
-
-// IsDate reports whether a text has the form in which a record may show its date.
-func IsDate(text string) bool { return len(text) <= maxNameLength && rfc3339.MatchString(text) }
+// ParseDate is stricter than time.Parse, which also takes an hour of one digit, a decimal comma
+// and an offset of 24:60. Those are not RFC 3339, and some readers of a record would fail on them.
+func ParseDate(text string) (date time.Time, ok bool) {
+	date, err := time.Parse(time.RFC3339, text)
+	if err != nil || len(text) > maxNameLength || text[len("2006-01-02T15")] != ':' || strings.Contains(text, ",") {
+		return date, false
+	}
+	hours, minutes, _ := strings.Cut(text[len(text)-len("07:00"):], ":")
+	return date, strings.HasSuffix(text, "Z") || hours < "24" && minutes < "60"
+}
 
 func (o Order) encodeDate(request *order) error {
 	text := strings.ToUpper(o.OrderedAt) // RFC 3339 allows t and z, but many readers of a record don't.
-	date, err := time.Parse(time.RFC3339, text)
-	if err != nil || !IsDate(text) {
+	date, ok := ParseDate(text)
+	if !ok {
 		return &once.FieldError{Field: "ordered_at", Problem: "must be an RFC 3339 time, such as 2027-01-04T08:30:00Z"}
 	}
 	// Sub saturates where UnixNano would wrap a far-off year round to today.

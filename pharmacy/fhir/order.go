@@ -261,7 +261,7 @@ func (t *translation) orderedAt() string {
 		t.Malformed(authoredOnPath, "is required, since only its date can show that a late resend is not a new order")
 		return ""
 	}
-	if _, err := time.Parse(time.RFC3339, *t.AuthoredOn); err != nil || !pharmacy.IsDate(*t.AuthoredOn) || len(*t.AuthoredOn) > len(time.RFC3339Nano) {
+	if _, ok := pharmacy.ParseDate(*t.AuthoredOn); !ok || len(*t.AuthoredOn) > len(time.RFC3339Nano) {
 		t.Malformed(authoredOnPath, "must have a time and a zone, since an order may be only so old")
 	}
 	return *t.AuthoredOn
