@@ -22,8 +22,8 @@ against the code of 4d6f7d2 **by reading, and none was played here for this page
 | A FHIR dosage that words one dose in two ways is refused. | `limitToOneDose` | A18 |
 | A start in Berlin's repeated hour is due an hour late. | `er7.ParseTime` | F6 |
 | `, 5 tablets` and `. 5 tablets` are read as five. | The pattern `word` drops a sign that a space follows. | N8 |
-| `1 tablet now~1 tablet now` is read as one dose. | `limitToOneDose` lets the same words repeat. | The same |
-| A FHIR start with only a date begins at midnight in UTC if `authoredOn` is in UTC, so tomorrow's dose can leave this evening. | `fhir/dosage.go` | The same |
+| `1 tablet now~1 tablet now` is read as one dose. | `limitToOneDose` lets the same words repeat. | N9 |
+| A FHIR start with only a date begins at midnight in UTC if `authoredOn` is in UTC, so tomorrow's dose can leave this evening. | `fhir/dosage.go` | N10 |
 
 ## In this tree, and known already
 

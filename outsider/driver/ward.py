@@ -117,6 +117,8 @@ class Ward:
         dated = ["json", "json", "stream", "stream", "stream"] if order["ordered_at"] else []
         door = "stream" if flaw == "torn" else self._random.choice(["fhir", "fhir", "hl7", "hl7-enhanced"] + dated)
         status, body = self._attempt(doors, door, "order", order, flaw)
+        if not order["ordered_at"]:  # Its refusal settles nothing about the dated order of that id.
+            return False
         if isinstance(body, str):
             return "MSA|AA" in body or "MSA|AE" in body
         return status in (200, 201, 422, 424)
