@@ -29,6 +29,8 @@ var buildStricter = sync.OnceValues(func() (string, error) {
 	return buildAs("stricter", "-overlay", overlay)
 })
 
+var buildSameRules = sync.OnceValues(func() (string, error) { return buildAs("same-rules", "-ldflags=-s") })
+
 // install makes the binary the one that the replicas start on from now on.
 func (c *cell) install(binary string) {
 	for _, node := range c.Nodes() {
@@ -67,21 +69,24 @@ func TestAChangedRuleRewritesNoFinishedOrder(t *testing.T) {
 		}
 	}
 
-	// After a crash, the new build serves nobody, and says what to do.
+	// After a crash, the new build says what to do. It may serve only if it need not replay the order.
 	wantAt("a1", "o1", "p1", 16, "dispensed")
 	c.kill(replicas...)
 	c.install(stricter)
 	c.restart(replicas...)
 	for _, name := range replicas {
 		eventually(t, func() error {
-			if !strings.Contains(c.log(name), "Start the replicas on the previous build") {
+			switch got := c.caller.get(name, newOrder("o1", "p1", "d0003", 16)); {
+			case got.status == http.StatusOK && got.record().State == "dispensed":
+			case got.status != 0 && got.status != http.StatusServiceUnavailable:
+				t.Fatalf("%s answered %v", name, got)
+			case !strings.Contains(c.log(name), "Start the replicas on the previous build"):
 				return errors.New(name + " has not asked for the previous build")
 			}
 			return nil
 		})
-		if got := c.caller.get(name, newOrder("o1", "p1", "d0003", 16)); got.status != 0 && got.status != http.StatusServiceUnavailable {
-			t.Fatalf("%s answered %v", name, got)
-		}
+	}
+	for _, name := range replicas {
 		_ = c.Kill(name) // It may have stopped by itself.
 	}
 
@@ -107,7 +112,7 @@ func TestAChangedRuleRewritesNoFinishedOrder(t *testing.T) {
 
 func TestACellMovesToANewBuildUnderLoadOneReplicaAtATime(t *testing.T) {
 	c := startCell(t)
-	next, err := buildAs("same-rules", "-ldflags=-s")
+	next, err := buildSameRules()
 	must(t, err)
 
 	traffic := c.play()
@@ -120,4 +125,29 @@ func TestACellMovesToANewBuildUnderLoadOneReplicaAtATime(t *testing.T) {
 	}
 	traffic.finish()
 	c.auditAllAcknowledged()
+}
+
+func TestACellThatIsKilledDuringAnUpgradeServesAgainByItself(t *testing.T) {
+	for name, powerCut := range map[string]bool{"the processes crash": false, "the power is cut": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCell(t)
+			next, err := buildSameRules()
+			must(t, err)
+			traffic := c.play()
+			c.install(next)
+			must(t, c.Stop("a1"))
+			c.restart("a1")
+			c.awaitServing()
+			traffic.awaitAcknowledged()
+
+			c.kill(replicas...)
+			if powerCut {
+				must(t, os.RemoveAll(c.deployment.MarkerDir))
+			}
+			c.restart(replicas...)
+			c.awaitServing()
+			traffic.finish()
+			c.auditAllAcknowledged()
+		})
+	}
 }

@@ -20,7 +20,8 @@ import (
 // has no effects, so no client, shim or disk ever sees a second decision.
 //
 // Digests come from peers, which is quick, and from later ticks in the log, which
-// serves a replica that is catching up. span.go says how a leader picks the build.
+// serves a replica that is catching up. span.go says how a leader picks the build, and
+// takeover.go what happens if that build is gone before its last entries have a digest.
 
 // HaltBuild is the halt of a replica that waits for a build which nobody runs.
 const HaltBuild = "build"
@@ -30,7 +31,7 @@ const HaltBuild = "build"
 func (r *Replica) applyNext() (bytes int) {
 	a := &r.applier
 	next := r.log.entry(a.index + 1)
-	build := wire.BuildOf(next.Data)
+	build := r.log.decider(a.index + 1)
 	if build == r.Build || len(next.Data) == 0 { // Raft's own empty entries decide nothing.
 		return r.applyEntry(next)
 	}
@@ -56,11 +57,14 @@ func (r *Replica) nearestDigest() (nearest *wire.Digest) {
 			nearest = d
 		}
 	}
-	stretch := r.engine.Lineage().Stretch
+	stretch, noted := r.engine.Lineage().Stretch, r.highestNote()
 	for index, last := r.applier.index+1, r.log.last().index; index <= last && (nearest == nil || index <= nearest.Index); index++ {
 		header := wire.HeaderOf(r.log.entry(index).Data)
 		stretch = cmp.Or(header.Stretch, stretch)
 		consider(header.Decided) // It is always that of an earlier entry.
+		if noted.GetIndex() == index && noted.Stretch == stretch {
+			consider(noted)
+		}
 		for _, peer := range r.others() {
 			// After a restore, a peer may have had another entry at this index.
 			if peer.decided.GetIndex() == index && peer.decidedIn == stretch {
@@ -106,8 +110,8 @@ func (r *Replica) awaitedBuild() uint64 {
 		return 0
 	}
 	for index := r.applier.index + 1; index <= r.log.last().index; index++ {
-		if data := r.log.entry(index).Data; len(data) > 0 {
-			if build := wire.BuildOf(data); r.running(build) == 0 {
+		if len(r.log.entry(index).Data) > 0 {
+			if build := r.log.decider(index); r.running(build) == 0 {
 				return build
 			}
 			break

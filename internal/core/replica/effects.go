@@ -12,6 +12,9 @@ import (
 // Effects is what a replica asks of its shell. Messages may be sent at once, and
 // may be lost, repeated or reordered: none is given out before it is safe.
 type Effects struct {
+	// Acted, unless nil, replaces the note beside the marker before any other effect is carried
+	// out. It is not synced. One with no index says that nothing is known.
+	Acted   *wire.Digest
 	Peers   []ToPeer
 	Shims   []ToShim
 	Answers []Answer

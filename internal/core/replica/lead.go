@@ -39,6 +39,8 @@ type leader struct {
 	tenure tenure
 	// span is the one at the end of the log, or nil until it is looked up.
 	span *span
+	// mayTakeOver times how long a takeover has been possible.
+	mayTakeOver streak
 	// drainUntil is zero unless the cell is stopping.
 	drainUntil time.Duration
 }

@@ -36,6 +36,8 @@ type log struct {
 	recount    recount
 	// foundBytes is the least that it has had since the start.
 	foundBytes int
+	// takeovers has those that it has held since the start, oldest first, unless they were overwritten.
+	takeovers []takeover
 	// saved is the newest checkpoint on the disk.
 	saved entryID
 
@@ -138,6 +140,13 @@ func (l *log) append(entries []*raftpb.Entry) {
 	first := entries[0].GetIndex()
 	l.bytes += sizeOf(entries) - sizeOf(l.slice(first, l.last().index))
 	must(l.Append(entries))
+	l.forgetTakeovers(first)
+	for _, entry := range entries {
+		if wire.TakesOver(entry.Data) {
+			header := wire.HeaderOf(entry.Data)
+			l.takeovers = append(l.takeovers, takeover{header.Decided.GetIndex(), entry.GetIndex(), header.Build})
+		}
+	}
 	l.dirty, l.dirtyFrom = true, min(l.dirtyFrom, first)
 }
 
@@ -146,6 +155,7 @@ func (l *log) restart(base entryID) {
 	l.MemoryStorage = raft.NewMemoryStorage()
 	must(l.ApplySnapshot(etcdraft.SnapshotAt(base.term, base.index)))
 	l.bytes, l.dirty = 0, true
+	l.forgetTakeovers(base.index + 1)
 }
 
 // compact drops old entries, but none after limit, while more than keep remain.

@@ -67,6 +67,8 @@ type Saved struct {
 	Disk engine.Disk
 	// Marker is the one kept outside the disk, if there is one.
 	Marker *wire.Marker
+	// Acted is the note that is kept with the marker, or nil.
+	Acted *wire.Digest
 	// SetAside says that a damaged disk is kept beside this one.
 	SetAside bool
 }
@@ -102,6 +104,7 @@ type Replica struct {
 	leader         leader
 	learner        learner
 	applier        applier
+	notes          notes
 	clients        clients
 	shims          []*shimLink
 	refusedReports uint64
@@ -148,6 +151,10 @@ func New(config Config, saved Saved) (*Replica, error) {
 	// The disk may be a sync ahead of its marker. Nothing may rest on that sync
 	// until a marker covers it, or the older disk would pass for current.
 	r.log.dirty = r.log.dirty || r.trust.trusted
+	// An operator vouches for the disk, which need not be the one that the note was kept with.
+	if r.trust.trusted && !saved.Marker.GetVouched() && saved.Acted.GetIndex() != 0 {
+		r.notes.acted = saved.Acted
+	}
 	r.proposer.reports = map[uint64]bool{}
 	r.clients.watching = map[uint64][]*Request{}
 	r.controller = controller{window: calmWindow, limit: MaxQueue}
@@ -183,6 +190,7 @@ func (r *Replica) Flush() Effects {
 	if err := r.Err(); err != nil {
 		return Effects{Stop: err}
 	}
+	r.noteActed()
 	effects := r.effects
 	r.effects.reset()
 	return effects

@@ -44,9 +44,11 @@ func (r *Replica) nextEntry() *wire.Entry {
 		// The digest goes into the log, so that the old span never needs its build again.
 		if reached := r.digestFrom(next, current.last); reached != nil && staying >= quorum {
 			return &wire.Entry{StampUs: r.clockUS, Build: next, Decided: reached}
+		} else if staying >= quorum {
+			return r.takeoverEntry(current.build, next)
 		}
 	case next == current.build && (staying >= quorum || stopping == 0):
-		r.leader.drainUntil = 0
+		r.leader.drainUntil, r.leader.mayTakeOver = 0, 0
 		return &wire.Entry{StampUs: r.clockUS, Build: next}
 	case next == current.build && r.draining():
 		return &wire.Entry{StampUs: r.clockUS, Build: next}

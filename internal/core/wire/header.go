@@ -2,7 +2,10 @@ package wire
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-const entryBuild protowire.Number = 13
+const (
+	entryBuild     protowire.Number = 13
+	entryTakesOver protowire.Number = 130
+)
 
 // HeaderOf decodes an entry without its proposals. Of an entry that is malformed it
 // returns what it could read, and leaves the complaint to whoever decodes it whole.
@@ -24,4 +27,14 @@ func BuildOf(entry []byte) (build uint64) {
 		}
 	}
 	return build
+}
+
+// TakesOver is HeaderOf(entry).TakesOver, and allocates nothing unless the field is there.
+func TakesOver(entry []byte) bool {
+	for field, rest, err := CutField(entry); err == nil; field, rest, err = CutField(rest) {
+		if field.Number == entryTakesOver {
+			return HeaderOf(entry).TakesOver
+		}
+	}
+	return false
 }

@@ -257,7 +257,11 @@ type Heartbeat struct {
 	// The sender has finished leaving, and its process is about to end.
 	Stopping bool `protobuf:"varint,26,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The sender's ports are holding back a flood, so its next heartbeats may be late.
-	Flooded       bool `protobuf:"varint,64,opt,name=flooded,proto3" json:"flooded,omitempty"`
+	Flooded bool `protobuf:"varint,64,opt,name=flooded,proto3" json:"flooded,omitempty"`
+	// The furthest that the sender may ever have acted, if it knows. See replica/takeover.go.
+	Acted *Digest `protobuf:"bytes,130,opt,name=acted,proto3" json:"acted,omitempty"`
+	// From a leader that has committed an entry: the index after its latest takeover, or 1.
+	AfterTakeover uint64 `protobuf:"varint,131,opt,name=after_takeover,json=afterTakeover,proto3" json:"after_takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +497,20 @@ func (x *Heartbeat) GetFlooded() bool {
 		return x.Flooded
 	}
 	return false
+}
+
+func (x *Heartbeat) GetActed() *Digest {
+	if x != nil {
+		return x.Acted
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetAfterTakeover() uint64 {
+	if x != nil {
+		return x.AfterTakeover
+	}
+	return 0
 }
 
 // Range is a latency.Range.
@@ -1137,7 +1155,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xc9\x06\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\x99\a\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1a\n" +
 	"\btimebase\x18( \x01(\x06R\btimebase\x12!\n" +
@@ -1169,7 +1187,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x05point\x183 \x01(\v2\x0e.unidose.PointR\x05point\x12\x14\n" +
 	"\x05build\x18\x19 \x01(\x06R\x05build\x12\x1a\n" +
 	"\bstopping\x18\x1a \x01(\bR\bstopping\x12\x18\n" +
-	"\aflooded\x18@ \x01(\bR\aflooded\";\n" +
+	"\aflooded\x18@ \x01(\bR\aflooded\x12&\n" +
+	"\x05acted\x18\x82\x01 \x01(\v2\x0f.unidose.DigestR\x05acted\x12&\n" +
+	"\x0eafter_takeover\x18\x83\x01 \x01(\x04R\rafterTakeover\";\n" +
 	"\x05Range\x12\x17\n" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
@@ -1264,18 +1284,19 @@ var file_messages_proto_depIdxs = []int32{
 	3,  // 5: unidose.Heartbeat.syncs:type_name -> unidose.Range
 	3,  // 6: unidose.Heartbeat.cost:type_name -> unidose.Range
 	13, // 7: unidose.Heartbeat.point:type_name -> unidose.Point
-	14, // 8: unidose.ToShim.votes:type_name -> unidose.Vote
-	6,  // 9: unidose.ToShim.relays:type_name -> unidose.Relay
-	15, // 10: unidose.Relay.reply:type_name -> unidose.Reply
-	8,  // 11: unidose.FromShim.reports:type_name -> unidose.Report
-	16, // 12: unidose.Report.commands:type_name -> unidose.Command
-	10, // 13: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	16, // 14: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 8: unidose.Heartbeat.acted:type_name -> unidose.Digest
+	14, // 9: unidose.ToShim.votes:type_name -> unidose.Vote
+	6,  // 10: unidose.ToShim.relays:type_name -> unidose.Relay
+	15, // 11: unidose.Relay.reply:type_name -> unidose.Reply
+	8,  // 12: unidose.FromShim.reports:type_name -> unidose.Report
+	16, // 13: unidose.Report.commands:type_name -> unidose.Command
+	10, // 14: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	16, // 15: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

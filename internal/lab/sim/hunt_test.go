@@ -52,6 +52,7 @@ var habitats = map[string]func(setup) bool{
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"a replica that replays begins a new note":        "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
 	"an outvoted replica goes on as if it were sound": "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
 	"a badly placed leader holds on":                  "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
 	"a new leader asks the wall clocks for the time":  "TestTheTimeOutlivesEveryProcessOfARollingRestartUnderWrongClocks",

@@ -83,6 +83,8 @@ var plantedBugs = []plantedBug{
 		"build == r.Build || len(next.Data) == 0 {", "true {"},
 	{"another build's digest is not compared", "internal/core/replica/build.go",
 		"r.engine.Digest() != decided.Value {", "false {"},
+	{"a replica that replays begins a new note", "internal/core/replica/takeover.go",
+		"(acted != nil || r.joined) &&", ""},
 	{"a restored task's requests are not compared", "internal/core/engine/task.go",
 		"if mark != call.RequestMark {", "if false {"},
 	{"a missing digest is a disagreement", "internal/core/replica/divergence.go",

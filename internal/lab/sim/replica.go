@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type replicaNode struct {
 
 	disk   *disk
 	marker *wire.Marker
+	// acted is believed only with the marker, so it need not be lost with it.
+	acted *wire.Digest
 	// logWrite and checkpointWrite are not synced yet.
 	logWrite        *replica.LogWrite
 	checkpointWrite *replica.CheckpointWrite
@@ -70,7 +73,7 @@ func (r *replicaNode) boot() {
 		Witnesses: w.shimNames(), Preferred: w.setup.preferred,
 		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
-		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker,
+		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker, Acted: r.acted,
 	})
 	if err != nil {
 		r.stop(err)
@@ -99,6 +102,7 @@ func (r *replicaNode) flush() {
 		r.stop(effects.Stop)
 		return
 	}
+	r.acted = cmp.Or(effects.Acted, r.acted)
 	r.sometimes(r.core.Verify)
 	r.observe(r.core.Status())
 	for _, out := range effects.Peers {

@@ -3,12 +3,13 @@ package replicad
 import (
 	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"os"
-
-	"github.com/cespare/xxhash/v2"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/store"
 )
 
 // changeOfBuild is the way out whenever a build can't take over from the one before.
@@ -23,24 +24,46 @@ func advise(err error) error {
 	return err
 }
 
-func buildName(build uint64) string { return fmt.Sprintf("%016x", build) }
-
 // thisBuild hashes the running executable. A version number would rest on an author
 // remembering to raise it.
-func thisBuild() (uint64, error) {
+func thisBuild() (build uint64, executable string, err error) {
 	// On Linux this is the running file even if an upgrade has since replaced it.
-	file, err := os.Open("/proc/self/exe")
-	if err != nil {
-		path, _ := os.Executable() // Open reports a missing path.
-		file, err = os.Open(path)
+	executable = "/proc/self/exe"
+	if _, err := os.Stat(executable); err != nil {
+		executable, _ = os.Executable() // HashBuild reports a missing path.
 	}
-	if err != nil {
-		return 0, fmt.Errorf("finding this build's executable: %w", err)
+	if build, err = store.HashBuild(executable); err != nil {
+		return 0, "", fmt.Errorf("reading this build's executable: %w", err)
 	}
-	defer file.Close()
-	hash := xxhash.New()
-	if _, err := io.Copy(hash, file); err != nil {
-		return 0, fmt.Errorf("reading this build's executable: %w", err)
+	return build, executable, nil
+}
+
+// FallBackError stops a replica whose process should become the executable that it kept.
+type FallBackError struct{ Executable string }
+
+func (e *FallBackError) Error() string {
+	return "the log ends in entries that only " + e.Executable + " may decide"
+}
+
+// fallBackElections is how many election timeouts a takeover gets first. The replicas then take turns,
+// since one that runs the old build is enough.
+const fallBackElections, turnElections = 8, 3
+
+// awaitBuild is given each status. Without a leader the old build could decide nothing, and
+// its one attempt would be wasted.
+func (n *Node) awaitBuild(status replica.Status) {
+	patience := time.Duration(fallBackElections+turnElections*(n.id-1)) * n.deployment.Timing.Election.Duration
+	switch {
+	case status.AwaitedBuild == 0 || status.Leader == 0:
+		n.fallBackAt = time.Time{}
+	case n.fallBackAt.IsZero():
+		n.fallBackAt = time.Now().Add(patience)
+	case time.Now().After(n.fallBackAt):
+		n.fallBackAt = time.Now().Add(time.Minute)
+		if executable, err := n.store.FallBack(status.AwaitedBuild, status.Applied); err == nil {
+			n.stop(&FallBackError{executable})
+		} else {
+			slog.Error("this replica can't go back to the build that the cell waits for", "error", err)
+		}
 	}
-	return hash.Sum64(), nil
 }

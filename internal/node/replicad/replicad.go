@@ -72,6 +72,8 @@ type Node struct {
 	// logged is the last status that was written to the log.
 	logged          replica.Status
 	refusalLoggedAt time.Time
+	// fallBackAt is zero unless the cell waits for a build.
+	fallBackAt time.Time
 }
 
 const (
@@ -143,11 +145,11 @@ func (n *Node) openCore() error {
 	if err != nil {
 		return err
 	}
-	build, err := thisBuild()
+	build, executable, err := thisBuild()
 	if err != nil {
 		return err
 	}
-	slog.Info("starting", "build", buildName(build))
+	slog.Info("starting", "build", store.BuildName(build))
 	saved, err := n.openStore()
 	if err != nil {
 		return err
@@ -163,6 +165,9 @@ func (n *Node) openCore() error {
 	}, saved)
 	if err != nil {
 		return errors.Join(advise(err), n.store.Condemn(err), n.store.Close())
+	}
+	if err := n.store.KeepBuild(build, executable); err != nil {
+		slog.Warn("could not keep a copy of this build, so a power cut during the next upgrade may need a person", "error", err)
 	}
 	return nil
 }
@@ -188,6 +193,11 @@ func (n *Node) flush() (more bool, err error) {
 	effects := n.core.Flush()
 	if effects.Stop != nil {
 		return false, effects.Stop
+	}
+	if effects.Acted != nil {
+		if err := n.store.NoteActed(effects.Acted); err != nil {
+			return false, fmt.Errorf("noting how far it has acted: %w", err)
+		}
 	}
 	n.readRevocations()
 	if effects.Log != nil {
@@ -216,6 +226,7 @@ func (n *Node) flush() (more bool, err error) {
 		go n.sendSnapshot(send)
 	}
 	n.logChanges(status)
+	n.awaitBuild(status)
 	n.logRefusals(effects.Refused)
 	return effects.More, nil
 }
@@ -229,7 +240,7 @@ func (n *Node) logChanges(status replica.Status) {
 	if status != n.logged {
 		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "disk_loss", status.DiskLoss, "serving", status.Serving, "slow", status.Slow, "halt", status.Halt)
 		if status.Halt == replica.HaltBuild && n.logged.Halt != status.Halt {
-			slog.Error("the log ends in entries that only another build may decide. "+changeOfBuild, "needs_build", buildName(status.AwaitedBuild))
+			slog.Error("the log ends in entries that only another build may decide. "+changeOfBuild, "needs_build", store.BuildName(status.AwaitedBuild))
 		}
 		if status.Serving && !n.logged.Serving && !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
 			slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")

@@ -3,6 +3,7 @@
 //	label   whose disk this is, and in which format
 //	log/    the Raft log, synced before anything is acknowledged
 //	state/  the latest checkpoint, with the records and stored values under it
+//	builds/ copies of the last few executables that have run on it
 //
 // The state is a Pebble database and the records' segments, which a snapshot replaces
 // whole. The log is plain files, since a task waits for one sync of the log at its
@@ -43,6 +44,8 @@ type Store struct {
 	Options
 	lock   io.Closer
 	marker *marker
+	// acted is the file for NoteActed, once that has been called.
+	acted *os.File
 
 	log log
 
@@ -120,6 +123,7 @@ func (s *Store) load() (saved replica.Saved, err error) {
 		return saved, blame(err)
 	}
 	saved.Disk, saved.Marker, saved.SetAside = s, s.marker.read(), s.exists(damagedFolder)
+	saved.Acted = s.readActed()
 	return saved, nil
 }
 
@@ -136,7 +140,7 @@ func (s *Store) Close() error {
 	s.swap.Lock()
 	defer s.swap.Unlock()
 	defer s.cache.Unref()
-	return errors.Join(s.closeFiles(), closeIfOpen(&s.marker.file), s.lock.Close())
+	return errors.Join(s.closeFiles(), closeIfOpen(&s.marker.file), closeIfOpen(&s.acted), s.lock.Close())
 }
 
 func (s *Store) closeFiles() error {

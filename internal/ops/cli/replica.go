@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/front/server"
+	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -32,6 +33,10 @@ a disk that is empty, old or damaged: it catches up from its peers by itself.`,
 			if errors.Is(err, replica.ErrDamaged) {
 				slog.Error("starting afresh", "error", err)
 				return errors.Join(err, restart())
+			}
+			if fallBack, ok := errors.AsType[*replicad.FallBackError](err); ok {
+				slog.Warn("going back to the previous build, which this replica kept; restart it once the cell serves", "executable", fallBack.Executable)
+				return errors.Join(err, syscall.Exec(fallBack.Executable, os.Args, os.Environ()))
 			}
 			return err
 		},

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// After a crash, the log ends in entries that only their own build may decide, because some replica
+// may have acted on its decision. But that build may be gone, or may never return from one of them.
+//
+// So a replica notes how far it has applied, and its digest there, before any effect leaves it. If all
+// five have a note and none runs that build, then nobody has acted on anything beyond the highest. A build
+// that reaches the same digest there may decide the rest. The leader says so in the log: a takeover.
+//
+// A replica that gave its note may start again on the old build. It must not then decide what a takeover
+// is about to give away. So no replica applies anything until a leader that knows of its start has told it
+// where the latest takeover is, and that one is committed.
+
+// A takeover gives the entries between after and index, both left out, to a build.
+type takeover struct{ after, index, build uint64 }
+
+// notes is a replica's part in all this.
+type notes struct {
+	// acted is no earlier than anything that this replica or an earlier incarnation has acted on. It is nil if
+	// that is not known. given says that the shell has it.
+	acted *wire.Digest
+	given bool
+	// afterTakeover is what a leader last said, or zero.
+	afterTakeover uint64
+}
+
+// noteActed follows each turn's applying. A note never goes down, as it would while a restarted replica
+// replays. One that has none can begin it once it has joined, since that entry is later than its start.
+func (r *Replica) noteActed() {
+	n := &r.notes
+	acted := n.acted
+	if !r.trust.trusted {
+		acted = nil
+	} else if (acted != nil || r.joined) && r.applier.index > acted.GetIndex() {
+		acted = &wire.Digest{Index: r.applier.index, Value: r.engine.Digest(), Stretch: r.engine.Lineage().Stretch}
+	}
+	if acted == n.acted && n.given {
+		return
+	}
+	if n.acted, n.given, r.effects.Acted = acted, true, acted; acted == nil {
+		r.effects.Acted = &wire.Digest{}
+	}
+}
+
+// highestNote is nil unless all five replicas have one, in this term.
+func (r *Replica) highestNote() *wire.Digest {
+	highest := r.notes.acted
+	for _, peer := range r.others() {
+		theirs := peer.heartbeat.GetActed()
+		if highest == nil || theirs == nil || !r.hears(peer) || !peer.knowsUs || !peer.heartbeat.Trusted || peer.heartbeat.Term != r.status.GetTerm() {
+			return nil
+		}
+		if theirs.Index > highest.Index {
+			highest = theirs
+		}
+	}
+	return highest
+}
+
+// takeoverEntry returns the entry by which the next build takes over from an abandoned one, or nil if it
+// can't. It waits for an election timeout, so that no note is from a process that has since been replaced.
+func (r *Replica) takeoverEntry(abandoned, next uint64) *wire.Entry {
+	highest := r.highestNote()
+	possible := highest != nil && r.Build != abandoned && r.digestFrom(next, highest.Index) != nil
+	for _, peer := range r.others() {
+		possible = possible && peer.heartbeat.Build != abandoned
+	}
+	if !r.leader.mayTakeOver.lasts(possible, r.now, r.Election) {
+		return nil
+	}
+	r.leader.mayTakeOver = 0
+	return &wire.Entry{StampUs: r.clockUS, Build: next, Decided: highest, TakesOver: true}
+}
+
+// afterTakeover is zero unless this replica leads, and has committed an entry of its term. Until then an
+// earlier leader's takeover that it lacks might yet be committed.
+func (r *Replica) afterTakeover() uint64 {
+	if !r.leading() || r.log.id(r.status.GetCommit()).term != r.status.GetTerm() {
+		return 0
+	}
+	return r.log.latestTakeover() + 1
+}
+
+// knowsDeciders reports whether it is settled which build decides each entry that is committed.
+func (r *Replica) knowsDeciders() bool {
+	told := r.afterTakeover()
+	if leader := &r.peers[r.status.Lead]; leader.knowsUs && leader.heartbeat.GetTerm() == r.status.GetTerm() {
+		told = leader.heartbeat.GetAfterTakeover()
+	}
+	if told != 0 {
+		r.notes.afterTakeover = told
+	}
+	return r.notes.afterTakeover != 0 && r.status.GetCommit() >= max(r.notes.afterTakeover-1, r.log.latestTakeover())
+}
+
+// decider returns the build that may decide an entry.
+func (l *log) decider(index uint64) uint64 {
+	build := wire.BuildOf(l.entry(index).Data)
+	for _, t := range l.takeovers {
+		if t.after < index && index < t.index {
+			build = t.build
+		}
+	}
+	return build
+}
+
+func (l *log) latestTakeover() uint64 {
+	if len(l.takeovers) == 0 {
+		return 0
+	}
+	return l.takeovers[len(l.takeovers)-1].index
+}
+
+// forgetTakeovers drops those from that index on.
+func (l *log) forgetTakeovers(index uint64) {
+	for len(l.takeovers) > 0 && l.latestTakeover() >= index {
+		l.takeovers = l.takeovers[:len(l.takeovers)-1]
+	}
+}

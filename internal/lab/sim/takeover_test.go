@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+)
+
+func (s scene) waitingForABuild() int {
+	return s.cell.count(func(r *replicaNode) bool { return r.status().Halt == replica.HaltBuild })
+}
+
+func TestANewBuildTakesOverFromOneThatWasKilledWithOrdersInFlight(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		finished := s.placed(plainDrug)
+		s.awaitDispensed(finished)
+		for range 2 {
+			inFlight := s.placed(controlledDrug)
+			s.await("its dose is released", func() bool { return s.performed("cabinet", inFlight) == 1 })
+			s.crashWithAnEntryThatNobodyApplied()
+			s.startAllOn(s.newBuild(false))
+			s.awaitDispensed(inFlight)
+		}
+		s.expectStillDispensed(finished)
+	})
+}
+
+// crashWithAnEntryThatNobodyApplied is what rules that never return come to.
+func (s scene) crashWithAnEntryThatNobodyApplied() {
+	s.await("three have synced an entry that nobody has applied", func() bool {
+		var applied uint64
+		for _, r := range s.cell.replicas {
+			applied = max(applied, r.status().Applied)
+		}
+		return s.cell.count(func(r *replicaNode) bool { return r.disk.head.GetLastIndex() > applied }) >= 3
+	})
+	for _, r := range s.cell.replicas {
+		r.crash()
+	}
+}
+
+func TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed(t *testing.T) {
+	for name, forget := range map[string]func(*replicaNode){
+		"it lost power":       (*replicaNode).losePower,
+		"its disk is blank":   func(r *replicaNode) { r.swapDisk(blankDisk()) },
+		"it is still cut off": func(r *replicaNode) { r.w.isolate(r.process) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				s.awaitDispensed(s.placed(plainDrug))
+				s.crashWithAnEntryThatNobodyApplied()
+				forget(s.cell.replicas[0])
+				for range 2 { // By the second start it may have a marker again.
+					s.startAllOn(s.newBuild(false))
+					s.wait(5 * time.Second)
+					s.expectNoService()
+					s.expect(s.waitingForABuild() >= 4, "%d replicas say that they wait for a build", s.waitingForABuild())
+				}
+			})
+		})
+	}
+}
+
+// The audit and the digests of the checkpoints show whether two builds decided one entry. Here the old
+// one comes back at each moment of a takeover.
+func TestReplicasThatGoBackToTheOldBuildDuringATakeoverAgreeWithTheRest(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		o := s.placed(controlledDrug)
+		s.crashWithAnEntryThatNobodyApplied()
+		s.startAllOn(s.newBuild(false))
+		s.wait(s.between(400*ms, 1200*ms))
+		for _, r := range shuffled(s.random, s.cell.replicas)[:3] {
+			r.crash()
+			r.build = s.builds[0]
+			r.start()
+		}
+		s.awaitDispensed(o)
+	})
+}

@@ -1,0 +1,27 @@
+# L1. Rules that never returned stopped the cell for good, even once they were mended
+
+**Showed.** `rules-that-never-return.py`, with a loop, `recursion` or `goexit`. The old build stopped again at each start, and the mended one was halted for
+`build`.
+
+**Cause.** Only the old build might decide the entry, since nobody knew whether a replica had acted on its decision.
+
+**Fix.** Go can neither interrupt a loop nor survive a stack overflow, so the cell still stops. But a mended build now brings it back
+(`internal/core/replica/takeover.go`).
+- Before any effect leaves it, a replica notes its applied index and digest beside its marker. The note never goes down, and is believed only with a matching
+  marker. A replica with none begins one once it has joined.
+- If all five have a note and none runs the old build, a build that reaches the highest note's digest takes over the later entries, by an entry in the log.
+  Nothing is applied until that entry is committed.
+- A replica may give its note and then start again on the old build. So one that has just started applies nothing until a leader that knows of its start has
+  named the latest takeover, and that is committed.
+
+**Test.** `TestANewBuildTakesOverFromOneThatWasKilledWithOrdersInFlight`, `TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed`,
+`TestReplicasThatGoBackToTheOldBuildDuringATakeoverAgreeWithTheRest` and `TestAReplicaAppliesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted`.
+
+**Cost.** One unsynced write of 60 bytes in each turn that applies an entry. A replica that starts waits for one of the leader's heartbeats before it applies.
+Entries have one more field, and heartbeats two.
+
+**Tests replaced.** `TestAChangedRuleRewritesNoFinishedOrder` demanded that a crashed cell never serve on another build. It now may, if a checkpoint already
+covers the order, so the test also accepts a 200, but only with the order still `dispensed`.
+
+**Still open:** if a machine reboots or loses its disk after the rules have hung, its note is gone and the old build can't join to make another. Nobody then
+knows what that replica had acted on, and the cell stays halted. To sync the note would add a sync to every step of every order.
