@@ -10,12 +10,12 @@
 - Before any effect leaves it, a replica notes its applied index and digest beside its marker. The note never goes down, and is believed only with a matching
   marker. A replica with none begins one once it has joined.
 - If all five have a note and none runs the old build, a build that reaches the highest note's digest takes over the later entries, by an entry in the log.
-  Nothing is applied until that entry is committed.
-- A replica may give its note and then start again on the old build. So one that has just started applies nothing until a leader that knows of its start has
+  Nothing is decided until that entry is committed.
+- A replica may give its note and then start again on the old build. So one that has just started decides nothing until a leader that knows of its start has
   named the latest takeover, and that is committed.
 
 **Test.** `TestANewBuildTakesOverFromOneThatWasKilledWithOrdersInFlight`, `TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed`,
-`TestReplicasThatGoBackToTheOldBuildDuringATakeoverAgreeWithTheRest` and `TestAReplicaAppliesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted`.
+`TestReplicasThatGoBackToTheOldBuildDuringATakeoverAgreeWithTheRest` and `TestAReplicaDecidesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted`.
 
 **Cost.** One unsynced write of 60 bytes in each turn that applies an entry. A replica that starts waits for one of the leader's heartbeats before it applies.
 Entries have one more field, and heartbeats two.

@@ -48,8 +48,8 @@ type applier struct {
 }
 
 func (r *Replica) apply() {
-	a, from, known := &r.applier, r.applier.index, r.knowsDeciders()
-	for bytes := 0; known && a.index < r.status.GetCommit() && !a.unwritten.full() && r.Err() == nil; {
+	a, from := &r.applier, r.applier.index
+	for bytes := 0; a.index < r.status.GetCommit() && !a.unwritten.full() && r.Err() == nil; {
 		if bytes > maxApplyBytes {
 			r.effects.More = true
 			break

@@ -32,6 +32,9 @@ func (r *Replica) applyNext() (bytes int) {
 	a := &r.applier
 	next := r.log.entry(a.index + 1)
 	build := r.log.decider(a.index + 1)
+	if build == r.Build && !r.knowsDeciders() {
+		return 0
+	}
 	if build == r.Build || len(next.Data) == 0 { // Raft's own empty entries decide nothing.
 		return r.applyEntry(next)
 	}

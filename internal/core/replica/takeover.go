@@ -12,7 +12,7 @@ import (
 // that reaches the same digest there may decide the rest. The leader says so in the log: a takeover.
 //
 // A replica that gave its note may start again on the old build. It must not then decide what a takeover
-// is about to give away. So no replica applies anything until a leader that knows of its start has told it
+// is about to give away. So no replica decides anything until a leader that knows of its start has told it
 // where the latest takeover is, and that one is committed.
 
 // A takeover gives the entries between after and index, both left out, to a build.

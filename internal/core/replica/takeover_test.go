@@ -9,7 +9,7 @@ import (
 )
 
 // It may have the entries that a takeover gives to another build, and not yet the takeover.
-func TestAReplicaAppliesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted(t *testing.T) {
+func TestAReplicaDecidesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted(t *testing.T) {
 	c := newCell(t)
 	follower := c.replicas[c.leaderID()%replica.Size+1]
 	takeover := follower.Status().Applied + 8
