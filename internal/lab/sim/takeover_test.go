@@ -53,6 +53,7 @@ func TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed(t *testing.T) {
 				forget(s.cell.replicas[0])
 				for range 2 { // By the second start it may have a marker again.
 					s.startAllOn(s.newBuild(false))
+					s.cell.replicas[0].vouch() // That says nothing of how far it had acted.
 					s.wait(5 * time.Second)
 					s.expectNoService()
 					s.expect(s.waitingForABuild() >= 4, "%d replicas say that they wait for a build", s.waitingForABuild())
