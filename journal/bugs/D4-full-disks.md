@@ -5,9 +5,10 @@
 **Cause.** `pebble.Open` may panic as it cleans up after an error, and a panic passes for damage. Only failed writes and syncs were forestalled.
 
 **Fix.** `stoppingFS` makes every refusal by the machine fatal at once: to create, open, read, rename, remove, list, stat or close too. Pebble still hears that
-a file is missing or exists, or that a link can't be made. It hears of a lack of descriptors only once it is open. A panic that follows no such error is still
+a file is missing or exists, or that a link can't be made. It hears of a failed read or a lack of descriptors only once it is open. A panic that follows no such error is still
 damage.
 
-**Test.** `TestAFailureOfTheMachineWhileTheStateIsOpenedStopsAtOnceAndIsNoDamage`.
+**Test.** `TestAFailureOfTheMachineWhileTheStateIsOpenedStopsAtOnceAndIsNoDamage`,
+and `TestAFailedReadOfAStateThatIsOpenIsReturnedAndIsNoDamage`.
 
 **Cost.** A failure to remove an old file of Pebble's now stops the replica, where it was only logged.

@@ -54,7 +54,9 @@ type Entry struct {
 	// In a tick, and in a span's first entry: the engine's digest after an earlier entry.
 	Decided *Digest `protobuf:"bytes,15,opt,name=decided,proto3" json:"decided,omitempty"`
 	// In a tick: the newest that the leader has been able to make.
-	Comparison    *Comparison `protobuf:"bytes,16,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	Comparison *Comparison `protobuf:"bytes,16,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	// This entry's build decides the entries since `decided` too. See replica/takeover.go.
+	TakesOver     bool `protobuf:"varint,130,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Entry) GetComparison() *Comparison {
 		return x.Comparison
 	}
 	return nil
+}
+
+func (x *Entry) GetTakesOver() bool {
+	if x != nil {
+		return x.TakesOver
+	}
+	return false
 }
 
 // Comparison is what the replicas' digests of one checkpoint prove: either that three of
@@ -1509,7 +1518,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xee\x03\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x8e\x04\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -1527,7 +1536,9 @@ const file_log_proto_rawDesc = "" +
 	"\adecided\x18\x0f \x01(\v2\x0f.unidose.DigestR\adecided\x123\n" +
 	"\n" +
 	"comparison\x18\x10 \x01(\v2\x13.unidose.ComparisonR\n" +
-	"comparison\":\n" +
+	"comparison\x12\x1e\n" +
+	"\n" +
+	"takes_over\x18\x82\x01 \x01(\bR\ttakesOver\":\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +

@@ -53,7 +53,7 @@ func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoi
 	// The caller knows whose fault a bad snapshot is.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	err = unpanicked(func() error {
-		state, err := openPebble(folder, options)
+		state, err := s.openPebble(folder, options)
 		if err != nil {
 			return err
 		}

@@ -20,7 +20,6 @@ func (s *Store) stateOptions() *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Cache:              s.cache,
-		FS:                 stoppingFS{s.fs, pebbleLogger{s.Fail}, new(atomic.Bool)},
 		Logger:             pebbleLogger{s.Fail},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever on a full disk.
@@ -39,12 +38,11 @@ func (s *Store) stateOptions() *pebble.Options {
 	return options
 }
 
-// openPebble takes stateOptions. To open for writing starts work in the background, so until that is
-// done not even a lack of descriptors may be returned to Pebble: see stoppingFS.
-func openPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
-	bearsShortage := options.FS.(stoppingFS).bearsShortage
-	bearsShortage.Store(options.ReadOnly)
-	defer bearsShortage.Store(true)
+// openPebble gives Pebble the store's files, through a stoppingFS.
+func (s *Store) openPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
+	fs := stoppingFS{FS: s.fs, logger: pebbleLogger{s.Fail}, open: new(atomic.Bool), readOnly: options.ReadOnly}
+	defer fs.open.Store(true)
+	options.FS = fs
 	return pebble.Open(dir, options)
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/iotest"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 )
 
@@ -26,8 +28,13 @@ type watchedDisk struct {
 }
 
 func newWatchedDisk(t *testing.T) watchedDisk {
-	d := watchedDisk{closedDisk(t), make(chan error, 16)}
-	d.options.Fail = func(err error) { d.stops <- err }
+	d := watchedDisk{closedDisk(t), make(chan error, 1)}
+	d.options.Fail = func(err error) {
+		select {
+		case d.stops <- err:
+		default:
+		}
+	}
 	d.reopen()
 	d.runSteadily(1, 2)
 	d.reopen()
@@ -36,13 +43,13 @@ func newWatchedDisk(t *testing.T) watchedDisk {
 }
 
 // stopped returns the first reason to stop since it was last asked, or nil.
-func (d watchedDisk) stopped() (why error) {
-	for len(d.stops) > 0 {
-		if next := <-d.stops; why == nil {
-			why = next
-		}
+func (d watchedDisk) stopped() error {
+	select {
+	case why := <-d.stops:
+		return why
+	default:
+		return nil
 	}
-	return why
 }
 
 // newest returns the path of the state's last file that matches.
@@ -192,7 +199,7 @@ func TestAReceiverIsStoppedByItsOwnDiskAndNotByItsConnection(t *testing.T) {
 // Pebble may panic as it cleans up after a failure, but only by chance. So this demands that it sees none.
 func TestAFailureOfTheMachineWhileTheStateIsOpenedStopsAtOnceAndIsNoDamage(t *testing.T) {
 	for _, kind := range []errorfs.OpKind{
-		errorfs.OpCreate, errorfs.OpOpen, errorfs.OpRename, errorfs.OpRemove, errorfs.OpList, errorfs.OpFileRead, errorfs.OpFileReadAt,
+		errorfs.OpCreate, errorfs.OpOpen, errorfs.OpRename, errorfs.OpRemove, errorfs.OpList, errorfs.OpFileRead,
 	} {
 		for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EMFILE} {
 			if errno == syscall.EMFILE && kind != errorfs.OpCreate {
@@ -219,5 +226,19 @@ func TestAFailureOfTheMachineWhileTheStateIsOpenedStopsAtOnceAndIsNoDamage(t *te
 				}
 			})
 		}
+	}
+}
+
+// A replica reads its state as it starts, before anything would end the wait for a read that never returned.
+func TestAFailedReadOfAStateThatIsOpenIsReturnedAndIsNoDamage(t *testing.T) {
+	d := newWatchedDisk(t)
+	d.checkpoint(5, engine.Write{Key: "a", Value: make([]byte, 64<<10)}, engine.Write{Key: "b", Value: make([]byte, 64<<10)})
+	var bad atomic.Bool
+	d.UseFS(failing(vfs.Default, syscall.EIO, func(op errorfs.Op) bool { return bad.Load() && op.Kind == errorfs.OpFileReadAt }))
+	must(t, d.ReopenState())
+	bad.Store(true)
+	defer bad.Store(false)
+	if _, err := d.Get("b"); !errors.Is(err, syscall.EIO) || errors.Is(err, replica.ErrDamaged) {
+		t.Errorf("the read returned %v", err)
 	}
 }

@@ -20,7 +20,7 @@ var checkpointKey = []byte("\x00checkpoint")
 // openState returns nil if no checkpoint was ever written.
 func (s *Store) openState() (checkpoint *wire.Checkpoint, err error) {
 	dir := s.path(stateFolder)
-	if s.state, err = openPebble(dir, s.stateOptions()); err != nil {
+	if s.state, err = s.openPebble(dir, s.stateOptions()); err != nil {
 		return nil, err
 	}
 	if checkpoint, err = readCheckpoint(s.state); err != nil {

@@ -13,18 +13,24 @@ import (
 // such a failure, and their disks would be set aside together.
 //
 // Pebble is still told that a file is missing or exists, which it asks on purpose, and that a link
-// can't be made, since it then copies.
+// can't be made, since it then copies. Once it is open, it is also told of a failed read and of a lack
+// of descriptors. It passes those on to the caller, who may have nobody else to end its wait.
 type stoppingFS struct {
 	vfs.FS
 	logger pebbleLogger
-	// bearsShortage lets a lack of descriptors be returned, so that it only fails a snapshot.
-	bearsShortage *atomic.Bool
+	open   *atomic.Bool
+	// readOnly says that Pebble starts no work in the background, so a lack of descriptors is always safe.
+	readOnly bool
 }
 
 func (fs stoppingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs stoppingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.watch(fs.FS.Open(name, options...))
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, fs.screenRead(err)
+	}
+	return stoppingFile{file, fs}, nil
 }
 
 func (fs stoppingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
@@ -68,10 +74,17 @@ func (fs stoppingFS) watch(file vfs.File, err error) (vfs.File, error) {
 
 // screen returns only the errors that Pebble may see.
 func (fs stoppingFS) screen(err error) error {
-	if machineFailed(err) && !errors.Is(err, os.ErrExist) && !(isShortage(err) && fs.bearsShortage.Load()) {
+	if machineFailed(err) && !errors.Is(err, os.ErrExist) && !(isShortage(err) && (fs.open.Load() || fs.readOnly)) {
 		return fs.must(err)
 	}
 	return err
+}
+
+func (fs stoppingFS) screenRead(err error) error {
+	if fs.open.Load() {
+		return err
+	}
+	return fs.screen(err)
 }
 
 // must returns only if there was no error.
@@ -103,17 +116,17 @@ func (f stoppingFile) Write(p []byte) (written int, err error) {
 
 func (f stoppingFile) Read(p []byte) (read int, err error) {
 	read, err = f.File.Read(p)
-	return read, f.fs.screen(err)
+	return read, f.fs.screenRead(err)
 }
 
 func (f stoppingFile) ReadAt(p []byte, offset int64) (read int, err error) {
 	read, err = f.File.ReadAt(p, offset)
-	return read, f.fs.screen(err)
+	return read, f.fs.screenRead(err)
 }
 
 func (f stoppingFile) Stat() (vfs.FileInfo, error) {
 	info, err := f.File.Stat()
-	return info, f.fs.screen(err)
+	return info, f.fs.screenRead(err)
 }
 
 func (f stoppingFile) Close() error { return f.fs.screen(f.File.Close()) }
