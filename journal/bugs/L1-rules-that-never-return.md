@@ -22,6 +22,8 @@ Entries have one more field, and heartbeats two.
 
 **Tests replaced.** `TestAChangedRuleRewritesNoFinishedOrder` demanded that a crashed cell never serve on another build. It now may, if a checkpoint already
 covers the order, so the test also accepts a 200, but only with the order still `dispensed`.
+`TestRestoredDisksThatAreVouchedForWinNoTermOfTheLostHistory` wiped the shims while messages of the lost history were on their way to them, so by chance the cell
+was rightly fenced. It now lets those arrive first.
 
 **Still open:** if a machine reboots or loses its disk after the rules have hung, its note is gone and the old build can't join to make another. Nobody then
 knows what that replica had acted on, and the cell stays halted. To sync the note would add a sync to every step of every order.

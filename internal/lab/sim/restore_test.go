@@ -178,6 +178,7 @@ func (s scene) restoreBesideUnappliedEntries(startVouched func(*replicaNode)) {
 	for _, r := range replicas {
 		r.losePower()
 	}
+	s.wait(100 * ms) // Or a message on its way would make a shim a witness again.
 	replicas[4].disk, replicas[4].diskLost, replicas[4].passedAsCurrent = blankDisk(), true, false
 	s.cell.forget()
 	s.loseEveryShimsMemory()
