@@ -25,7 +25,7 @@ behind its back, a client that remembers it as the owner would otherwise stay fo
 calls before the others get a turn. With two cells at 500 orders/s and three replicas of one frozen for 6 s, the other's
 added p99 by the second was 29 to 43 ms before, and 23 to 40 ms during and after. The cells still share the outside
 system itself: where its capacity is the limit, one cell's window can fill its queue. A cap for each cell at the shim was
-rejected, since a bound call that is held back goes into doubt. Regions with their own systems are the remedy.
+rejected, since a bound call that is held back goes into doubt. Over HTTP the shim now [gives each cell a window](bugs/O1-cabinet-called-late.md). Otherwise regions with their own systems are the remedy.
 
 **Twenty cells** in four regions ran on one machine from their bundles, 148 processes with standbys, at 1,000 orders/s
 over 6,100 hospitals: none failed, and the audit was clean for one region alone and for the whole. Merged reports gave an

@@ -66,7 +66,8 @@ const (
 
 // These are the causes of Overloaded, as clients are told them. The engine gives the first three.
 const (
-	// CauseCell: the tasks in flight fill the cell, or the tenant's share of it.
+	// CauseCell: the tasks in flight fill the cell or are all that it can serve in time, or the
+	// tenant has its share of either.
 	CauseCell = "cell_full"
 	// CauseDeferred: the parked tasks fill their room, or the tenant's share of it.
 	CauseDeferred = "deferred_full"
@@ -170,7 +171,7 @@ func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
 // lacksRoom returns the cause for which any new task of the tenant is refused, or "".
 func (e *Engine) lacksRoom(tenant string) (cause string) {
 	switch {
-	case !e.share.Room(tenant, int(e.state.Settings.GetMaxInFlight())):
+	case !e.share.Room(tenant, int(e.state.Settings.GetMaxInFlight())), e.isBacklogged(tenant):
 		return CauseCell
 	case e.owesTooMuch(tenant):
 		return CauseDeferred

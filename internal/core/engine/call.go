@@ -136,7 +136,7 @@ func (c *call) bind(request []byte) {
 		c.BoundAfterUs = e.stampUS - c.task.StampUs
 		c.binding = wire.Binding{
 			Nonce: c.system.Nonce, Shim: c.system.Shim, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation,
-			DueTick: e.state.Ticks + c.patience(),
+			DueTick: e.state.Ticks + c.patience(), BoundMs: e.state.NowMs, RequestBytes: uint32(len(request)),
 		}
 		c.Binding = &c.binding
 	})
@@ -151,6 +151,7 @@ func (e *Engine) vote(c *call, request []byte) {
 	e.assert(c.system.Open && e.Halt() == "", "a vote is cast only in an open epoch of a cell that is not halted")
 	vote := &wire.Vote{Call: c.attemptID(), Request: request}
 	c.system.Stream = append(c.system.Stream, vote)
+	c.system.streamBytes += len(request)
 	e.table.digest.add(vote.Call, request)
 }
 
@@ -205,6 +206,7 @@ func (c *call) finish(stage wire.Call_Stage) {
 	c.task.engine.assert(c.unfinished(), "a call finishes once")
 	c.task.engine.table.digest.addNumber(c.task.Admission<<8 | uint64(stage))
 	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane, c.Stranded = stage, nil, false, false, false })
+	c.countUse()
 	c.task.engine.leave(&c.claim)
 }
 

@@ -121,6 +121,8 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 		e.closeEpoch(kind.CloseEpoch)
 	case *wire.Command_Forwarded:
 		e.forwarded(kind.Forwarded)
+	case *wire.Command_Unsent:
+		e.unsent(kind.Unsent)
 	case *wire.Command_Resolve:
 		return e.resolve(kind.Resolve)
 	case *wire.Command_Evidence:

@@ -20,18 +20,13 @@ type system struct {
 	// that will be parked if it defers its calls.
 	waiters, heldBack, parkable btree.Map[uint64, *Task]
 	totals
+	// streamBytes is the length of the requests in its epoch's stream.
+	streamBytes int
 }
 
 func (s *system) nextNumber() uint64 { return s.Forwarded + uint64(len(s.Stream)) + 1 }
 
 func (s *system) unavailable() Outcome { return Outcome{Failed, s.Name + "_unavailable"} }
-
-// maxOut bounds both an epoch's unanswered calls and its stream of votes.
-func (e *Engine) maxOut() int { return max(1, int(e.state.Settings.GetMaxInFlight())/4) }
-
-func (e *Engine) hasRoom(s *system) bool {
-	return e.takesCalls(s) && s.awaited < e.maxOut() && len(s.Stream) < e.maxOut()
-}
 
 func (e *Engine) system(name string) *system {
 	for _, system := range e.systems {
@@ -65,7 +60,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	e.shut(system, true)
 	system.Epoch = &wire.Epoch{
 		Number: open.Number, Nonce: open.Nonce, Shim: open.Shim, Open: true,
-		Ordered: open.Ordered, Settle: open.Settle, Health: system.Health,
+		Ordered: open.Ordered, Settle: open.Settle, Window: open.Window, Health: system.Health,
 	}
 	for call := range e.callsTo(system) {
 		e.trySettle(call)
@@ -110,7 +105,7 @@ func (e *Engine) shut(system *system, doubt bool) {
 		return
 	}
 	e.noteLoss(system)
-	system.Open, system.Stream = false, nil
+	system.Open, system.Stream, system.streamBytes = false, nil, 0
 	for call := range e.callsTo(system) {
 		if call.counted.isAwaited() {
 			call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })
@@ -124,7 +119,19 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 		return
 	}
 	if forwarded.Through > system.Forwarded && forwarded.Through < system.nextNumber() {
-		system.Stream = system.Stream[forwarded.Through-system.Forwarded:]
-		system.Forwarded = forwarded.Through
+		done := forwarded.Through - system.Forwarded
+		system.streamBytes -= requestBytes(system.Stream[:done])
+		system.Stream, system.Forwarded, system.Window = system.Stream[done:], forwarded.Through, forwarded.Window
+	}
+}
+
+// unsent takes back an attempt on the word of the epoch that it was bound to, open or closed.
+func (e *Engine) unsent(unsent *wire.Unsent) {
+	call := e.boundCall(unsent.Call)
+	if call == nil || call.system.Name != unsent.System {
+		return
+	}
+	if b := call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil) {
+		call.void()
 	}
 }

@@ -44,6 +44,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 		call.system.Health.BadInARow = 0
 		e.hear(call)
 		call.timeReply()
+		call.timeTurn()
 		call.paceDrain()
 		call.weighHeard(reply)
 		e.conclude(call, reply.Body)

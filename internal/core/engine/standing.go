@@ -6,8 +6,10 @@ import "larchfield.example/unidose/internal/core/wire"
 type state uint8
 
 const (
-	// idle: the call is only planned, or has been answered or dropped.
+	// idle: the call has been answered or dropped.
 	idle state = iota
+	// planned: the task may turn out to need it.
+	planned
 	// needed: the task will make it, and no attempt is out.
 	needed
 	// awaited: it is out in the open epoch, and its reply is not yet late.
@@ -22,6 +24,8 @@ const (
 
 func (c *call) state() state {
 	switch {
+	case c.Stage == wire.Call_PLANNED:
+		return planned
 	case c.Stage == wire.Call_NEEDED:
 		return needed
 	case c.Stage != wire.Call_BOUND:
@@ -44,29 +48,36 @@ type standing struct {
 	// unsure says that it holds its whole lane, and resumed that it is needed or awaited
 	// by a task that was parked. If that task has a fault, a needed call is stuck instead.
 	unsure, resumed, stuck bool
+	// bytes is the length of its request, while it is out.
+	bytes uint32
 }
 
 func (c *call) standing() standing {
 	s := c.state()
 	resumed := (s == needed || s.isAwaited()) && c.task.Resumed != 0
 	stuck := resumed && s == needed && c.task.Fault != ""
-	return standing{s, (s == draining || s == doubted) && c.claim.lane != nil && !c.LeftLane, resumed && !stuck, stuck}
+	return standing{s, (s == draining || s == doubted) && c.claim.lane != nil && !c.LeftLane, resumed && !stuck, stuck, c.Binding.GetRequestBytes()}
 }
 
 // totals count a system's calls by their states. Probing calls are counted as awaited too.
-type totals struct{ needed, awaited, probing, inDoubt, resumed int }
+// The unmade ones are those that are planned or needed.
+type totals struct{ unmade, needed, awaited, awaitedBytes, probing, inDoubt, resumed int }
 
 func (t *totals) add(s standing, sign int) {
 	switch s.state {
 	case doubted:
 		t.inDoubt += sign
+	case planned:
+		t.unmade += sign
 	case needed:
+		t.unmade += sign
 		t.needed += sign
 	case probing:
 		t.probing += sign
+	}
+	if s.isAwaited() {
 		t.awaited += sign
-	case awaited:
-		t.awaited += sign
+		t.awaitedBytes += sign * int(s.bytes)
 	}
 	if s.resumed {
 		t.resumed += sign

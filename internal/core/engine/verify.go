@@ -72,6 +72,7 @@ func (e *Engine) verifyCalls() {
 			}
 		}
 		e.assert(recount == system.totals, "a system's totals equal a recount")
+		e.assert(system.streamBytes == requestBytes(system.Stream), "the length of a stream equals a recount")
 		e.assert(system.Open || len(system.Stream) == 0, "a closed epoch has no votes")
 	}
 	e.assert(bound == len(e.bound) && bound == e.byNumber.count, "every bound call is out")

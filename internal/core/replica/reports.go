@@ -61,6 +61,8 @@ func (l *shimLink) mayGive(command *wire.Command) bool {
 		return kind.Testimony.Witness == l.name && kind.Testimony.System == l.system
 	case *wire.Command_Forwarded:
 		return l.owns(kind.Forwarded)
+	case *wire.Command_Unsent:
+		return l.owns(kind.Unsent)
 	}
 	return false
 }

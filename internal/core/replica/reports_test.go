@@ -33,9 +33,10 @@ func TestAShimSpeaksOnlyInItsOwnNameAndOnlyOfItsOwnEpoch(t *testing.T) {
 	report("shim", closing(thiefsSecret))
 	report("shim", closing(nonce))
 	report("shim", &wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "cabinet", Nonce: nonce, Through: 1}}})
+	report("shim", &wire.Command{Kind: &wire.Command_Unsent{Unsent: &wire.Unsent{System: "cabinet", Nonce: nonce, Number: 1, Secret: thiefsSecret}}})
 	report("shim", open(2, nonce, thiefsSecret, "shim"))
 	report("standby", open(2, wire.NonceOf(thiefsSecret), thiefsSecret, "shim"))
-	if epoch := r.Engine().Epoch("cabinet"); epoch.Number != 1 || !epoch.Open || r.RefusedReports() != 5 {
+	if epoch := r.Engine().Epoch("cabinet"); epoch.Number != 1 || !epoch.Open || r.RefusedReports() != 6 {
 		t.Fatalf("the epoch is %v, after %d refusals", epoch, r.RefusedReports())
 	}
 	if report("shim", closing(secret)); r.Engine().Epoch("cabinet").Open {

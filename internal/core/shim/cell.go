@@ -114,7 +114,7 @@ func (c *cell) tendEpoch() {
 	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, connection: s.outside.current, next: 1}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: s.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: secret, Shim: s.Name,
-		Ordered: s.Ordered, Settle: s.Settle,
+		Ordered: s.Ordered, Settle: s.Settle, Window: c.window(),
 	}}})
 }
 

@@ -139,7 +139,9 @@ func (c *cell) seal(heartbeat bool) {
 	// binding calls, so these can't pile up either.
 	if e := c.epoch; e != nil && e.reported < e.next-1 && heartbeat {
 		e.reported = e.next - 1
-		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: s.System, Nonce: e.nonce, Secret: e.secret, Through: e.reported}}})
+		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
+			System: s.System, Nonce: e.nonce, Secret: e.secret, Through: e.reported, Window: c.window(),
+		}}})
 	}
 	if len(o.unsent) == 0 || !heartbeat && !c.announce && len(o.sent) > 0 && o.pacer.Holds(s.now, reportsInFlight) {
 		return

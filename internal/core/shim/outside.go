@@ -66,9 +66,12 @@ type connection struct {
 }
 
 type sentCall struct {
-	cell     *cell
-	sentAt   time.Duration
-	settling bool
+	cell   *cell
+	sentAt time.Duration
+	// ticket is zero unless the call itself went on this connection. questions counts the times
+	// that the system has been asked there to settle it.
+	ticket    ticket
+	questions int
 	// repliedBadly keeps a system that repeats itself from flooding the cell's log.
 	repliedBadly bool
 }
@@ -143,10 +146,17 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 	c.epoch.sent++
 	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")
 	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
-	if settling && conn.unanswered[vote.Call].cell != nil {
+	call, owed := conn.unanswered[vote.Call]
+	if settling && owed {
 		conn.askedTwice++
 	}
-	conn.unanswered[vote.Call] = sentCall{cell: c, sentAt: s.now, settling: settling}
+	if settling {
+		call.questions++
+	} else {
+		call.ticket = ticket{vote, c.epoch.secret, number}
+	}
+	call.cell, call.sentAt, call.repliedBadly = c, s.now, false
+	conn.unanswered[vote.Call] = call
 	if origin := originOf(vote.Call); !slices.Contains(conn.senders[origin], c) {
 		conn.senders[origin] = append(conn.senders[origin], c)
 	}
@@ -164,7 +174,7 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	if !asked || reply.Unasked {
 		return conn == nil || s.takeUnasked(conn, reply)
 	}
-	if len(reply.Body) == 0 && !call.settling {
+	if len(reply.Body) == 0 && call.questions == 0 {
 		s.BadReply(number, &wire.BadReply{Call: reply.Call}) // Only settle can void a call.
 		return false
 	}
@@ -244,7 +254,7 @@ func (s *Shim) blameGarbage(conn *connection) {
 		call := conn.unanswered[id]
 		switch waited := s.now - call.sentAt; {
 		case call.repliedBadly || call.sentAt > conn.garbledAt:
-		case waited >= s.Call || call.settling && waited >= s.Silence:
+		case waited >= s.Call || call.questions > 0 && waited >= s.Silence:
 			s.BadReply(conn.number, &wire.BadReply{Call: id})
 			s.effects.Blamed = append(s.effects.Blamed, id)
 		default:

@@ -717,6 +717,8 @@ type Epoch struct {
 	Open    bool                   `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
 	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
+	// Unless zero, how many calls the shim can have out for this cell.
+	Window uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	// The votes that the shim may still need: stream[0] has number forwarded+1.
 	Forwarded uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	Stream    []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
@@ -800,6 +802,13 @@ func (x *Epoch) GetSettle() bool {
 	return false
 }
 
+func (x *Epoch) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
 func (x *Epoch) GetForwarded() uint64 {
 	if x != nil {
 		return x.Forwarded
@@ -858,6 +867,10 @@ type SystemHealth struct {
 	SlowestBefore uint64 `protobuf:"varint,10,opt,name=slowest_before,json=slowestBefore,proto3" json:"slowest_before,omitempty"`
 	// Unless zero, more ticks than its replies take. See engine/patience.go.
 	Patience uint64 `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
+	// Moving averages: how long a call keeps its place in the window, and how many of each
+	// million tasks end without a call to it. See engine/backlog.go.
+	TurnUs     int64 `protobuf:"varint,130,opt,name=turn_us,json=turnUs,proto3" json:"turn_us,omitempty"`
+	SkippedPpm int64 `protobuf:"varint,131,opt,name=skipped_ppm,json=skippedPpm,proto3" json:"skipped_ppm,omitempty"`
 	// Unless zero, the ticks for which it is usual that no reply has come. See engine/silence.go.
 	UsualTicks    uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1002,6 +1015,20 @@ func (x *SystemHealth) GetSlowestBefore() uint64 {
 func (x *SystemHealth) GetPatience() uint64 {
 	if x != nil {
 		return x.Patience
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetTurnUs() int64 {
+	if x != nil {
+		return x.TurnUs
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetSkippedPpm() int64 {
+	if x != nil {
+		return x.SkippedPpm
 	}
 	return 0
 }
@@ -1933,9 +1960,12 @@ type Binding struct {
 	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Tick   uint64                 `protobuf:"varint,3,opt,name=tick,proto3" json:"tick,omitempty"`
 	// The count of ticks at which, with no reply, it goes into doubt.
-	DueTick   uint64 `protobuf:"varint,8,opt,name=due_tick,json=dueTick,proto3" json:"due_tick,omitempty"`
-	InDoubt   bool   `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	DoubtTick uint64 `protobuf:"varint,5,opt,name=doubt_tick,json=doubtTick,proto3" json:"doubt_tick,omitempty"`
+	DueTick uint64 `protobuf:"varint,8,opt,name=due_tick,json=dueTick,proto3" json:"due_tick,omitempty"`
+	// The cell's time when it was bound, and the length of its request.
+	BoundMs      int64  `protobuf:"varint,130,opt,name=bound_ms,json=boundMs,proto3" json:"bound_ms,omitempty"`
+	RequestBytes uint32 `protobuf:"varint,131,opt,name=request_bytes,json=requestBytes,proto3" json:"request_bytes,omitempty"`
+	InDoubt      bool   `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	DoubtTick    uint64 `protobuf:"varint,5,opt,name=doubt_tick,json=doubtTick,proto3" json:"doubt_tick,omitempty"`
 	// The epoch in which, and the tick at which, settle was last asked.
 	SettleEpoch uint64 `protobuf:"varint,6,opt,name=settle_epoch,json=settleEpoch,proto3" json:"settle_epoch,omitempty"`
 	SettleTick  uint64 `protobuf:"varint,7,opt,name=settle_tick,json=settleTick,proto3" json:"settle_tick,omitempty"`
@@ -2011,6 +2041,20 @@ func (x *Binding) GetTick() uint64 {
 func (x *Binding) GetDueTick() uint64 {
 	if x != nil {
 		return x.DueTick
+	}
+	return 0
+}
+
+func (x *Binding) GetBoundMs() int64 {
+	if x != nil {
+		return x.BoundMs
+	}
+	return 0
+}
+
+func (x *Binding) GetRequestBytes() uint32 {
+	if x != nil {
+		return x.RequestBytes
 	}
 	return 0
 }
@@ -2450,19 +2494,20 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"call_names\x18\a \x01(\tR\tcallNames\x12\x1a\n" +
 	"\barriving\x18\b \x01(\x04R\barriving\x12\x16\n" +
-	"\x06copied\x18\t \x01(\x04R\x06copied\"\x9b\x02\n" +
+	"\x06copied\x18\t \x01(\x04R\x06copied\"\xb4\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04shim\x18\x03 \x01(\tR\x04shim\x12\x12\n" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
-	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
+	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x17\n" +
+	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x1c\n" +
 	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12%\n" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06system\"\x83\x04\n" +
+	" \x01(\tR\x06system\"\xbf\x04\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -2482,7 +2527,10 @@ const file_state_proto_rawDesc = "" +
 	"\aslowest\x18\t \x01(\x04R\aslowest\x12%\n" +
 	"\x0eslowest_before\x18\n" +
 	" \x01(\x04R\rslowestBefore\x12\x1a\n" +
-	"\bpatience\x18\v \x01(\x04R\bpatience\x12\x1f\n" +
+	"\bpatience\x18\v \x01(\x04R\bpatience\x12\x18\n" +
+	"\aturn_us\x18\x82\x01 \x01(\x03R\x06turnUs\x12 \n" +
+	"\vskipped_ppm\x18\x83\x01 \x01(\x03R\n" +
+	"skippedPpm\x12\x1f\n" +
 	"\vusual_ticks\x18\f \x01(\x04R\n" +
 	"usualTicks\"4\n" +
 	"\x04Vote\x12\x12\n" +
@@ -2582,12 +2630,14 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\x06NEEDED\x10\x02\x12\t\n" +
 	"\x05BOUND\x10\x03\x12\f\n" +
-	"\bANSWERED\x10\x04\"\xc0\x03\n" +
+	"\bANSWERED\x10\x04\"\x82\x04\n" +
 	"\aBinding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04tick\x18\x03 \x01(\x04R\x04tick\x12\x19\n" +
-	"\bdue_tick\x18\b \x01(\x04R\adueTick\x12\x19\n" +
+	"\bdue_tick\x18\b \x01(\x04R\adueTick\x12\x1a\n" +
+	"\bbound_ms\x18\x82\x01 \x01(\x03R\aboundMs\x12$\n" +
+	"\rrequest_bytes\x18\x83\x01 \x01(\rR\frequestBytes\x12\x19\n" +
 	"\bin_doubt\x18\x04 \x01(\bR\ainDoubt\x12\x1d\n" +
 	"\n" +
 	"doubt_tick\x18\x05 \x01(\x04R\tdoubtTick\x12!\n" +

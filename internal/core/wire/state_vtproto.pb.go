@@ -373,6 +373,9 @@ func (this *Epoch) EqualVT(that *Epoch) bool {
 	if !this.Health.EqualVT(that.Health) {
 		return false
 	}
+	if this.Window != that.Window {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -438,6 +441,12 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 		return false
 	}
 	if this.DrainCredit != that.DrainCredit {
+		return false
+	}
+	if this.TurnUs != that.TurnUs {
+		return false
+	}
+	if this.SkippedPpm != that.SkippedPpm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -960,6 +969,12 @@ func (this *Binding) EqualVT(that *Binding) bool {
 		return false
 	}
 	if this.Endless != that.Endless {
+		return false
+	}
+	if this.BoundMs != that.BoundMs {
+		return false
+	}
+	if this.RequestBytes != that.RequestBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1647,6 +1662,13 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Window != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Window))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Health != nil {
 		size, err := m.Health.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1763,6 +1785,20 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SkippedPpm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedPpm))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.TurnUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnUs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.DrainCredit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainCredit))
@@ -2751,6 +2787,20 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestBytes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.BoundMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Endless {
 		i--
 		if m.Endless {
@@ -3398,6 +3448,9 @@ func (m *Epoch) SizeVT() (n int) {
 		l = m.Health.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Window != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Window))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3458,6 +3511,12 @@ func (m *SystemHealth) SizeVT() (n int) {
 	}
 	if m.DrainCredit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainCredit))
+	}
+	if m.TurnUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnUs))
+	}
+	if m.SkippedPpm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedPpm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3873,6 +3932,12 @@ func (m *Binding) SizeVT() (n int) {
 	}
 	if m.Endless {
 		n += 3
+	}
+	if m.BoundMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BoundMs))
+	}
+	if m.RequestBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5685,6 +5750,25 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Window", wireType)
+			}
+			m.Window = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Window |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6056,6 +6140,44 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnUs", wireType)
+			}
+			m.TurnUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedPpm", wireType)
+			}
+			m.SkippedPpm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedPpm |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8790,6 +8912,44 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Endless = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundMs", wireType)
+			}
+			m.BoundMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BoundMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestBytes", wireType)
+			}
+			m.RequestBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11154,6 +11314,25 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Window", wireType)
+			}
+			m.Window = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Window |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11525,6 +11704,44 @@ func (m *SystemHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnUs", wireType)
+			}
+			m.TurnUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedPpm", wireType)
+			}
+			m.SkippedPpm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedPpm |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14327,6 +14544,44 @@ func (m *Binding) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Endless = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundMs", wireType)
+			}
+			m.BoundMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BoundMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestBytes", wireType)
+			}
+			m.RequestBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -30,12 +29,17 @@ const (
 // go to another. It goes on with those that it has.
 var ErrWorn = errors.New("the connection should be replaced")
 
+// Unsent is the error for a vote that no socket took. No byte of it was written, and none will be.
+type Unsent struct{ Vote *wire.Vote }
+
+func (*Unsent) Error() string { return "no socket took the call" }
+
 // Connection is one connection to an outside system.
 type Connection interface {
 	// Send queues calls, to be written in order and at most once. It never waits.
 	Send(votes []*wire.Vote)
-	// Receive waits for the next reply. After any error but ErrWorn or a *BadReply,
-	// there are no more.
+	// Receive waits for the next reply. After any error but ErrWorn, a *BadReply or an
+	// *Unsent, there are no more.
 	Receive() (*wire.Reply, error)
 	// Retire says, once, that there will be no more Sends. The connection lets go of all
 	// that it does not need for the replies that it is owed.
@@ -53,7 +57,6 @@ type Connector struct {
 
 	// Servers have one timeout for a socket's first request, and another for the rest.
 	beforeFirstCall, betweenCalls keepAlive
-	dialed                        atomic.Bool
 }
 
 // Dial connects to the system in its protocol.

@@ -22,6 +22,8 @@ const (
 	maxDialing = 32
 	// maxResponseBytes leaves room for headers around a reply.
 	maxResponseBytes = maxMessageBytes + 64<<10
+	// A call may wait for a socket for this share of its time.
+	queueShare = 3
 )
 
 var errNoSockets = errors.New("every socket has closed")
@@ -30,13 +32,19 @@ var errNoSockets = errors.New("every socket has closed")
 // sockets. It does without http.Transport, whose job is to redial and retry.
 type pool struct {
 	*Connector
-	// queue is closed when the pool is retired.
-	queue chan *wire.Vote
-	// received is closed when the last socket is.
+	// queue is closed when the pool is retired, and so is retired.
+	queue   chan queued
+	retired chan struct{}
+	// received is closed once the last socket is, and the queue has been handed back.
 	received chan received
 
 	closed, worn context.Context
 	close, wear  context.CancelFunc
+}
+
+type queued struct {
+	vote *wire.Vote
+	at   time.Time
 }
 
 type received struct {
@@ -45,14 +53,14 @@ type received struct {
 }
 
 func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, error) {
-	p := &pool{Connector: c, queue: make(chan *wire.Vote, maxUnanswered), received: make(chan received, c.System.Sockets)}
+	p := &pool{Connector: c, queue: make(chan queued, maxUnanswered), retired: make(chan struct{}), received: make(chan received, c.System.Sockets)}
 	p.closed, p.close = context.WithCancel(context.Background())
 	p.worn, p.wear = context.WithCancel(p.closed)
 
 	var serving sync.WaitGroup
 	dialing, ctx := errgroup.WithContext(ctx)
 	dialing.SetLimit(maxDialing)
-	for range c.nextSetSize() {
+	for range CallSockets(c.System) {
 		dialing.Go(func() error {
 			if p.worn.Err() != nil { // as when a proxy accepts for a system that is down
 				return errors.New("a socket closed before the rest were open")
@@ -68,6 +76,7 @@ func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, erro
 		p.Close()
 		return nil, err
 	}
+	serving.Go(p.handBackQueue)
 	go func() {
 		<-p.worn.Done()
 		p.deliver(received{err: ErrWorn})
@@ -78,9 +87,10 @@ func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, erro
 }
 
 func (p *pool) Send(votes []*wire.Vote) {
+	now := time.Now()
 	for _, vote := range votes {
 		select {
-		case p.queue <- vote:
+		case p.queue <- queued{vote, now}:
 		default:
 			p.Close()
 			return
@@ -95,7 +105,10 @@ func (p *pool) Receive() (*wire.Reply, error) {
 	return nil, errNoSockets
 }
 
-func (p *pool) Retire() { close(p.queue) }
+func (p *pool) Retire() {
+	close(p.queue)
+	close(p.retired)
+}
 
 func (p *pool) Close() { p.close() }
 
@@ -106,8 +119,33 @@ func (p *pool) deliver(r received) {
 	}
 }
 
-// serve gives a socket calls until it ends. A call that was taken from the queue
-// never goes back, whatever became of it.
+// handBackQueue empties the queue of a retired pool, whose sockets may be gone or hung.
+func (p *pool) handBackQueue() {
+	select {
+	case <-p.retired:
+		for call := range p.queue {
+			p.deliver(received{err: &Unsent{call.vote}})
+		}
+	case <-p.closed.Done():
+	}
+}
+
+// mayTake reports whether a socket may write the call now. If not, it hands the call back.
+// One that has waited long would leave after its deadline, or be in doubt before its reply.
+func (p *pool) mayTake(call queued, stirred <-chan struct{}) bool {
+	select {
+	case <-stirred:
+	default:
+		if time.Since(call.at) <= p.CallTime/queueShare {
+			return true
+		}
+	}
+	p.deliver(received{err: &Unsent{call.vote}})
+	return false
+}
+
+// serve gives a socket calls until it ends. A call that it has begun to write is never
+// handed back, whatever became of it.
 func (p *pool) serve(socket net.Conn) {
 	defer p.wear()
 	limited := &io.LimitedReader{R: socket}
@@ -149,9 +187,9 @@ func (p *pool) next(socket net.Conn, stirred <-chan struct{}, keepAlive *keepAli
 	defer stale.Stop()
 	for waiting := true; waiting; {
 		select {
-		case vote, open := <-p.queue:
-			if waiting = open; open {
-				return vote
+		case call, open := <-p.queue:
+			if waiting = open; open && p.mayTake(call, stirred) {
+				return call.vote
 			}
 		case <-p.closed.Done():
 			waiting = false

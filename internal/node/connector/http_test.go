@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -49,15 +51,18 @@ func (s *webSystem) connect(t *testing.T, sockets int, callTime time.Duration) C
 	return connect(t, config.System{Protocol: config.ProtocolHTTP, Address: s.Listener.Addr().String(), Sockets: sockets}, callTime)
 }
 
-// drain retires a connection and reads it to its end. It fails if that gives a reply.
-func drain(t *testing.T, connection Connection) {
+// drain retires a connection, reads it to its end, and returns the calls that it handed back.
+// It fails if that gives a reply.
+func drain(t *testing.T, connection Connection) (unsent []string) {
 	t.Helper()
 	connection.Retire()
 	for {
 		if reply, err := connection.Receive(); err == nil {
 			t.Errorf("got %v", reply)
+		} else if back, isUnsent := errors.AsType[*Unsent](err); isUnsent {
+			unsent = append(unsent, back.Vote.Call)
 		} else if !errors.Is(err, ErrWorn) && !isBad(err) {
-			return
+			return unsent
 		}
 	}
 }
@@ -71,7 +76,10 @@ func TestASocketDroppedMidCallYieldsExactlyOneRequest(t *testing.T) {
 		nextReply(t, connection)
 	}
 	connection.Send([]*wire.Vote{callVote("dropped")})
-	drain(t, connection)
+	wantReceived(t, connection, "no answer [dropped]")
+	if unsent := drain(t, connection); len(unsent) > 0 {
+		t.Errorf("%q was written, and yet handed back", unsent)
+	}
 	if requests, sockets := system.others.Load(), system.sockets.Load(); requests != 1 || sockets != 2 {
 		t.Errorf("%d requests on %d sockets, want 1 on 2", requests, sockets)
 	}
@@ -86,7 +94,9 @@ func TestCallsHeldAcrossARestartNeverReachTheSystem(t *testing.T) {
 	system.CloseClientConnections()
 	close(restarted)
 	connection.Send([]*wire.Vote{callVote("from a shim that was paused")})
-	drain(t, connection)
+	if unsent := drain(t, connection); !slices.Equal(unsent, []string{"queued", "from a shim that was paused"}) {
+		t.Errorf("it handed back %q", unsent)
+	}
 	if requests, sockets := system.others.Load(), system.sockets.Load(); requests != 1 || sockets != 1 {
 		t.Errorf("%d requests on %d sockets, want 1 on 1", requests, sockets)
 	}
@@ -145,34 +155,47 @@ func TestAnErrorStatusIsNoAnswerAndAnEndlessBodyIsGivenUp(t *testing.T) {
 }
 
 func TestAnOverdueCallWearsTheConnectionAndStillGetsItsReply(t *testing.T) {
-	release := make(chan struct{})
-	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) {
-		<-release
-		fmt.Fprint(w, `{"call":"late","reply":{}}`)
+	synctest.Test(t, func(t *testing.T) {
+		connection := (&pipeServer{latency: time.Minute}).connect(t, 1)
+		connection.Send([]*wire.Vote{callVote("c"), callVote("queued")})
+		if _, err := connection.Receive(); !errors.Is(err, ErrWorn) {
+			t.Fatalf("got %v", err)
+		}
+		connection.Retire()
+		wantUnsent(t, connection, "queued")
+		nextReply(t, connection)
 	})
-	connection := system.connect(t, 1, time.Millisecond)
-	connection.Send([]*wire.Vote{callVote("late")})
-	_, err := connection.Receive()
-	close(release)
-	if !errors.Is(err, ErrWorn) {
-		t.Fatalf("got %v", err)
-	}
-	if reply := nextReply(t, connection); reply.Call != "late" {
-		t.Errorf("got %v", reply)
+}
+
+func TestACallThatHasWaitedLongForASocketIsHandedBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := (&pipeServer{latency: 2 * time.Second}).connect(t, 1)
+		connection.Send([]*wire.Vote{callVote("c"), callVote("queued")})
+		nextReply(t, connection)
+		wantUnsent(t, connection, "queued")
+	})
+}
+
+func wantUnsent(t *testing.T, connection Connection, call string) {
+	t.Helper()
+	reply, err := connection.Receive()
+	if unsent, is := errors.AsType[*Unsent](err); !is || unsent.Vote.Call != call {
+		t.Fatalf("got %v and %v, want %s handed back", reply, err, call)
 	}
 }
 
 // A gateway's 502 leaves the call unanswered, so the shim keeps the connection. It must not
 // keep the sockets too, or a long outage would use up its descriptors.
 func TestARetiredConnectionLetsGoOfItsIdleSockets(t *testing.T) {
-	const sockets, canaries = 32, 2
+	const sockets = 32
 	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
 	connection := system.connect(t, sockets, time.Minute)
 	connection.Send([]*wire.Vote{callVote("c")})
+	wantReceived(t, connection, "no answer [c]")
 	drain(t, connection)
-	for end := time.Now().Add(time.Minute); system.closed.Load() < sockets-canaries; time.Sleep(time.Millisecond) {
+	for end := time.Now().Add(time.Minute); system.closed.Load() < system.sockets.Load()-maxCanaries; time.Sleep(time.Millisecond) {
 		if time.Now().After(end) {
-			t.Fatalf("only %d of %d sockets were closed", system.closed.Load(), sockets)
+			t.Fatalf("only %d of %d sockets were closed", system.closed.Load(), system.sockets.Load())
 		}
 	}
 	if requests := system.others.Load(); requests != 1 {

@@ -3,6 +3,8 @@ package connector
 import (
 	"sync"
 	"time"
+
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // A server closes a socket that has been idle for some time, and seldom says for how long.
@@ -26,14 +28,15 @@ const (
 	maxCanaries = 2
 )
 
-func (c *Connector) keepsCanaries() bool { return c.System.Sockets >= 2*maxCanaries }
+func (c *Connector) keepsCanaries() bool { return CallSockets(c.System) < c.System.Sockets }
 
-// nextSetSize is how many sockets to open. Any set but the first may have canaries beside it.
-func (c *Connector) nextSetSize() int {
-	if c.dialed.Swap(true) && c.keepsCanaries() {
-		return c.System.Sockets - maxCanaries
+// CallSockets is how many sockets a set has, beside its canaries. It is zero for a protocol
+// whose calls share one.
+func CallSockets(system *config.System) int {
+	if system.Sockets >= 2*maxCanaries {
+		return system.Sockets - maxCanaries
 	}
-	return c.System.Sockets
+	return system.Sockets
 }
 
 // keepAlive is what is known of how long a server lets a socket be idle.

@@ -27,6 +27,8 @@ func (n *node) receive(number uint64, connection connector.Connection) error {
 			n.takeReply(number, reply)
 		} else if bad, isBad := errors.AsType[*connector.BadReply](err); isBad {
 			n.takeBadReply(number, bad)
+		} else if unsent, isUnsent := errors.AsType[*connector.Unsent](err); isUnsent {
+			n.loop.Post(func() { n.core.Unsent(number, unsent.Vote) })
 		} else if errors.Is(err, connector.ErrWorn) {
 			n.loop.Post(func() { n.core.Worn(number) })
 		} else {

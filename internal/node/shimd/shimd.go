@@ -102,7 +102,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 
 func coreConfig(deployment *config.Deployment, system *config.System, name string) shim.Config {
 	core := shim.Config{
-		Name: name, System: system.Name, Ordered: system.Ordered, Settle: system.Settle, Sockets: system.Sockets,
+		Name: name, System: system.Name, Ordered: system.Ordered, Settle: system.Settle, Sockets: connector.CallSockets(system),
 		Incarnation: [2]uint64{rand.Uint64(), rand.Uint64()},
 		Silence:     deployment.Timing.Silence.Duration, Call: deployment.Timing.Call.Duration,
 	}

@@ -66,7 +66,7 @@ func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 		c.t.Fatalf("%s was sent %q, want %q", system, got, want)
 	}
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(got)),
+		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(got)), Window: epoch.Window,
 	}}})
 	return requests
 }

@@ -1,0 +1,35 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// A call that is bound can't be taken back, and its time runs. So a cell binds no more than
+// its system can take at once. The other tasks wait in the engine, where their deadline still
+// reaches them and nothing about them can be in doubt.
+
+// maxOutBytes bounds the requests that are awaited, and those in the stream. Either may be
+// sent in one piece, which must fit a frame and a connection's spool.
+const maxOutBytes = 8 << 20
+
+// maxOut bounds an epoch's stream of votes, and any window.
+func (e *Engine) maxOut() int { return max(1, int(e.state.Settings.GetMaxInFlight())/4) }
+
+// window is how many of the system's calls may be awaited. One in doubt is not among them,
+// since its reply may never come.
+func (e *Engine) window(s *system) int {
+	if s.Window == 0 {
+		return e.maxOut()
+	}
+	return min(int(s.Window), e.maxOut())
+}
+
+func (e *Engine) hasRoom(s *system) bool {
+	return e.takesCalls(s) && s.awaited < e.window(s) && len(s.Stream) < e.maxOut() &&
+		s.awaitedBytes < maxOutBytes && s.streamBytes < maxOutBytes
+}
+
+func requestBytes(votes []*wire.Vote) (bytes int) {
+	for _, vote := range votes {
+		bytes += len(vote.Request)
+	}
+	return bytes
+}

@@ -1,0 +1,174 @@
+package engine_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
+)
+
+func openNarrow(c *et.Cell, system string, window uint32) {
+	number := c.Epoch(system).Number + 1
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: number, Nonce: number, Window: window}}})
+}
+
+func TestAnOrderBeyondTheWindowWaitsInTheCellWhereItsDeadlineReachesIt(t *testing.T) {
+	c := et.New(t)
+	openNarrow(c, "cabinet", 1)
+	for _, id := range []string{"out", "waiting"} {
+		c.Place(c.Order(id, id, id), et.Free)
+	}
+	c.WantSent("cabinet", "out")
+	c.Tick(et.Deadline)
+	c.Want("waiting", "failed deadline")
+	c.Reply("cabinet", "out", et.Released)
+	c.WantSent("cabinet")
+}
+
+func TestOnlyItsOwnEpochCanHandBackACallAndOnlyByItsNumber(t *testing.T) {
+	c := et.New(t)
+	openNarrow(c, "cabinet", 2)
+	c.Place(c.Order("o", "p", "d"), et.Free)
+	c.WantSent("cabinet", "o")
+	nonce, call := c.Epoch("cabinet").Nonce, c.Call("cabinet", "o", 1)
+	openNarrow(c, "cabinet", 2)
+	handBack := func(system string, nonce, number uint64) {
+		c.Commit(&wire.Command{Kind: &wire.Command_Unsent{Unsent: &wire.Unsent{System: system, Nonce: nonce, Number: number, Call: call}}})
+	}
+	handBack("cabinet", nonce+1, 1)
+	handBack("cabinet", nonce, 2)
+	handBack("billing", nonce, 1)
+	c.Want("o", "in_doubt")
+	for range 2 {
+		handBack("cabinet", nonce, 1)
+	}
+	c.WantSent("cabinet", "o")
+	c.ReplyTo(c.Call("cabinet", "o", 2), et.Released)
+	c.Want("o", "dispensed")
+}
+
+// A rush is a cell whose systems answer in two ticks, and that is too large to be restored at each entry.
+type rush struct {
+	*backlog
+	nowMS    int64
+	listing  func(order int) string
+	answers  [][]*wire.Command
+	admitted []pharmacy.Order
+}
+
+func newRush(t *testing.T, total bool, windows map[string]uint32) *rush {
+	r := &rush{backlog: &backlog{t: t}, nowMS: backlogStart.UnixMilli(), answers: make([][]*wire.Command, 2)}
+	r.listing = func(int) string { return et.Free }
+	r.Engine, _ = engine.Restore("a", pharmacytest.Rules, r.backlog, nil)
+	r.Begin(&wire.Entry{TickMs: r.nowMS, Settings: &wire.Settings{
+		Total: total, MaxInFlight: 32768, WindowMs: hourMS, DeadlineMs: 30_000, RetentionMs: 9 * hourMS, CallTicks: 30,
+	}})
+	r.End()
+	for system := range r.Systems() {
+		r.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
+			System: system, Number: 1, Nonce: 1, Window: windows[system], Ordered: total,
+		}}})
+	}
+	return r
+}
+
+// offer reports whether the order was admitted. Each is for a bin of its own.
+func (r *rush) offer(hospital, patient string) bool {
+	r.orders++
+	id := fmt.Sprint(r.orders)
+	order := pharmacy.Order{Hospital: hospital, OrderID: id, Patient: patient, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"}
+	admit, _ := pharmacytest.Admit(order)
+	r.Begin(&wire.Entry{})
+	receipt := r.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+	if r.End(); receipt.Created {
+		r.admitted = append(r.admitted, order)
+	} else if receipt.Refusal != engine.Overloaded {
+		r.t.Fatalf("order %s got %+v", id, receipt)
+	}
+	return receipt.Created
+}
+
+func (r *rush) step() {
+	var due []*wire.Command
+	for system := range r.Systems() {
+		epoch := r.Epoch(system)
+		for _, vote := range epoch.Stream {
+			body := et.Released
+			if system == "formulary" {
+				_, admission := engine.ParseOrigin(vote.Call)
+				body = r.listing(int(admission))
+			}
+			due = append(due, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(body)}}})
+		}
+		r.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
+			System: system, Nonce: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream)), Window: epoch.Window,
+		}}})
+	}
+	r.nowMS += 100
+	r.Begin(&wire.Entry{TickMs: r.nowMS})
+	r.End()
+	r.answers = append(r.answers[1:], due)
+	for _, answer := range r.answers[0] {
+		r.apply(answer)
+	}
+}
+
+// failures lets every order end, and counts those that failed by their reasons.
+func (r *rush) failures() map[string]int {
+	for range 400 {
+		r.step()
+	}
+	failures := map[string]int{}
+	for _, order := range r.admitted {
+		record, err := pharmacytest.DecodeRecord(r.Record(order.Hospital, order.OrderID))
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		if record.State != pharmacy.Dispensed && record.State != pharmacy.Rejected {
+			failures[strings.TrimSpace(record.State+" "+record.Reason)]++
+		}
+	}
+	return failures
+}
+
+func TestAFloodAtANarrowSystemIsRefusedInTimeAndStarvesNoOtherHospital(t *testing.T) {
+	for _, system := range []string{"formulary", "cabinet"} {
+		r, refused := newRush(t, false, map[string]uint32{system: 4}), 0
+		for tick := range 400 {
+			for range 10 {
+				r.offer("flood", fmt.Sprint(r.orders))
+			}
+			if tick%2 == 0 && !r.offer("quiet", fmt.Sprint(r.orders)) {
+				refused++
+			}
+			r.step()
+		}
+		// The system serves two orders a tick.
+		if failures := r.failures(); len(failures) > 0 || refused > 0 || len(r.admitted) < 800 {
+			t.Errorf("with a narrow %s, %d orders were admitted, %v failed, and %d of the quiet hospital's were refused", system, len(r.admitted), failures, refused)
+		}
+	}
+}
+
+func TestAQueueAtASystemThatFewOrdersNeedGetsNoneRefused(t *testing.T) {
+	r := newRush(t, false, map[string]uint32{"register": 1})
+	r.listing = func(order int) string {
+		if order%10 == 0 {
+			return et.Controlled
+		}
+		return et.Free
+	}
+	for range 200 {
+		for range 10 {
+			if !r.offer("h", fmt.Sprint(r.orders)) {
+				t.Fatalf("order %d was refused", r.orders)
+			}
+		}
+		r.step()
+	}
+}

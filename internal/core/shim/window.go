@@ -1,0 +1,60 @@
+package shim
+
+import (
+	"maps"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Where each call needs a socket to itself, a shim tells each cell how many calls it may have
+// out. A call can still find no socket free: one may close, or cells may grow busy together
+// before they hear of each other. The connector then hands the call back, and it is void.
+
+// window is the cell's share of the sockets, or zero if calls need none. A cell may have all
+// that the others are not using, and is sure of an equal share among those that are busy.
+func (c *cell) window() uint32 {
+	s := c.shim
+	if s.Sockets == 0 || len(s.cells) == 1 {
+		return uint32(s.Sockets)
+	}
+	others, taken, unanswered := map[*cell]bool{}, 0, s.outside.current.unanswered
+	for _, id := range slices.Sorted(maps.Keys(unanswered)) {
+		if call := unanswered[id]; call.cell != c && s.now-call.sentAt <= s.Call {
+			others[call.cell] = true
+			taken++
+		}
+	}
+	return uint32(max(1, s.Sockets/(len(others)+1), s.Sockets-taken))
+}
+
+// A ticket is what it takes to hand back one vote for a call.
+type ticket struct {
+	vote           *wire.Vote
+	secret, number uint64
+}
+
+// Unsent takes back a vote that was forwarded on that connection, and of which no byte has
+// been or will be written. A question is only forgotten: it says nothing of its call.
+func (s *Shim) Unsent(number uint64, vote *wire.Vote) {
+	conn, call, asked := s.outside.find(number, vote.Call)
+	if !asked {
+		return
+	}
+	if len(vote.Request) == 0 {
+		call.questions--
+	} else if t := call.ticket; t.vote == vote {
+		call.cell.outbox.add(&wire.Command{Kind: &wire.Command_Unsent{Unsent: &wire.Unsent{
+			System: s.System, Nonce: wire.NonceOf(t.secret), Secret: t.secret, Number: t.number, Call: vote.Call,
+		}}})
+		call.ticket = ticket{}
+	}
+	if call.sentAt >= conn.unheardSince {
+		conn.unheard = max(0, conn.unheard-1)
+	}
+	if call.questions == 0 && call.ticket.vote == nil {
+		delete(conn.unanswered, vote.Call)
+	} else {
+		conn.unanswered[vote.Call] = call
+	}
+}

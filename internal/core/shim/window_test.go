@@ -1,0 +1,69 @@
+package shim_test
+
+import (
+	"fmt"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// ask has three replicas vote to settle a call.
+func (r *rig) ask(number uint64, question *wire.Vote) {
+	for id := uint64(1); id <= 3; id++ {
+		message := r.news(id)
+		message.First, message.Votes = number, []*wire.Vote{question}
+		r.FromReplica(0, id, message)
+	}
+	r.flush()
+}
+
+func TestACallThatNoSocketTookIsHandedBackUnderItsNumberEvenAfterItsEpoch(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "sent", 1, 2, 3)
+	r.vote(2, "queued", 1, 2, 3)
+	r.ask(3, &wire.Vote{Call: "sent"})
+	r.ask(4, &wire.Vote{Call: "queued"})
+	connection := r.connection
+	r.Worn(connection)
+	for _, vote := range r.forwarded[1:] {
+		r.Unsent(connection, vote)
+	}
+	r.flush()
+	unsent := reported(r, (*wire.Command).GetUnsent)
+	want := &wire.Unsent{System: "cabinet", Nonce: r.epoch.Nonce, Secret: r.epoch.Secret, Number: 2, Call: "queued"}
+	if len(unsent) != 1 || !unsent[0].EqualVT(want) {
+		t.Errorf("it handed back %v, want only %v", unsent, want)
+	}
+	if owed := r.Status().Unanswered; owed != 1 || !r.FromOutside(connection, &wire.Reply{Call: "sent", Body: []byte("{}")}) {
+		t.Errorf("it waits for %d replies, want that of the call which left", owed)
+	}
+}
+
+func TestCellsShareTheSocketsByTheirDemand(t *testing.T) {
+	for calls, want := range map[int]uint32{0: 60, 10: 50, 60: 30} {
+		r := newRig(t)
+		r.Sockets = 60
+		for i := range calls {
+			r.vote(uint64(i+1), fmt.Sprint("call", i), 1, 2, 3)
+		}
+		r.AddCell("b")
+		for id := uint64(1); id <= 3; id++ {
+			r.FromReplica(1, id, &wire.ToShim{})
+		}
+		r.flush()
+		open := reported(r, (*wire.Command).GetOpenEpoch)[0]
+		if open.Window != want {
+			t.Errorf("beside a cell with %d calls out, another's window is %d, want %d", calls, open.Window, want)
+		}
+		for id := uint64(1); id <= 3; id++ {
+			r.FromReplica(1, id, &wire.ToShim{Epoch: 1, Nonce: open.Nonce, Open: true, First: 1, Votes: []*wire.Vote{{Call: "b", Request: []byte("{}")}}})
+		}
+		r.flush()
+		r.wait(heartbeat)
+		for _, forwarded := range reported(r, (*wire.Command).GetForwarded) {
+			if forwarded.Nonce == r.epoch.Nonce && forwarded.Window != 59 {
+				t.Errorf("the first cell's window is then %d", forwarded.Window)
+			}
+		}
+	}
+}
