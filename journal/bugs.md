@@ -157,8 +157,8 @@ long as its doses were right. Reads are now held to the same succession.
 ## A system that hung for a minute left doubts, though it lost no reply
 
 Found by pausing a billing system without `settle` for 65 s under load: seven orders never finished. The shim tries a
-new connection every 3 s and kept only 16, so it hung up on replies that were still to come. It now keeps 64. A hang of
-over three minutes still leaves one doubt for each 3 s beyond that, which `reconcile` settles.
+new connection every 3 s and kept only 16, so it hung up on replies that were still to come. It now keeps 64, and
+[spaces out its probes](bugs/A5-shim-hangs-up.md) as it nears that limit.
 
 The same run showed a weakness that remains. Each new connection is tried with one call. If no released order is
 waiting to make it, all the orders that were held back pass the cabinet together, and then wait for billing where they

@@ -14,13 +14,6 @@ const (
 	// A system that leaves busyCalls in a row unanswered counts as silent after Silence,
 	// without waiting for a call's whole time.
 	busyCalls = 16
-	// A connection that went silent is kept, because a late reply is the only
-	// thing that can clear a doubt without anyone's help. A system that hangs costs
-	// one each time that a call's time is up, so these last it three minutes.
-	maxConnections = 64
-	// maxHeldSockets bounds the sockets on which old connections wait for their replies, so
-	// that there are always descriptors left for a new one.
-	maxHeldSockets = 2048
 	// maxUnasked bounds a burst of replies that nobody asked for.
 	maxUnasked = 1024
 	// lateReplyTime is how long a reply is waited for, while its system is at work. One
@@ -40,6 +33,8 @@ type outside struct {
 	// hung says that the system has gone silent, and wokeAt is when that last ended.
 	hung   bool
 	wokeAt time.Duration
+	// silentAt is when a connection last went silent.
+	silentAt time.Duration
 }
 
 type connection struct {
@@ -63,6 +58,8 @@ type connection struct {
 	// keepUntil leaves time for a second reply to follow a late one. A slow call is the
 	// kind that a proxy retries.
 	keepUntil time.Duration
+	// silent says that it was given up as silent, and that the system has not replied since.
+	silent bool
 }
 
 type sentCall struct {
@@ -77,24 +74,10 @@ type sentCall struct {
 }
 
 func (s *Shim) dial() {
-	if o := &s.outside; o.current == nil && !o.dialing && !s.leaving && s.now >= o.dialAt {
+	if o := &s.outside; o.current == nil && !o.dialing && !s.leaving && s.now >= o.dialAt && s.now >= o.silentAt+s.probeGap() {
 		s.makeRoom()
 		o.dialed++
 		o.dialing, o.dialAt, s.effects.Dial = true, s.now+s.heartbeatInterval(), o.dialed
-	}
-}
-
-// makeRoom gives up the old connections that are owed least, if there are too many.
-func (s *Shim) makeRoom() {
-	for o := &s.outside; ; {
-		held := 0
-		for _, conn := range o.connections {
-			held += min(len(conn.unanswered), s.Sockets)
-		}
-		if len(o.connections) < maxConnections && held <= maxHeldSockets {
-			return
-		}
-		s.hangUp(slices.MinFunc(o.connections, func(a, b *connection) int { return len(a.unanswered) - len(b.unanswered) }))
 	}
 }
 
@@ -185,6 +168,9 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	}
 	if o := &s.outside; o.hung {
 		o.hung, o.wokeAt = false, s.now
+		for _, conn := range o.connections {
+			conn.silent = false
+		}
 	}
 	call.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
 	return true
@@ -283,7 +269,7 @@ func (s *Shim) watchOutside() {
 	o := &s.outside
 	if conn := o.current; conn != nil && conn.unheard > 0 {
 		if quiet := s.now - conn.unheardSince; quiet > s.Call || quiet > s.Silence && conn.unheard >= busyCalls {
-			o.hung = true
+			o.hung, o.silentAt, conn.silent = true, s.now, true
 			s.retireCurrent(false)
 		}
 	}

@@ -3,6 +3,7 @@ package shim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -31,6 +32,8 @@ type epoch struct {
 	// next is the lowest number not yet forwarded, and ballots[0] its ballot.
 	next    uint64
 	ballots []ballot
+	// begunAt has the time at which each of those was first known of.
+	begunAt []time.Duration
 	// reported is the highest number that the cell has been told is forwarded.
 	reported uint64
 	// voted has the highest number that each replica says it has voted for.
@@ -91,7 +94,7 @@ func (c *cell) count(id, first uint64, votes []*wire.Vote) {
 			return
 		}
 		for uint64(len(e.ballots)) <= ahead {
-			e.ballots = append(e.ballots, ballot{})
+			e.ballots, e.begunAt = append(e.ballots, ballot{}), append(e.begunAt, c.shim.now)
 		}
 		e.ballots[ahead][id] = vote
 	}
@@ -106,6 +109,12 @@ func (c *cell) forward() {
 		if winner == nil {
 			return
 		}
+		// Sockets are renewed, and a machine that is reset closes none. So a call that is old enough
+		// to be in doubt could reach its system after the restart that an operator relies on.
+		if s := c.shim; s.Sockets > 0 && s.now-e.begunAt[0] > s.Call {
+			c.closeEpoch(true)
+			return
+		}
 		if turn == maxTurn && len(c.shim.cells) > 1 {
 			c.shim.effects.More = true
 			return
@@ -117,7 +126,7 @@ func (c *cell) forward() {
 		}
 		e.forwarded[e.next%remembered] = fingerprint(winner)
 		c.shim.send(c, e.next, winner)
-		e.next, e.ballots = e.next+1, e.ballots[1:]
+		e.next, e.ballots, e.begunAt = e.next+1, e.ballots[1:], e.begunAt[1:]
 	}
 }
 

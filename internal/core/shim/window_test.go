@@ -67,3 +67,15 @@ func TestCellsShareTheSocketsByTheirDemand(t *testing.T) {
 		}
 	}
 }
+
+func TestACallWhoseLastVoteIsLateEndsItsEpochRatherThanGoOnARenewedSocket(t *testing.T) {
+	r := newRig(t)
+	r.Sockets = 60
+	r.vote(1, "dose", 1, 2)
+	r.wait(r.Call + heartbeat)
+	r.vote(1, "dose", 3)
+	r.wantForwarded()
+	if closes := reported(r, (*wire.Command).GetCloseEpoch); len(closes) == 0 || closes[0].GetForwarded() != 0 || !closes[0].Draining {
+		t.Errorf("it reported %v", closes)
+	}
+}

@@ -502,6 +502,7 @@ type Command struct {
 	//	*Command_OpenEpoch
 	//	*Command_CloseEpoch
 	//	*Command_Forwarded
+	//	*Command_Unsent
 	//	*Command_Resolve
 	//	*Command_Act
 	//	*Command_Move
@@ -605,6 +606,15 @@ func (x *Command) GetForwarded() *Forwarded {
 	return nil
 }
 
+func (x *Command) GetUnsent() *Unsent {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Unsent); ok {
+			return x.Unsent
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResolve() *Resolve {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Resolve); ok {
@@ -696,6 +706,10 @@ type Command_Forwarded struct {
 	Forwarded *Forwarded `protobuf:"bytes,5,opt,name=forwarded,proto3,oneof"`
 }
 
+type Command_Unsent struct {
+	Unsent *Unsent `protobuf:"bytes,130,opt,name=unsent,proto3,oneof"`
+}
+
 type Command_Resolve struct {
 	Resolve *Resolve `protobuf:"bytes,6,opt,name=resolve,proto3,oneof"`
 }
@@ -735,6 +749,8 @@ func (*Command_OpenEpoch) isCommand_Kind() {}
 func (*Command_CloseEpoch) isCommand_Kind() {}
 
 func (*Command_Forwarded) isCommand_Kind() {}
+
+func (*Command_Unsent) isCommand_Kind() {}
 
 func (*Command_Resolve) isCommand_Kind() {}
 
@@ -1202,7 +1218,9 @@ type OpenEpoch struct {
 	Shim    string                 `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
 	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
-	// See wire.NonceOf. A replica checks it, here and in the next two messages.
+	// Unless zero, how many calls the cell may have out. See engine/window.go.
+	Window uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
+	// See wire.NonceOf. A replica checks it, here and in the next three messages.
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1278,6 +1296,13 @@ func (x *OpenEpoch) GetSettle() bool {
 		return x.Settle
 	}
 	return false
+}
+
+func (x *OpenEpoch) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
 }
 
 func (x *OpenEpoch) GetSecret() uint64 {
@@ -1376,11 +1401,13 @@ func (x *CloseEpoch) GetSecret() uint64 {
 
 // Forwarded says that the shim needs no more votes up to this number.
 type Forwarded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	Secret        uint64                 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	System  string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Nonce   uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// As in OpenEpoch. It changes with the demand of the shim's other cells.
+	Window        uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
+	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,7 +1463,92 @@ func (x *Forwarded) GetThrough() uint64 {
 	return 0
 }
 
+func (x *Forwarded) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
 func (x *Forwarded) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
+	}
+	return 0
+}
+
+// Unsent hands back the call that has this number in its epoch. Though it counts as
+// forwarded, no byte of it has left the shim, and none will.
+type Unsent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Call          string                 `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	Secret        uint64                 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unsent) Reset() {
+	*x = Unsent{}
+	mi := &file_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unsent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unsent) ProtoMessage() {}
+
+func (x *Unsent) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
+func (*Unsent) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Unsent) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
+}
+
+func (x *Unsent) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Unsent) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Unsent) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *Unsent) GetSecret() uint64 {
 	if x != nil {
 		return x.Secret
 	}
@@ -1457,7 +1569,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1581,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1594,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -1565,7 +1677,7 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xeb\x04\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\x97\x05\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -1574,7 +1686,8 @@ const file_log_proto_rawDesc = "" +
 	"open_epoch\x18\x03 \x01(\v2\x12.unidose.OpenEpochH\x00R\topenEpoch\x126\n" +
 	"\vclose_epoch\x18\x04 \x01(\v2\x13.unidose.CloseEpochH\x00R\n" +
 	"closeEpoch\x122\n" +
-	"\tforwarded\x18\x05 \x01(\v2\x12.unidose.ForwardedH\x00R\tforwarded\x12,\n" +
+	"\tforwarded\x18\x05 \x01(\v2\x12.unidose.ForwardedH\x00R\tforwarded\x12*\n" +
+	"\x06unsent\x18\x82\x01 \x01(\v2\x0f.unidose.UnsentH\x00R\x06unsent\x12,\n" +
 	"\aresolve\x18\x06 \x01(\v2\x10.unidose.ResolveH\x00R\aresolve\x12 \n" +
 	"\x03act\x18\a \x01(\v2\f.unidose.ActH\x00R\x03act\x12'\n" +
 	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12)\n" +
@@ -1615,14 +1728,15 @@ const file_log_proto_rawDesc = "" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
 	"\aendless\x18\x03 \x01(\bR\aendless\x12\x1a\n" +
 	"\babridged\x18\x04 \x01(\fR\babridged\x12\x12\n" +
-	"\x04shim\x18< \x01(\tR\x04shim\"\xaf\x01\n" +
+	"\x04shim\x18< \x01(\tR\x04shim\"\xc8\x01\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04shim\x18\x04 \x01(\tR\x04shim\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
-	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x16\n" +
+	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x17\n" +
+	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"\xb7\x01\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
@@ -1633,11 +1747,18 @@ const file_log_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"k\n" +
+	"_forwarded\"\x84\x01\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x17\n" +
+	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x16\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"z\n" +
+	"\x06Unsent\x12\x16\n" +
+	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04call\x18\x04 \x01(\tR\x04call\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"f\n" +
 	"\aResolve\x12$\n" +
 	"\x05reply\x18\x01 \x01(\v2\x0e.unidose.ReplyR\x05reply\x12\x0e\n" +
@@ -1657,7 +1778,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: unidose.Entry
 	(*Comparison)(nil),  // 1: unidose.Comparison
@@ -1672,21 +1793,22 @@ var file_log_proto_goTypes = []any{
 	(*OpenEpoch)(nil),   // 10: unidose.OpenEpoch
 	(*CloseEpoch)(nil),  // 11: unidose.CloseEpoch
 	(*Forwarded)(nil),   // 12: unidose.Forwarded
-	(*Resolve)(nil),     // 13: unidose.Resolve
-	(*Placement)(nil),   // 14: unidose.Placement
-	(*MoveStep)(nil),    // 15: unidose.MoveStep
-	(*Events)(nil),      // 16: unidose.Events
-	(*Testimony)(nil),   // 17: unidose.Testimony
-	(*Evidence)(nil),    // 18: unidose.Evidence
-	(*Closure)(nil),     // 19: unidose.Closure
-	(*ConfirmTime)(nil), // 20: unidose.ConfirmTime
-	(*Fence)(nil),       // 21: unidose.Fence
-	(*Revocations)(nil), // 22: unidose.Revocations
-	(*Tokens)(nil),      // 23: unidose.Tokens
+	(*Unsent)(nil),      // 13: unidose.Unsent
+	(*Resolve)(nil),     // 14: unidose.Resolve
+	(*Placement)(nil),   // 15: unidose.Placement
+	(*MoveStep)(nil),    // 16: unidose.MoveStep
+	(*Events)(nil),      // 17: unidose.Events
+	(*Testimony)(nil),   // 18: unidose.Testimony
+	(*Evidence)(nil),    // 19: unidose.Evidence
+	(*Closure)(nil),     // 20: unidose.Closure
+	(*ConfirmTime)(nil), // 21: unidose.ConfirmTime
+	(*Fence)(nil),       // 22: unidose.Fence
+	(*Revocations)(nil), // 23: unidose.Revocations
+	(*Tokens)(nil),      // 24: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	3,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	14, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	15, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	4,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
 	2,  // 3: unidose.Entry.decided:type_name -> unidose.Digest
 	1,  // 4: unidose.Entry.comparison:type_name -> unidose.Comparison
@@ -1697,25 +1819,26 @@ var file_log_proto_depIdxs = []int32{
 	10, // 9: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
 	11, // 10: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
 	12, // 11: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	13, // 12: unidose.Command.resolve:type_name -> unidose.Resolve
-	6,  // 13: unidose.Command.act:type_name -> unidose.Act
-	15, // 14: unidose.Command.move:type_name -> unidose.MoveStep
-	16, // 15: unidose.Command.events:type_name -> unidose.Events
-	17, // 16: unidose.Command.testimony:type_name -> unidose.Testimony
-	18, // 17: unidose.Command.evidence:type_name -> unidose.Evidence
-	19, // 18: unidose.Command.closure:type_name -> unidose.Closure
-	3,  // 19: unidose.Act.change_settings:type_name -> unidose.Settings
-	20, // 20: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	21, // 21: unidose.Act.unfence:type_name -> unidose.Fence
-	22, // 22: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	23, // 23: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	15, // 24: unidose.Act.move:type_name -> unidose.MoveStep
-	8,  // 25: unidose.Resolve.reply:type_name -> unidose.Reply
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 12: unidose.Command.unsent:type_name -> unidose.Unsent
+	14, // 13: unidose.Command.resolve:type_name -> unidose.Resolve
+	6,  // 14: unidose.Command.act:type_name -> unidose.Act
+	16, // 15: unidose.Command.move:type_name -> unidose.MoveStep
+	17, // 16: unidose.Command.events:type_name -> unidose.Events
+	18, // 17: unidose.Command.testimony:type_name -> unidose.Testimony
+	19, // 18: unidose.Command.evidence:type_name -> unidose.Evidence
+	20, // 19: unidose.Command.closure:type_name -> unidose.Closure
+	3,  // 20: unidose.Act.change_settings:type_name -> unidose.Settings
+	21, // 21: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	22, // 22: unidose.Act.unfence:type_name -> unidose.Fence
+	23, // 23: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	24, // 24: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	16, // 25: unidose.Act.move:type_name -> unidose.MoveStep
+	8,  // 26: unidose.Resolve.reply:type_name -> unidose.Reply
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1737,6 +1860,7 @@ func file_log_proto_init() {
 		(*Command_OpenEpoch)(nil),
 		(*Command_CloseEpoch)(nil),
 		(*Command_Forwarded)(nil),
+		(*Command_Unsent)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Act)(nil),
 		(*Command_Move)(nil),
@@ -1761,7 +1885,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

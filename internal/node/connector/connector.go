@@ -1,8 +1,9 @@
 // Package connector speaks to outside systems. Nothing in it ever retries.
 //
 // Nor does anything redial: a Connection opens all of its sockets before it is
-// given a call. An operator who has restarted a system relies on that, to know
-// that no call from before the restart can still reach it.
+// given a call, and renews one only while the old is still open. An operator who has
+// restarted a system relies on that, to know that no call from before the restart can
+// still reach it.
 package connector
 
 import (

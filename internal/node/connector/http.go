@@ -22,7 +22,7 @@ const (
 	maxDialing = 32
 	// maxResponseBytes leaves room for headers around a reply.
 	maxResponseBytes = maxMessageBytes + 64<<10
-	// A call may wait for a socket for this share of its time.
+	// A call may wait for a socket, and a renewal may take, this share of a call's time.
 	queueShare = 3
 )
 
@@ -32,6 +32,9 @@ var errNoSockets = errors.New("every socket has closed")
 // sockets. It does without http.Transport, whose job is to redial and retry.
 type pool struct {
 	*Connector
+	dial dialer
+	// renewing has a place for each socket that is being renewed.
+	renewing chan struct{}
 	// queue is closed when the pool is retired, and so is retired.
 	queue   chan queued
 	retired chan struct{}
@@ -53,7 +56,10 @@ type received struct {
 }
 
 func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, error) {
-	p := &pool{Connector: c, queue: make(chan queued, maxUnanswered), retired: make(chan struct{}), received: make(chan received, c.System.Sockets)}
+	p := &pool{
+		Connector: c, dial: dial, renewing: make(chan struct{}, maxDialing),
+		queue: make(chan queued, maxUnanswered), retired: make(chan struct{}), received: make(chan received, c.System.Sockets),
+	}
 	p.closed, p.close = context.WithCancel(context.Background())
 	p.worn, p.wear = context.WithCancel(p.closed)
 
@@ -133,21 +139,24 @@ func (p *pool) handBackQueue() {
 // mayTake reports whether a socket may write the call now. If not, it hands the call back.
 // One that has waited long would leave after its deadline, or be in doubt before its reply.
 func (p *pool) mayTake(call queued, stirred <-chan struct{}) bool {
-	select {
-	case <-stirred:
-	default:
-		if time.Since(call.at) <= p.CallTime/queueShare {
-			return true
-		}
+	if !isClosed(stirred) && time.Since(call.at) <= p.CallTime/queueShare {
+		return true
 	}
 	p.deliver(received{err: &Unsent{call.vote}})
 	return false
 }
 
-// serve gives a socket calls until it ends. A call that it has begun to write is never
-// handed back, whatever became of it.
+// serve fills one place in the set, with a socket and then with each that renews it.
 func (p *pool) serve(socket net.Conn) {
-	defer p.wear()
+	for socket != nil {
+		socket = p.use(socket)
+	}
+	p.wear()
+}
+
+// use gives a socket calls until it ends or is renewed. A call that it has begun to write is
+// never handed back, whatever became of it.
+func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 	limited := &io.LimitedReader{R: socket}
 	responses := bufio.NewReader(limited)
 	for keepAlive := &p.beforeFirstCall; ; keepAlive = &p.betweenCalls {
@@ -158,9 +167,9 @@ func (p *pool) serve(socket net.Conn) {
 			_, _ = responses.Peek(1) // The next read meets the error again.
 			close(stirred)
 		}()
-		vote := p.next(socket, stirred, keepAlive)
+		vote, renewed := p.next(socket, stirred, keepAlive)
 		if vote == nil {
-			return
+			return renewed
 		}
 		// A call that hangs keeps its socket, in case the reply is merely late.
 		overdue := time.AfterFunc(p.CallTime, p.wear)
@@ -173,49 +182,9 @@ func (p *pool) serve(socket net.Conn) {
 		overdue.Stop()
 		if !spare() || !reusable {
 			socket.Close()
-			return
-		}
-	}
-}
-
-// next waits for a call. If none will come, it disposes of the socket and returns nil.
-//
-// A socket that has been idle for too long wears the pool, but stays until the pool is
-// retired, for the calls that were given to the pool before its owner heard.
-func (p *pool) next(socket net.Conn, stirred <-chan struct{}, keepAlive *keepAlive) *wire.Vote {
-	idleSince, stale := time.Now(), time.NewTimer(keepAlive.safeIdle())
-	defer stale.Stop()
-	for waiting := true; waiting; {
-		select {
-		case call, open := <-p.queue:
-			if waiting = open; open && p.mayTake(call, stirred) {
-				return call.vote
-			}
-		case <-p.closed.Done():
-			waiting = false
-		case <-stale.C:
-			if left := keepAlive.safeIdle() - time.Since(idleSince); left > 0 {
-				stale.Reset(left + time.Millisecond)
-			} else if p.keepsCanaries() {
-				p.wear()
-			}
-		case <-stirred:
-			keepAlive.ended(idleSince)
-			socket.Close()
 			return nil
 		}
 	}
-	if !p.keepsCanaries() || !keepAlive.adopt(idleSince) {
-		socket.Close()
-		return nil
-	}
-	_ = socket.SetReadDeadline(idleSince.Add(maxKeepAlive)) // It fails only for a socket that has ended.
-	go func() {
-		<-stirred
-		keepAlive.ended(idleSince)
-		socket.Close()
-	}()
-	return nil
 }
 
 // post sends no Idempotency-Key, which a proxy could take as leave to retry.

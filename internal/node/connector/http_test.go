@@ -158,9 +158,7 @@ func TestAnOverdueCallWearsTheConnectionAndStillGetsItsReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := (&pipeServer{latency: time.Minute}).connect(t, 1)
 		connection.Send([]*wire.Vote{callVote("c"), callVote("queued")})
-		if _, err := connection.Receive(); !errors.Is(err, ErrWorn) {
-			t.Fatalf("got %v", err)
-		}
+		wantWorn(t, connection)
 		connection.Retire()
 		wantUnsent(t, connection, "queued")
 		nextReply(t, connection)

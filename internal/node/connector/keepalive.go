@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 // canary, until the server closes it.
 //
 // A server may have no more workers than a set has sockets, and a canary keeps one of them.
-// So the canaries come out of the set. One that is too small to spare them has none, and is
-// used until the server closes it.
+// So the canaries come out of the set. One that is too small to spare them has none. It
+// learns only when the server closes one of its own.
 
 const (
 	// assumedKeepAlive is far less than the 2 to 75 seconds of common servers.
@@ -49,12 +50,12 @@ type keepAlive struct {
 }
 
 // safeIdle is how long a socket may be idle and still be given a call.
-func (k *keepAlive) safeIdle() time.Duration {
+func (c *Connector) safeIdle(k *keepAlive) time.Duration {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	known := k.lasted
-	if known == 0 {
-		known = assumedKeepAlive
+	known := cmp.Or(k.lasted, assumedKeepAlive)
+	if !c.keepsCanaries() { // Nothing would correct a guess that is too short.
+		known = max(cmp.Or(k.lasted, maxKeepAlive), assumedKeepAlive)
 	}
 	if !k.canarySince.IsZero() {
 		known = max(known, time.Since(k.canarySince))

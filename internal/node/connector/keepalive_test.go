@@ -17,36 +17,69 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-func TestASetOfSocketsIsReplacedBeforeTheServerClosesAnyOfThem(t *testing.T) {
+func TestIdleSocketsAreRenewedWithinTheirSetBeforeTheServerClosesAnyOfThem(t *testing.T) {
 	for _, timeout := range []time.Duration{assumedKeepAlive, 2 * time.Second, 5 * time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
-			dial := func(context.Context) (net.Conn, error) {
-				ours, theirs := net.Pipe()
-				go func() {
-					_ = theirs.SetReadDeadline(time.Now().Add(timeout))
-					_, _ = io.Copy(io.Discard, theirs)
-					theirs.Close()
-				}()
-				return ours, nil
-			}
-			connector, lasted := &Connector{System: &config.System{Sockets: 4}}, time.Duration(0)
+			server := &pipeServer{keepAlive: timeout}
+			connection := server.connect(t, 4)
 			for range 20 {
-				opened := time.Now()
-				connection, err := connector.dialHTTP(t.Context(), dial)
-				must(t, err)
-				if _, err := connection.Receive(); !errors.Is(err, ErrWorn) {
-					t.Fatalf("got %v", err)
-				}
-				if lasted = time.Since(opened); lasted > timeout*4/5 {
-					t.Errorf("a set was in use after %v, and the server closes it after %v", lasted, timeout)
-				}
-				drain(t, connection)
+				time.Sleep(timeout * 7 / 5)
+				connection.Send([]*wire.Vote{callVote("c")})
+				nextReply(t, connection) // and not ErrWorn
 			}
-			if lasted < timeout/2 {
-				t.Errorf("sets are still replaced after %v, though they last %v", lasted, timeout)
+			if idle := server.longestIdle(); idle > timeout*4/5 {
+				t.Errorf("a socket was used after %v, and the server closes it after %v", idle, timeout)
 			}
-			time.Sleep(maxKeepAlive) // for the canary to end
+			before := server.dialed.Load()
+			if time.Sleep(10 * timeout); server.dialed.Load()-before > 2*20 {
+				t.Errorf("two sockets were renewed %d times in ten times %v", server.dialed.Load()-before, timeout)
+			}
 		})
+	}
+}
+
+func TestASetTooSmallForCanariesIsRenewedOnceTheServerHasClosedASocket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &pipeServer{keepAlive: 2 * time.Second}
+		first := server.connect(t, 1)
+		wantWorn(t, first)
+		second, err := first.(*pool).dialHTTP(t.Context(), server.dial)
+		must(t, err)
+		defer second.Close()
+		time.Sleep(time.Minute)
+		second.Send([]*wire.Vote{callVote("c")})
+		nextReply(t, second)
+	})
+}
+
+func TestNoSocketIsRenewedAcrossARestartOfItsSystem(t *testing.T) {
+	for name, whileDialing := range map[string]func(*pipeServer){
+		"it closes the old socket": (*pipeServer).restart,
+		"the shim is paused":       func(*pipeServer) { time.Sleep(2 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				server := &pipeServer{}
+				connection := server.connect(t, 4)
+				server.onDial(whileDialing)
+				wantWorn(t, connection)
+				synctest.Wait()
+				server.restart()
+				server.onDial(nil)
+				time.Sleep(5 * time.Second)
+				connection.Send([]*wire.Vote{callVote("c")})
+				if unsent := drain(t, connection); len(unsent) != 1 {
+					t.Errorf("it handed back %q", unsent)
+				}
+			})
+		})
+	}
+}
+
+func wantWorn(t *testing.T, connection Connection) {
+	t.Helper()
+	if reply, err := connection.Receive(); !errors.Is(err, ErrWorn) {
+		t.Fatalf("got %v and %v", reply, err)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,22 +18,70 @@ import (
 // A pipeServer is an HTTP system in memory, for tests on a seeded clock. It answers
 // every request as the call "c".
 type pipeServer struct {
-	latency time.Duration
+	// Unless zero, keepAlive is how long it lets a socket be idle.
+	latency, keepAlive time.Duration
+	dialed             atomic.Int64
+
+	mu           sync.Mutex
+	sockets      []net.Conn
+	idle         time.Duration
+	whileDialing func(*pipeServer)
+}
+
+func (s *pipeServer) onDial(event func(*pipeServer)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.whileDialing = event
 }
 
 func (s *pipeServer) dial(context.Context) (net.Conn, error) {
+	s.mu.Lock()
+	event := s.whileDialing
+	s.mu.Unlock()
+	if event != nil {
+		event(s)
+		time.Sleep(time.Millisecond) // for the handshake
+	}
 	ours, theirs := net.Pipe()
+	s.dialed.Add(1)
+	if event == nil { // One that is opened after the event outlives the test's restart.
+		s.mu.Lock()
+		s.sockets = append(s.sockets, theirs)
+		s.mu.Unlock()
+	}
 	go s.serve(theirs)
 	return ours, nil
+}
+
+func (s *pipeServer) restart() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, socket := range s.sockets {
+		socket.Close()
+	}
+}
+
+// longestIdle is the longest that a socket was idle before a request came on it.
+func (s *pipeServer) longestIdle() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.idle
 }
 
 func (s *pipeServer) serve(socket net.Conn) {
 	defer socket.Close()
 	for requests := bufio.NewReader(socket); ; {
+		idleSince := time.Now()
+		if s.keepAlive > 0 {
+			_ = socket.SetReadDeadline(idleSince.Add(s.keepAlive))
+		}
 		request, err := http.ReadRequest(requests)
 		if err != nil {
 			return
 		}
+		s.mu.Lock()
+		s.idle = max(s.idle, time.Since(idleSince))
+		s.mu.Unlock()
 		_, _ = io.Copy(io.Discard, request.Body)
 		time.Sleep(s.latency)
 		const reply = `{"call":"c","reply":{}}`

@@ -55,6 +55,13 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err != nil {
 		return err
 	}
+	files, err := fileLimit()
+	if err == nil {
+		err = checkFileLimit(system, deployment.CellsOf(system), files)
+	}
+	if err != nil {
+		return err
+	}
 	identity, err := keys.Load(deployment.Dir, name)
 	if err != nil {
 		return err

@@ -1,0 +1,76 @@
+package shim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// hang probes a silent system as often as the shim lets it. It returns each probe's connection.
+func (r *rig) hang(length time.Duration) map[string]uint64 {
+	sentOn := map[string]uint64{}
+	for end := r.now + length; ; {
+		call, connection := fmt.Sprint("probe", r.now), r.connection
+		sentOn[call] = connection
+		r.vote(1, call, 1, 2, 3)
+		for r.connection == connection {
+			r.wait(heartbeat)
+			if r.commit(); r.now >= end && !r.Status().Connected && r.connection == connection {
+				return sentOn
+			}
+		}
+		r.reopen()
+		if r.now >= end {
+			return sentOn
+		}
+	}
+}
+
+func (r *rig) reopen() {
+	r.Connected(r.connection)
+	r.FromReplica(0, 1, &wire.ToShim{Epoch: r.epoch.Number})
+	r.flush()
+	r.commitEpoch()
+}
+
+func TestEveryReplyIsHeardAfterASystemHasHungForAnHourAndItIsCalledAgainAtOnce(t *testing.T) {
+	r := newRig(t)
+	sentOn := r.hang(time.Hour)
+	for call, connection := range sentOn {
+		r.FromOutside(connection, &wire.Reply{Call: call, Body: []byte("{}")})
+	}
+	last := r.connection
+	r.flush()
+	if heard := r.replies(); heard != len(sentOn) {
+		t.Errorf("%d replies of %d were heard", heard, len(sentOn))
+	}
+	if r.connection == last {
+		t.Error("it went on waiting for a system that is back")
+	}
+}
+
+func TestTheFirstProbesOfAHangAreNotSpacedOutWhateverEarlierHangsHaveLeft(t *testing.T) {
+	r := newRig(t)
+	for hang := range 4 {
+		sentOn := r.hang(90 * time.Second)
+		if len(sentOn) < 27 {
+			t.Fatalf("hang %d got %d probes", hang, len(sentOn))
+		}
+		for _, connection := range r.hungUp {
+			for call, on := range sentOn {
+				if on == connection {
+					t.Fatalf("in hang %d it hung up on %s", hang, call)
+				}
+			}
+		}
+		// The old connections are dead, and the new one works.
+		r.vote(1, "heard", 1, 2, 3)
+		r.reply("heard", "{}")
+		r.Worn(r.connection)
+		r.wait(heartbeat)
+		r.commit()
+		r.reopen()
+	}
+}

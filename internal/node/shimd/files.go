@@ -1,0 +1,33 @@
+package shimd
+
+import (
+	"fmt"
+	"syscall"
+
+	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/node/connector"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// spareFiles is for canaries, sockets that are being renewed or replaced, and the shim's own files.
+const spareFiles = 128
+
+// checkFileLimit refuses a limit under which the sockets that wait for late replies could leave
+// none for a new connection. The shim would then never call its system again.
+func checkFileLimit(system *config.System, cells []config.Cell, limit uint64) error {
+	need := shim.MaxSockets(connector.CallSockets(system)) + monitorLimits.Strangers + spareFiles
+	for _, cell := range cells {
+		need += len(cell.Replicas)
+	}
+	if limit < uint64(need) {
+		return fmt.Errorf("a shim of %s needs up to %d open files, and may have %d: raise the hard limit, with LimitNOFILE or ulimit -Hn", system.Name, need, limit)
+	}
+	return nil
+}
+
+// fileLimit returns the soft limit, which Go has raised as far as it may.
+func fileLimit() (uint64, error) {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return limit.Cur, err
+}
