@@ -24,9 +24,9 @@ are the median of three, and one such tick moved the time for good.
 | Demand three clocks that agree, at every tick. | Two wrong clocks and two replicas down would stop the cell, and one bad time server would still erase it. |
 | Follow the median, but by at most so much a tick. | The cell could not tell an outage from a jump, and would take either both or neither. |
 | Anchor each replica's monotonic clock on the last tick that it applied. | A restarted replica replays old ticks, and would believe that no time had passed. |
-| **Hand a monotonic clock on through pulses, and let the engine judge the wall clocks.** | Chosen. |
+| **Hand a monotonic clock on through pulses, and let the engine judge the wall clocks.** | Chosen at first. It believed one machine, so each machine's own uptime has [replaced it](bugs/H1-one-wrong-clock.md). |
 
-The leader only measures. A tick names the monotonic clock that it was read from, so the engine sees for itself when two ticks can't
+The leader only measures. A tick names the boot that each uptime was read from, so the engine sees for itself when two ticks can't
 be compared, whoever leads. Everything that is decided is then in the log, and is tested without a network.
 
 ## The numbers

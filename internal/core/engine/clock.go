@@ -8,11 +8,12 @@ import (
 
 // The cell's time decides how long an entry of a history counts, a task waits and a
 // record is kept. If it followed the wall clocks, one jump of theirs would expire all
-// three, for good. So it moves with a monotonic clock, which the replicas hand on from
-// leader to leader. The wall clocks can do only these things:
+// three, for good. So it moves with the monotonic clocks of the replicas' machines: see
+// uptime.go. The wall clocks can do only these things:
 //
-//   - Give a new cell its first time, and measure an outage that no replica lived
-//     through. That is in gap.go.
+//   - Give a new cell its first time, and measure an outage that fewer than three
+//     machines lived through. That is in gap.go.
+//   - Deny a jump of the monotonic clocks, and bear out time that a slow one held back.
 //   - Slew it, by a thousandth of the time that passes, which makes up for drift. What it
 //     makes up beyond drift lets nothing expire.
 //   - Halt the cell, while three of them are over an hour away from it.
@@ -24,6 +25,7 @@ const HaltClock = "clock"
 const (
 	// majority is how many of a cell's five clocks it takes to be believed.
 	majority = 3
+	cellSize = 5
 	// maxOffsetMS is how far the clocks may move the cell's time, or be from it, without
 	// an operator's word.
 	maxOffsetMS = 3_600_000
@@ -40,7 +42,9 @@ func (e *Engine) keepTime(entry *wire.Entry) {
 	for len(k.Clocks) < len(entry.ClocksMs) {
 		k.Clocks = append(k.Clocks, &wire.WallClock{})
 	}
-	elapsedMS, maxSlewMS := e.measure(entry)
+	elapsedMS := e.measure(entry)
+	maxSlewMS := (k.MeasuredMs+elapsedMS)/1000 - k.MeasuredMs/1000
+	k.MeasuredMs += elapsedMS
 	nowMS := e.state.NowMs + elapsedMS
 	readClocks(k, entry.ClocksMs, nowMS)
 	if k.Gap != wire.Timekeeping_NONE {
@@ -50,6 +54,7 @@ func (e *Engine) keepTime(entry *wire.Entry) {
 		nowMS += slewMS
 		noteSlew(k, e.state.NowMs, nowMS)
 		moveAgainstClocks(k, slewMS)
+		nowMS += makeUp(k, nowMS)
 		noteLeads(k, elapsedMS)
 	}
 	k.MajorityOffsetMs = majorityOffsetMS(k)
@@ -75,34 +80,6 @@ func noteSlew(k *wire.Timekeeping, fromMS, toMS int64) {
 	} else if leadMS > toleranceMS {
 		k.Corrections = append(k.Corrections, &wire.Correction{FromMs: fromMS, ToMs: toMS, Slewed: true})
 	}
-}
-
-// measure returns how much time has passed since the last tick by the monotonic clock,
-// and a millisecond for each second of it. If that clock can't say, it opens a gap.
-func (e *Engine) measure(entry *wire.Entry) (elapsedMS, thousandthMS int64) {
-	k := e.state.Timekeeping
-	lastMS, readingMS := k.MonotonicMs, min(entry.TickMs, maxClockMS)
-	if entry.Timebase != k.Timebase || e.jumped(readingMS-lastMS, entry.ClocksMs) {
-		e.openGap()
-		k.Timebase, k.MonotonicMs = entry.Timebase, readingMS
-		return 0, 0
-	}
-	// A new leader's reading may be a little behind the last one's.
-	k.MonotonicMs = max(lastMS, readingMS)
-	return k.MonotonicMs - lastMS, k.MonotonicMs/1000 - lastMS/1000
-}
-
-// jumped reports whether the monotonic clock claims a long while, and three wall clocks
-// deny it. The monotonic clock is one machine's, and a virtual machine's can jump.
-func (e *Engine) jumped(elapsedMS int64, clocksMS []int64) bool {
-	denials := 0
-	for i, clockMS := range clocksMS {
-		lastMS := e.state.NowMs + min(0, e.state.Timekeeping.Clocks[i].OffsetMs)
-		if clockMS > 0 && clockMS-lastMS < elapsedMS-toleranceMS {
-			denials++
-		}
-	}
-	return elapsedMS > toleranceMS && denials >= majority
 }
 
 func readClocks(k *wire.Timekeeping, clocksMS []int64, nowMS int64) {
@@ -154,7 +131,7 @@ func abs(n int64) int64 { return max(n, -n) }
 // timeRange holds both the cell's time and the majority's. Either may be the true one.
 func (e *Engine) timeRange() (earliestMS, latestMS int64) {
 	offsetMS := e.state.Timekeeping.MajorityOffsetMs
-	return e.state.NowMs + min(0, offsetMS), e.state.NowMs + max(0, offsetMS)
+	return e.state.NowMs + min(0, offsetMS), e.state.NowMs + max(0, offsetMS, likelyDebtMS(e.state.Timekeeping))
 }
 
 // ClockOffset returns how far the wall clock of the replica with that id was ahead of

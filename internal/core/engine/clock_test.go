@@ -161,11 +161,12 @@ func TestANewCellWaitsForThreeClocksThatAgree(t *testing.T) {
 		t.Fatal(err)
 	}
 	const rightMS, wrongMS = 1_800_000_000_000, 1_900_000_000_000
-	e.Begin(&wire.Entry{Settings: &wire.Settings{}, Timebase: 7, TickMs: 1, ClocksMs: []int64{wrongMS, wrongMS, rightMS, rightMS, 0}})
+	booted := slices.Repeat([]*wire.Uptime{{Boot: 7}}, 5)
+	e.Begin(&wire.Entry{Settings: &wire.Settings{}, Uptimes: booted, TickMs: 1, ClocksMs: []int64{wrongMS, wrongMS, rightMS, rightMS, 0}})
 	if e.Halt() != engine.HaltClock {
 		t.Errorf("it took the time %d", e.NowMS())
 	}
-	e.Begin(&wire.Entry{Timebase: 7, TickMs: 101, ClocksMs: []int64{wrongMS, wrongMS, rightMS, rightMS, rightMS}})
+	e.Begin(&wire.Entry{Uptimes: booted, TickMs: 101, ClocksMs: []int64{wrongMS, wrongMS, rightMS, rightMS, rightMS}})
 	if e.Halt() != "" || e.NowMS() != rightMS {
 		t.Errorf("it has the time %d and the halt %q", e.NowMS(), e.Halt())
 	}

@@ -68,7 +68,7 @@ func (e *Engine) correct(byMS int64) {
 	if byMS > 0 {
 		k.Corrections = append(k.Corrections, &wire.Correction{FromMs: e.state.NowMs, ToMs: toMS})
 	} else if byMS < 0 {
-		k.SetBackAdmission = e.state.LastAdmission
+		k.OverdueAdmission = e.state.LastAdmission
 		k.Corrections = slices.DeleteFunc(k.Corrections, func(c *wire.Correction) bool {
 			c.ToMs = min(c.ToMs, toMS)
 			return c.ToMs <= c.FromMs

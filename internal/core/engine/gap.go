@@ -6,9 +6,9 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A gap is time that no monotonic clock measured, because no replica that the leader
-// hears was running both before and after it. This is the only case in which the wall
-// clocks make the cell's time step.
+// A gap is time that the uptimes did not measure, because fewer than three of the machines
+// that the leader hears were running both before and after it. This is the only case in
+// which the wall clocks alone make the cell's time step.
 //
 // The step comes before anything more is admitted, and there is no second one. Say the
 // cell made up only part of a gap, served, and made up the rest later. The tasks that it
@@ -19,8 +19,10 @@ func (e *Engine) openGap() {
 	if k.Gap != wire.Timekeeping_NONE {
 		return
 	}
-	if k.Gap = wire.Timekeeping_OUTAGE; e.AllTicks() == 0 {
+	if e.AllTicks() == 0 {
 		k.Gap = wire.Timekeeping_FOUNDING
+	} else {
+		k.Gap, k.Outages = wire.Timekeeping_OUTAGE, k.Outages+1
 	}
 }
 
@@ -73,6 +75,7 @@ func endGap(k *wire.Timekeeping, stepMS int64) {
 		}
 	}
 	noteLeads(k, 0)
+	dropClaims(k)
 }
 
 // outageMS returns how long the gap lasted, and how much of that three clocks bear out.
@@ -131,13 +134,7 @@ func outageByClockMS(clock *wire.WallClock) int64 {
 // agreedOffsetMS returns the middle one of the three clocks that are closest together,
 // if those agree.
 func agreedOffsetMS(k *wire.Timekeeping) (offsetMS int64, agreed bool) {
-	var offsets []int64
-	for _, clock := range k.Clocks {
-		if clock.Heard {
-			offsets = append(offsets, clock.OffsetMs)
-		}
-	}
-	slices.Sort(offsets)
+	offsets := heardOffsetsMS(k)
 	closestMS := int64(toleranceMS)
 	for i := 0; i+majority <= len(offsets); i++ {
 		if spreadMS := offsets[i+majority-1] - offsets[i]; spreadMS <= closestMS {
@@ -145,4 +142,15 @@ func agreedOffsetMS(k *wire.Timekeeping) (offsetMS int64, agreed bool) {
 		}
 	}
 	return offsetMS, agreed
+}
+
+// heardOffsetsMS has those of the clocks in the last tick, from the slowest to the fastest.
+func heardOffsetsMS(k *wire.Timekeeping) (offsets []int64) {
+	for _, clock := range k.Clocks {
+		if clock.Heard {
+			offsets = append(offsets, clock.OffsetMs)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
 }

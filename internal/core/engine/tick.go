@@ -72,7 +72,7 @@ func (e *Engine) due(nowMS int64) (tasks []*Task) {
 }
 
 func (e *Engine) late(task *Task, nowMS int64) bool {
-	return nowMS >= task.AdmittedMs+e.state.Settings.DeadlineMs || task.Admission <= e.state.Timekeeping.SetBackAdmission
+	return nowMS >= task.AdmittedMs+e.state.Settings.DeadlineMs || task.Admission <= e.state.Timekeeping.OverdueAdmission
 }
 
 // timeIsUp counts ticks and not the clock. While a cell has no majority, replies

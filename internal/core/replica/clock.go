@@ -6,60 +6,62 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A timebase is a monotonic clock that outlives any one process. The first leader to
-// find none starts one, every replica keeps in step with its leader's, and so a new
-// leader can say how much time has passed since the last one's last tick.
-//
-// A replica learns it only from heartbeats. A tick in the log may be days old, and would
-// make a restarted cell believe that no time had passed. The engine is what turns the
-// readings into the cell's time: see engine/clock.go.
-type timebase struct {
-	// id is zero until the replica has one.
-	id uint64
-	// origin is its reading when this replica started.
-	origin time.Duration
+// The leader only measures: each tick has the wall clock and the uptime of every replica that
+// it hears. The engine is what turns them into the cell's time: see engine/clock.go.
+
+// maxReadingAge, beyond an election timeout, is how old a reading may be for all that the
+// leader knows. It is well below what the engine lets two clocks differ by.
+const maxReadingAge = 4 * time.Second
+
+// An uptime is what a replica knows of a peer's monotonic clock.
+type uptime struct {
+	boot uint64
+	// leadMS is how far it is ahead of this replica's.
+	leadMS int64
+	// after is a time, by this replica's clock, before which the last reading was not taken.
+	after time.Duration
 }
 
-func (r *Replica) monotonicMS() int64 { return (r.timebase.origin + r.now).Milliseconds() }
+func (r *Replica) uptimeMS(at time.Duration) int64 { return max(1, (r.Uptime + at).Milliseconds()) }
 
-// followTimebase keeps this replica's timebase in step with a peer's. A reading is always
-// behind by the time that its heartbeat took to arrive. So the highest recent one is the
-// best, and the cell's time can only err on the slow side.
-func (r *Replica) followTimebase(from uint64, heartbeat *wire.Heartbeat) {
-	if heartbeat.Timebase == 0 {
-		return
+// noteUptime takes a reading that was made at some time between the stamp that the heartbeat
+// answers and now. As long as the lead that is known fits that, it stands. So a heartbeat that
+// was delayed does not hold the cell's time back, and this machine's clock speaks for
+// another's only within one round trip.
+func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
+	after := min(max(0, time.Duration(heartbeat.AfterStampUs)*time.Microsecond), r.now)
+	leastMS, mostMS := heartbeat.UptimeMs-r.uptimeMS(r.now), heartbeat.UptimeMs-r.uptimeMS(after)
+	if p.uptime == nil || p.uptime.boot != heartbeat.Boot {
+		p.uptime = &uptime{boot: heartbeat.Boot, leadMS: leastMS}
 	}
-	ours, theirs := &r.timebase, timebase{heartbeat.Timebase, time.Duration(heartbeat.MonotonicMs)*time.Millisecond - r.now}
-	fromLeader := from == r.status.Lead
-	switch {
-	case ours.id == 0, fromLeader && ours.id != theirs.id:
-		*ours = theirs
-	case fromLeader:
-		// Giving way a little at each heartbeat keeps a fast machine from running ahead.
-		ours.origin = max(ours.origin-r.heartbeatInterval()/10, theirs.origin)
-	case r.status.Lead == 0 && ours.id == theirs.id:
-		ours.origin = max(ours.origin, theirs.origin)
-	}
+	p.uptime.leadMS, p.uptime.after = min(max(p.uptime.leadMS, leastMS), mostMS), after
+}
+
+// toldTheTime reports whether a peer's last heartbeat is recent for certain. One from before a
+// pause of this process says nothing of how long that was, or whether it was a jump of our clock.
+func (r *Replica) toldTheTime(p *peer) bool {
+	return p.knowsUs && p.uptime.after >= r.resumedAt && r.now-p.uptime.after <= r.Election+maxReadingAge
 }
 
 // addTick makes the entry a tick. It reports false unless three replicas have given
-// their wall clocks lately, since the engine can judge nothing by fewer.
+// their clocks lately, since the engine can judge nothing by fewer.
 func (r *Replica) addTick(entry *wire.Entry) bool {
-	clocks, heard := make([]int64, Size), 1
-	clocks[r.ID-1] = max(1, r.clockUS/1000)
+	clocks, uptimes, heard := make([]int64, Size), make([]*wire.Uptime, Size), 1
+	for i := range uptimes {
+		uptimes[i] = &wire.Uptime{}
+	}
+	clocks[r.ID-1], uptimes[r.ID-1].Boot = max(1, r.clockUS/1000), r.Boot
 	for id, peer := range r.heard() {
-		if peer.knowsUs && peer.heartbeatAt >= r.drowsyUntil {
+		if r.toldTheTime(peer) {
 			clocks[id-1] = max(1, peer.heartbeat.ClockMs+(r.now-peer.heartbeatAt).Milliseconds())
+			uptimes[id-1].Boot, uptimes[id-1].LeadMs = peer.uptime.boot, peer.uptime.leadMS
 			heard++
 		}
 	}
 	if heard < quorum {
 		return false
 	}
-	if r.timebase.id == 0 {
-		r.timebase, r.heartbeatAt = timebase{id: max(1, r.Incarnation)}, r.now
-	}
-	entry.Timebase, entry.TickMs, entry.ClocksMs = r.timebase.id, max(1, r.monotonicMS()), clocks
+	entry.TickMs, entry.Uptimes, entry.ClocksMs = r.uptimeMS(r.now), uptimes, clocks
 	return true
 }
 

@@ -32,6 +32,8 @@ type peer struct {
 	trips   latency.Window
 	// knowsUs says that the heartbeat was for this incarnation, and so is no older than it.
 	knowsUs bool
+	// uptime is nil until such a heartbeat has come.
+	uptime *uptime
 	// shunnedUntil follows an entry of its that could not be decoded.
 	shunnedUntil time.Duration
 	// fork is nil unless its history is not ours.
@@ -114,7 +116,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 			peer.trips.Add(trip)
 		}
 		if peer.knowsUs = forThisIncarnation; forThisIncarnation {
-			r.followTimebase(id, heartbeat)
+			r.noteUptime(peer, heartbeat)
 			r.takeProbeAnswer(id, heartbeat)
 		}
 		if id == r.status.Lead && !heartbeat.Leading && heartbeat.Term >= r.status.GetTerm() {
@@ -172,7 +174,7 @@ func (r *Replica) heartbeat() {
 		}
 		peer.outgoing().Decided = r.decided()
 		peer.outgoing().Heartbeat = &wire.Heartbeat{
-			ClockMs: r.clockUS / 1000, Timebase: r.timebase.id, MonotonicMs: r.monotonicMS(),
+			ClockMs: r.clockUS / 1000, Boot: r.Boot, UptimeMs: r.uptimeMS(r.now), AfterStampUs: peer.heartbeat.GetStampUs(),
 			Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
 			SyncMs: uint32(r.SyncTime().Milliseconds()),

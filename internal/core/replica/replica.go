@@ -9,6 +9,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -50,6 +51,10 @@ type Config struct {
 	Preferred uint64
 	// Incarnation must be random, and new at every start.
 	Incarnation uint64
+	// Boot names the machine's monotonic clock, and Uptime is its reading when the replica
+	// starts. If Boot is zero, the clock is taken to begin and end with this incarnation.
+	Boot   uint64
+	Uptime time.Duration
 	// Election is the longest that a leader may be silent, and Silence how long a shim may.
 	Election, Silence time.Duration
 	// KeepLogBytes is how much log to keep for peers that fall behind.
@@ -79,11 +84,12 @@ type Replica struct {
 	random *rand.Rand
 	// now only goes forward, from zero at the start. clockUS is the wall clock,
 	// which may be wrong.
-	now      time.Duration
-	clockUS  int64
-	timebase timebase
-	// drowsyUntil is shortly after the end of a pause of this process. A heartbeat that is
-	// read before then may have waited through the pause, so its clock is not used.
+	now     time.Duration
+	clockUS int64
+	// resumedAt is the end of the last pause of this process.
+	resumedAt time.Duration
+	// drowsyUntil is shortly after the end of a pause of this process. Until then it
+	// may not have read all that came meanwhile.
 	drowsyUntil  time.Duration
 	stalls       stalls
 	floodedUntil time.Duration
@@ -127,6 +133,7 @@ type Replica struct {
 
 // New starts a replica from its disk.
 func New(config Config, saved Saved) (*Replica, error) {
+	config.Boot = cmp.Or(config.Boot, config.Incarnation)
 	r := &Replica{Config: config, disk: saved.Disk, random: rand.New(rand.NewPCG(config.Incarnation, config.ID))}
 	var err error
 	if r.log, err = openLog(saved); err != nil {
@@ -166,7 +173,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 // do it should be called, and then Flush, every few milliseconds.
 func (r *Replica) Advance(now time.Duration, clock time.Time) {
 	if now-r.now > r.Election {
-		r.drowsyUntil = now + 2*r.heartbeatInterval()
+		r.resumedAt, r.drowsyUntil = now, now+2*r.heartbeatInterval()
 	}
 	if now-r.now > r.Election/2 {
 		// It reads what came meanwhile before it judges its peers, or they would all seem to be gone.

@@ -76,18 +76,23 @@ func (Timekeeping_Gap) EnumDescriptor() ([]byte, []int) {
 
 type Timekeeping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The timebase and the reading of the last tick.
-	Timebase    uint64          `protobuf:"fixed64,1,opt,name=timebase,proto3" json:"timebase,omitempty"`
-	MonotonicMs int64           `protobuf:"varint,2,opt,name=monotonic_ms,json=monotonicMs,proto3" json:"monotonic_ms,omitempty"`
-	Gap         Timekeeping_Gap `protobuf:"varint,3,opt,name=gap,proto3,enum=unidose.Timekeeping_Gap" json:"gap,omitempty"`
+	// One for each replica, in the order of their ids.
+	Uptimes []*ExpectedUptime `protobuf:"bytes,1,rep,name=uptimes,proto3" json:"uptimes,omitempty"`
+	// All the time that the uptimes have measured.
+	MeasuredMs int64 `protobuf:"varint,2,opt,name=measured_ms,json=measuredMs,proto3" json:"measured_ms,omitempty"`
+	// How much more may have passed, by machines that fewer than three have contradicted.
+	OwedMs int64 `protobuf:"varint,8,opt,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
+	// How many gaps the cell has had since it was founded.
+	Outages uint64          `protobuf:"varint,9,opt,name=outages,proto3" json:"outages,omitempty"`
+	Gap     Timekeeping_Gap `protobuf:"varint,3,opt,name=gap,proto3,enum=unidose.Timekeeping_Gap" json:"gap,omitempty"`
 	// One for each replica, in the order of their ids.
 	Clocks []*WallClock `protobuf:"bytes,4,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// The median of their offsets, or zero if that is over an hour.
 	MajorityOffsetMs int64 `protobuf:"zigzag64,5,opt,name=majority_offset_ms,json=majorityOffsetMs,proto3" json:"majority_offset_ms,omitempty"`
 	// Oldest first.
 	Corrections []*Correction `protobuf:"bytes,6,rep,name=corrections,proto3" json:"corrections,omitempty"`
-	// The cell's last admission when its time was last set back.
-	SetBackAdmission uint64 `protobuf:"varint,7,opt,name=set_back_admission,json=setBackAdmission,proto3" json:"set_back_admission,omitempty"`
+	// The tasks up to this admission count as past their deadline, which the cell could no longer tell.
+	OverdueAdmission uint64 `protobuf:"varint,7,opt,name=overdue_admission,json=overdueAdmission,proto3" json:"overdue_admission,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -122,16 +127,30 @@ func (*Timekeeping) Descriptor() ([]byte, []int) {
 	return file_clock_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Timekeeping) GetTimebase() uint64 {
+func (x *Timekeeping) GetUptimes() []*ExpectedUptime {
 	if x != nil {
-		return x.Timebase
+		return x.Uptimes
+	}
+	return nil
+}
+
+func (x *Timekeeping) GetMeasuredMs() int64 {
+	if x != nil {
+		return x.MeasuredMs
 	}
 	return 0
 }
 
-func (x *Timekeeping) GetMonotonicMs() int64 {
+func (x *Timekeeping) GetOwedMs() int64 {
 	if x != nil {
-		return x.MonotonicMs
+		return x.OwedMs
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetOutages() uint64 {
+	if x != nil {
+		return x.Outages
 	}
 	return 0
 }
@@ -164,9 +183,135 @@ func (x *Timekeeping) GetCorrections() []*Correction {
 	return nil
 }
 
-func (x *Timekeeping) GetSetBackAdmission() uint64 {
+func (x *Timekeeping) GetOverdueAdmission() uint64 {
 	if x != nil {
-		return x.SetBackAdmission
+		return x.OverdueAdmission
+	}
+	return 0
+}
+
+// Uptime is a reading of a machine's monotonic clock.
+type Uptime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only readings of one boot can be compared.
+	Boot uint64 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	// How far it is ahead of the leader's, which is the entry's tick_ms.
+	LeadMs        int64 `protobuf:"zigzag64,2,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Uptime) Reset() {
+	*x = Uptime{}
+	mi := &file_clock_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Uptime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Uptime) ProtoMessage() {}
+
+func (x *Uptime) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Uptime.ProtoReflect.Descriptor instead.
+func (*Uptime) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Uptime) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Uptime) GetLeadMs() int64 {
+	if x != nil {
+		return x.LeadMs
+	}
+	return 0
+}
+
+// ExpectedUptime is what a machine's uptime was at the last tick, if it agreed with the cell.
+type ExpectedUptime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Boot  uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Ms    int64                  `protobuf:"zigzag64,2,opt,name=ms,proto3" json:"ms,omitempty"`
+	// It has not been heard since the last gap.
+	Unknown bool `protobuf:"varint,3,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// What it was in truth, when it was last heard.
+	HeardMs       int64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectedUptime) Reset() {
+	*x = ExpectedUptime{}
+	mi := &file_clock_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectedUptime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectedUptime) ProtoMessage() {}
+
+func (x *ExpectedUptime) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectedUptime.ProtoReflect.Descriptor instead.
+func (*ExpectedUptime) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExpectedUptime) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *ExpectedUptime) GetMs() int64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
+func (x *ExpectedUptime) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
+}
+
+func (x *ExpectedUptime) GetHeardMs() int64 {
+	if x != nil {
+		return x.HeardMs
 	}
 	return 0
 }
@@ -189,7 +334,7 @@ type WallClock struct {
 
 func (x *WallClock) Reset() {
 	*x = WallClock{}
-	mi := &file_clock_proto_msgTypes[1]
+	mi := &file_clock_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +346,7 @@ func (x *WallClock) String() string {
 func (*WallClock) ProtoMessage() {}
 
 func (x *WallClock) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[1]
+	mi := &file_clock_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +359,7 @@ func (x *WallClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WallClock.ProtoReflect.Descriptor instead.
 func (*WallClock) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{1}
+	return file_clock_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WallClock) GetHeard() bool {
@@ -265,7 +410,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_clock_proto_msgTypes[2]
+	mi := &file_clock_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +422,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[2]
+	mi := &file_clock_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +435,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{2}
+	return file_clock_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Correction) GetFromMs() int64 {
@@ -324,7 +469,7 @@ type ConfirmTime struct {
 
 func (x *ConfirmTime) Reset() {
 	*x = ConfirmTime{}
-	mi := &file_clock_proto_msgTypes[3]
+	mi := &file_clock_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +481,7 @@ func (x *ConfirmTime) String() string {
 func (*ConfirmTime) ProtoMessage() {}
 
 func (x *ConfirmTime) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[3]
+	mi := &file_clock_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +494,7 @@ func (x *ConfirmTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTime.ProtoReflect.Descriptor instead.
 func (*ConfirmTime) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{3}
+	return file_clock_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfirmTime) GetTimeMs() int64 {
@@ -363,20 +508,31 @@ var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\aunidose\"\xe2\x02\n" +
-	"\vTimekeeping\x12\x1a\n" +
-	"\btimebase\x18\x01 \x01(\x06R\btimebase\x12!\n" +
-	"\fmonotonic_ms\x18\x02 \x01(\x03R\vmonotonicMs\x12*\n" +
+	"\vclock.proto\x12\aunidose\"\xa9\x03\n" +
+	"\vTimekeeping\x121\n" +
+	"\auptimes\x18\x01 \x03(\v2\x17.unidose.ExpectedUptimeR\auptimes\x12\x1f\n" +
+	"\vmeasured_ms\x18\x02 \x01(\x03R\n" +
+	"measuredMs\x12\x17\n" +
+	"\aowed_ms\x18\b \x01(\x03R\x06owedMs\x12\x18\n" +
+	"\aoutages\x18\t \x01(\x04R\aoutages\x12*\n" +
 	"\x03gap\x18\x03 \x01(\x0e2\x18.unidose.Timekeeping.GapR\x03gap\x12*\n" +
 	"\x06clocks\x18\x04 \x03(\v2\x12.unidose.WallClockR\x06clocks\x12,\n" +
 	"\x12majority_offset_ms\x18\x05 \x01(\x12R\x10majorityOffsetMs\x125\n" +
-	"\vcorrections\x18\x06 \x03(\v2\x13.unidose.CorrectionR\vcorrections\x12,\n" +
-	"\x12set_back_admission\x18\a \x01(\x04R\x10setBackAdmission\")\n" +
+	"\vcorrections\x18\x06 \x03(\v2\x13.unidose.CorrectionR\vcorrections\x12+\n" +
+	"\x11overdue_admission\x18\a \x01(\x04R\x10overdueAdmission\")\n" +
 	"\x03Gap\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06OUTAGE\x10\x01\x12\f\n" +
-	"\bFOUNDING\x10\x02\"\xa7\x01\n" +
+	"\bFOUNDING\x10\x02\"5\n" +
+	"\x06Uptime\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
+	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\"i\n" +
+	"\x0eExpectedUptime\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x0e\n" +
+	"\x02ms\x18\x02 \x01(\x12R\x02ms\x12\x18\n" +
+	"\aunknown\x18\x03 \x01(\bR\aunknown\x12\x19\n" +
+	"\bheard_ms\x18\x04 \x01(\x03R\aheardMs\"\xa7\x01\n" +
 	"\tWallClock\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\bR\x05heard\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12/\n" +
@@ -404,23 +560,26 @@ func file_clock_proto_rawDescGZIP() []byte {
 }
 
 var file_clock_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_clock_proto_goTypes = []any{
-	(Timekeeping_Gap)(0), // 0: unidose.Timekeeping.Gap
-	(*Timekeeping)(nil),  // 1: unidose.Timekeeping
-	(*WallClock)(nil),    // 2: unidose.WallClock
-	(*Correction)(nil),   // 3: unidose.Correction
-	(*ConfirmTime)(nil),  // 4: unidose.ConfirmTime
+	(Timekeeping_Gap)(0),   // 0: unidose.Timekeeping.Gap
+	(*Timekeeping)(nil),    // 1: unidose.Timekeeping
+	(*Uptime)(nil),         // 2: unidose.Uptime
+	(*ExpectedUptime)(nil), // 3: unidose.ExpectedUptime
+	(*WallClock)(nil),      // 4: unidose.WallClock
+	(*Correction)(nil),     // 5: unidose.Correction
+	(*ConfirmTime)(nil),    // 6: unidose.ConfirmTime
 }
 var file_clock_proto_depIdxs = []int32{
-	0, // 0: unidose.Timekeeping.gap:type_name -> unidose.Timekeeping.Gap
-	2, // 1: unidose.Timekeeping.clocks:type_name -> unidose.WallClock
-	3, // 2: unidose.Timekeeping.corrections:type_name -> unidose.Correction
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: unidose.Timekeeping.uptimes:type_name -> unidose.ExpectedUptime
+	0, // 1: unidose.Timekeeping.gap:type_name -> unidose.Timekeeping.Gap
+	4, // 2: unidose.Timekeeping.clocks:type_name -> unidose.WallClock
+	5, // 3: unidose.Timekeeping.corrections:type_name -> unidose.Correction
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -434,7 +593,7 @@ func file_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,12 +23,17 @@ type timeWatch struct {
 	unsteady    []*replicaNode
 	wrong, fast map[*replicaNode]bool
 	anySlow     bool
+	// These two speak of the counters from which both clocks of a machine are read.
+	anyWrongCounter, anySlowCounter bool
 	// byUnsteadiness has all five, the unsteady ones first.
 	byUnsteadiness []*replicaNode
 	// misfounded says that three clocks were wrong before every replica had the time.
 	misfounded bool
-	// longOff says that the cell was off for so long that it may need its operator.
-	longOff bool
+	// hadGap says that the cell has had to ask the wall clocks how much time had passed.
+	// outages is its own count of such gaps, and boots are those whose uptimes it last knew.
+	hadGap  bool
+	outages uint64
+	boots   [replica.Size]uint64
 	// told says that the operator has tried to set the time, and confirmed that it may have been wrong then.
 	told, confirmed bool
 
@@ -41,7 +46,7 @@ type timeWatch struct {
 	corrections correction.Spans
 	// worstError is the most that it was off, either way, while the cell was not halted.
 	worstError time.Duration
-	// leastLead is the least by which a task's admitted_at followed its first sending.
+	// leastLead is the least by which a task's admitted_at followed its first sending, corrections aside.
 	leastLead *time.Duration
 }
 
@@ -74,7 +79,7 @@ func (c *cell) jumpClocks() {
 }
 
 // clocksJumpUnseen strikes while there is no leader, so that the next one can't tell the
-// jump from time that has passed. If the whole cell was down, those with the unsteady
+// jump from time that has passed. If every machine has rebooted, those with the unsteady
 // clocks come back first, and two others much later.
 var clocksJumpUnseen = fault{name: "ambush: clocks jump between two leaders", strike: func(w *world) {
 	c := w.anyCell()
@@ -86,6 +91,7 @@ var clocksJumpUnseen = fault{name: "ambush: clocks jump between two leaders", st
 	}
 	for _, r := range c.replicas {
 		r.crash()
+		r.resetUptime()
 		w.later(w.between(time.Second, maxFault), r.start)
 	}
 	for _, r := range c.time.byUnsteadiness[:3] {
@@ -94,12 +100,16 @@ var clocksJumpUnseen = fault{name: "ambush: clocks jump between two leaders", st
 }}
 
 func (r *replicaNode) setClock(clockError time.Duration) {
-	c, t := r.cell, &r.cell.time
-	if r.clockError = clockError; clockError == 0 {
-		return
+	r.counter()
+	if r.clockError = clockError; clockError != 0 {
+		r.w.logf("the clock of %s is off by %v", r, clockError)
+		r.noteWrongClock(clockError > 0)
 	}
-	r.w.logf("the clock of %s is off by %v", r, clockError)
-	if t.wrong[r] = true; clockError > 0 {
+}
+
+func (r *replicaNode) noteWrongClock(fast bool) {
+	c, t := r.cell, &r.cell.time
+	if t.wrong[r] = true; fast {
 		t.fast[r] = true
 	} else {
 		t.anySlow = true
@@ -110,27 +120,51 @@ func (r *replicaNode) setClock(clockError time.Duration) {
 // cellIsOff needs a world of one cell, since no other would have lived through the time.
 var cellIsOff = fault{name: "cell is off for minutes or days", strike: func(w *world) {
 	if len(w.cells) == 1 {
-		w.cells[0].switchOff(w.spread(time.Minute, 10*day))
+		rebooted := oneOf(w.random, 0, 0.4, 1, 1)
+		w.cells[0].stopFor(w.spread(time.Minute, 10*day))
 		for _, r := range w.cells[0].replicas {
+			if w.chance(rebooted) {
+				r.resetUptime()
+			}
 			w.later(w.spread(ms, time.Second), r.start)
 		}
 	}
 }}
 
-// switchOff kills every replica, and lets that much true time pass at once.
-func (c *cell) switchOff(duration time.Duration) {
+// stopFor kills every replica, and lets that much true time pass at once.
+func (c *cell) stopFor(duration time.Duration) {
 	for _, r := range c.replicas {
 		r.crash()
 	}
 	c.w.logf("%v pass", duration)
 	c.w.skipped += duration
-	c.time.longOff = c.w.skipped > 59*time.Minute
 }
 
-// hadGap reports whether a leader may have had to ask the wall clocks for the time, which
-// takes three replicas that have restarted or never had it.
+// longOff reports whether a cell was off for so long that a gap may need its operator.
+func (w *world) longOff() bool { return w.skipped > 59*time.Minute }
+
+func (c *cell) mayNeedItsOperator() bool { return c.w.longOff() && c.hadGap() }
+
+// hadGap reports whether the wall clocks may have made the cell's time step. Three of them can
+// also bear out what a wrong counter claims.
 func (c *cell) hadGap() bool {
-	return c.count(func(r *replicaNode) bool { return r.incarnation > 0 || !r.hasServed }) > 2
+	t := &c.time
+	return t.hadGap || len(t.wrong) > 2 && t.anyWrongCounter || c.count(func(r *replicaNode) bool { return !r.hasServed }) > 2
+}
+
+// checkGaps fails a gap in a cell that knew every machine's boot, and whose counters were right.
+func (c *cell) checkGaps(k *wire.Timekeeping) {
+	t := &c.time
+	unknown := func(r *replicaNode) bool { return t.boots[r.id-1] != r.bootName() }
+	if k.Outages > t.outages && c.count(unknown) == 0 && len(t.wrong) <= 2 && !t.anyWrongCounter && !c.forgetful {
+		c.w.fail("cell %s asks the wall clocks how much time has passed, though no machine has rebooted", c.name)
+	}
+	t.hadGap, t.outages = t.hadGap || k.Outages > 0, k.Outages
+	for i, uptime := range k.Uptimes {
+		if t.boots[i] = uptime.Boot; uptime.Unknown {
+			t.boots[i] = 0
+		}
+	}
 }
 
 // misled reports whether the cell had no way to know that its time was running ahead.
@@ -142,12 +176,13 @@ func (c *cell) checkTime(r *replicaNode) {
 	if r.last.Applied <= t.applied || r.tampered || e.AllTicks() == 0 {
 		return
 	}
+	c.checkGaps(e.Timekeeping())
 	c.checkCorrections(e, t.nowMS)
 	t.applied, t.nowMS, t.lead = r.last.Applied, e.NowMS(), time.UnixMilli(e.NowMS()).Sub(w.clock())
 	if e.Halt() == engine.HaltClock {
 		w.reached["entries applied while halted for the clock"]++
 		// A new cell must wait for three clocks that agree.
-		if founded := e.NowMS() > day.Milliseconds(); founded && len(t.wrong) <= 2 && !t.longOff {
+		if founded := e.NowMS() > day.Milliseconds(); founded && len(t.wrong) <= 2 && !c.mayNeedItsOperator() {
 			w.fail("cell %s is halted, though only %d of its clocks were ever wrong", c.name, len(t.wrong))
 		}
 		return
@@ -166,7 +201,7 @@ func (c *cell) checkTime(r *replicaNode) {
 	if len(t.wrong) > 2 && c.hadGap() {
 		// It may date tasks by a wrong clock, but only three fast ones can age an entry.
 		hidden := time.UnixMilli(e.WindowStartMS(e.NowMS())).Sub(w.clock().Add(-w.setup.window))
-		if hidden > slack+clocksAgree && w.setup.window > time.Hour && !t.longOff {
+		if hidden > slack+clocksAgree && w.setup.window > time.Hour && !c.mayNeedItsOperator() {
 			w.fail("cell %s stops counting entries %v early", c.name, hidden)
 		}
 		return
@@ -174,15 +209,15 @@ func (c *cell) checkTime(r *replicaNode) {
 	if t.lead > slack+clocksAgree {
 		w.fail("the time of cell %s is %v ahead, so all that it holds expires early", c.name, t.lead)
 	}
-	if t.leastLead != nil && t.lead-*t.leastLead > slack {
-		w.fail("cell %s takes a task to be %v older than it is", c.name, t.lead-*t.leastLead)
+	if lead := t.lead - t.correctedBy(e.NowMS()); t.leastLead != nil && lead-*t.leastLead > slack {
+		w.fail("cell %s takes a task to be %v older than it is", c.name, lead-*t.leastLead)
 	}
 }
 
 // noteAdmission is told of every record that a client gets.
 func (w *world) noteAdmission(j *job) {
 	t, lead := &w.cell(j.record.Cell).time, time.UnixMilli(j.record.AdmittedMs).Sub(j.sentAt)
-	if t.leastLead == nil || lead < *t.leastLead {
+	if lead -= t.correctedBy(j.record.AdmittedMs); t.leastLead == nil || lead < *t.leastLead {
 		t.leastLead = &lead
 	}
 }
@@ -239,7 +274,7 @@ func (c *cell) mayBeWrong() bool {
 // has lost it. Any other cell must recover by itself.
 func (w *world) attendToClocks() {
 	for _, c := range w.cells {
-		if c.time.lead.Abs() > clocksAgree && (c.time.longOff || c.mayBeWrong()) {
+		if c.time.lead.Abs() > clocksAgree && (c.mayNeedItsOperator() || c.mayBeWrong()) {
 			w.confirmTime(c, w.clock(), func(*replica.Answer) {})
 		}
 	}
@@ -265,7 +300,7 @@ func (w *world) confirmTime(c *cell, stated time.Time, done func(*replica.Answer
 func (w *world) allowForWrongTime(evidence *workload.Evidence) {
 	var worst time.Duration
 	for _, c := range w.cells {
-		if c.mayBeWrong() {
+		if c.mayBeWrong() || c.time.anySlowCounter {
 			worst = max(worst, c.time.worstError)
 		}
 	}

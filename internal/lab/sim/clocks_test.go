@@ -16,6 +16,14 @@ func setClocks(replicas []*replicaNode, clockError time.Duration) {
 	}
 }
 
+// switchOff is stopFor with a reboot of every machine, but for the loss of its marker.
+func (c *cell) switchOff(duration time.Duration) {
+	c.stopFor(duration)
+	for _, r := range c.replicas {
+		r.resetUptime()
+	}
+}
+
 // wholeDay is an order that takes all of its patient's daily limit.
 func (s scene) wholeDay() *order {
 	return s.newOrderOf(20, 0, "ann", "c0", plainDrug)

@@ -26,12 +26,22 @@ func (c *cell) checkCorrections(e *engine.Engine, lastMS int64) {
 		c.w.reached["time corrected"]++
 		switch length := time.Duration(made.ToMs-made.FromMs) * ms; {
 		case t.told:
-		case len(t.wrong) == 0 || !c.hadGap():
+		case len(t.wrong) == 0 || !c.hadGap() && !t.anySlowCounter:
 			c.w.fail("cell %s lets %v age nothing, though it could tell that they had passed", c.name, length)
 		case made.FromMs < lastMS || made.ToMs > e.NowMS():
 			c.w.fail("cell %s lets %v age nothing, which is more than its time has stepped", c.name, length)
 		}
 	}
+}
+
+// correctedBy is the sum of the corrections up to that time of the cell.
+func (t *timeWatch) correctedBy(atMS int64) (sum time.Duration) {
+	for _, span := range t.corrections {
+		if span.ToUS <= atMS*1000 {
+			sum += time.Duration(span.ToUS-span.FromUS) * us
+		}
+	}
+	return sum
 }
 
 // allowForCorrections has the audit lengthen the window by exactly the corrections in it.

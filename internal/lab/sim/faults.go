@@ -49,6 +49,7 @@ var replicaFaults = []fault{
 	processorTurnsSlow,
 	linksTurnSlow,
 	clocksJump,
+	counterGoesWrong,
 }
 
 func (r *replicaNode) restartLater(over func()) { r.w.undo(func() { r.start(); over() }) }

@@ -11,7 +11,7 @@ func (w *world) healAll() {
 	w.heal(w.processes)
 	for _, c := range w.cells {
 		for _, r := range c.replicas {
-			r.setClock(0)
+			r.mendClocks()
 		}
 	}
 }
@@ -27,10 +27,10 @@ func (w *world) healThree() (left []*replicaNode) {
 			return nil
 		}
 		three := fit[:replica.Size/2+1]
-		if len(c.time.wrong) > 2 || c.time.longOff || c.count(func(r *replicaNode) bool { return r.hasServed }) == 0 {
+		if len(c.time.wrong) > 2 || w.longOff() || c.count(func(r *replicaNode) bool { return r.hasServed }) == 0 {
 			// Two wrong clocks stay wrong, unless three must agree on the time.
 			for _, r := range three {
-				r.setClock(0)
+				r.mendClocks()
 			}
 		}
 		left = append(left, slices.DeleteFunc(slices.Clone(c.replicas), func(r *replicaNode) bool { return slices.Contains(three, r) })...)

@@ -41,6 +41,7 @@ var habitats = map[string]func(setup) bool{
 	"another build's digest is not compared":                                 changesBuilds,
 	"a late offer restarts a move that was undone":                           movesOften,
 	"a frozen hospital still admits orders":                                  movesOften,
+	"the leader's uptime alone measures the time":                            func(s setup) bool { return s.dwellsOn(counterGoesWrong.name) },
 	"a silent system is never found to be away":                              func(s setup) bool { return s.dwellsOn(longHang.name) },
 	"a dose counts twice when its proof comes in time":                       func(s setup) bool { return s.guessing },
 	"a reply that differs in its ref is an incident":                         func(s setup) bool { return s.guessing },
@@ -55,7 +56,8 @@ var scenarios = map[string]string{
 	"a replica that replays begins a new note":        "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
 	"an outvoted replica goes on as if it were sound": "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
 	"a badly placed leader holds on":                  "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
-	"a new leader asks the wall clocks for the time":  "TestTheTimeOutlivesEveryProcessOfARollingRestartUnderWrongClocks",
+	"time that a slow machine held back ages doses":   "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
+	"a restart is taken for a reboot":                 "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
 	"a lane is settled oldest first":                  "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 }
 

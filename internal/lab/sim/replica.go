@@ -50,6 +50,7 @@ type replicaNode struct {
 	slowDisk     time.Duration
 	slowness     slowness
 	clockError   time.Duration
+	machine      machine
 	lying        bool
 	// hasLied excuses its wrong votes.
 	hasLied, hasServed bool
@@ -67,10 +68,11 @@ type replicaNode struct {
 func (r *replicaNode) boot() {
 	w := r.w
 	r.wrongVoteStands, r.refusedBuild, r.queued = false, false, 0
+	r.machine.countedAtStart = r.counter()
 	rules := &punctualRules{Rules: r.build, node: r}
 	core, err := replica.New(replica.Config{
 		ID: r.id, Cell: r.cell.name, Rules: rules, Build: r.build.id, Settings: w.setup.settings(), Placement: w.placement(), Incarnation: w.random.Uint64(),
-		Witnesses: w.shimNames(), Preferred: w.setup.preferred,
+		Boot: r.bootName(), Uptime: r.counter() - r.machine.bootedAt, Witnesses: w.shimNames(), Preferred: w.setup.preferred,
 		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker, Acted: r.acted,
@@ -94,7 +96,10 @@ func (r *replicaNode) status() replica.Status {
 	return r.last
 }
 
-func (r *replicaNode) advance() { r.core.Advance(r.w.now-r.startedAt, r.w.clock().Add(r.clockError)) }
+func (r *replicaNode) advance() {
+	now := r.counter() - r.machine.countedAtStart
+	r.core.Advance(now, r.w.clock().Add(r.clockError))
+}
 
 func (r *replicaNode) flush() {
 	effects := r.core.Flush()
@@ -217,6 +222,7 @@ func (r *replicaNode) crash() {
 // losePower takes the marker too, and breaks no connection.
 func (r *replicaNode) losePower() {
 	r.w.logf("%s loses power", r)
+	r.resetUptime()
 	if r.marker = nil; r.up {
 		r.halt()
 	}

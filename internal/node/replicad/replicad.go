@@ -65,6 +65,8 @@ type Node struct {
 	core     *replica.Replica
 	links    transport.Links
 	briefing transport.Briefing
+	// stopwatch gives the core its time.
+	stopwatch *stopwatch
 	// actsRead counts the acts that have been searched for revocations.
 	actsRead uint64
 	// floodSigns counts those that the core has been told of.
@@ -116,8 +118,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	go identity.Watch(n.ctx)
 
 	n.publish(false)
-	stopwatch := startStopwatch()
-	n.loop = loop.New(func() { n.core.Advance(stopwatch.read()) }, n.flush)
+	n.loop = loop.New(func() { n.core.Advance(n.stopwatch.read()) }, n.flush)
 	n.loop.Failure = n.core.Err
 	n.loop.Stalls.QuietGap = deployment.Timing.QuietGap()
 	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx)) })
@@ -158,9 +159,11 @@ func (n *Node) openCore() error {
 		return errors.Join(err, n.store.Close())
 	}
 	d := n.deployment
+	boot, uptime := machineUptime()
+	n.stopwatch = startStopwatch()
 	n.core, err = replica.New(replica.Config{
 		ID: n.id, Cell: n.cell.Name, Rules: d.App.Rules, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
-		Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
+		Boot: boot, Uptime: uptime, Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		Preferred: d.PreferredLeader(n.cell.Name), KeepLogBytes: d.KeepLogBytes, Logger: raftLogger(),
 	}, saved)
 	if err != nil {

@@ -55,14 +55,22 @@ func (d Disk) Write(writes []engine.Write) {
 type Cell struct {
 	*engine.Engine
 	Disk Disk
-	// Now is the true time, and MonotonicError how far the leader's monotonic clock is ahead of it.
+	// Now is the true time, and MonotonicError how far every machine's uptime is ahead of it.
 	Now            time.Time
 	MonotonicError time.Duration
+	// Machines are in the order of the replicas' ids.
+	Machines [5]Machine
 
-	t        testing.TB
-	name     string
-	saved    []byte
-	timebase uint64
+	t     testing.TB
+	name  string
+	saved []byte
+}
+
+// A Machine's two clocks are both ahead by Error. No tick carries them while it is Down.
+type Machine struct {
+	Boot  uint64
+	Error time.Duration
+	Down  bool
 }
 
 // New returns a cell in which each system has an open epoch, with both abilities.
@@ -124,17 +132,24 @@ type Clocks []time.Duration
 func (c *Cell) TickWith(by time.Duration, clocks Clocks) {
 	c.t.Helper()
 	c.Now = c.Now.Add(by)
-	entry := &wire.Entry{Timebase: c.timebase, TickMs: c.Now.Add(c.MonotonicError).UnixMilli()}
-	for _, lead := range clocks {
-		entry.ClocksMs = append(entry.ClocksMs, c.Now.Add(lead).UnixMilli())
+	entry := &wire.Entry{TickMs: c.Now.Add(c.MonotonicError).UnixMilli()}
+	for i, machine := range c.Machines {
+		entry.Uptimes = append(entry.Uptimes, &wire.Uptime{Boot: machine.Boot, LeadMs: machine.Error.Milliseconds()})
+		if i < len(clocks) && machine.Down {
+			entry.ClocksMs = append(entry.ClocksMs, 0)
+		} else if i < len(clocks) {
+			entry.ClocksMs = append(entry.ClocksMs, c.Now.Add(clocks[i]+machine.Error).UnixMilli())
+		}
 	}
 	c.commit(entry)
 }
 
-// Outage lets time pass that no monotonic clock measures, and then ticks.
+// Outage lets time pass in which every machine reboots, and then ticks.
 func (c *Cell) Outage(length time.Duration, clocks Clocks) {
 	c.t.Helper()
-	c.timebase++
+	for i := range c.Machines {
+		c.Machines[i].Boot++
+	}
 	c.TickWith(length, clocks)
 }
 

@@ -3,8 +3,10 @@
 package replicad
 
 import (
+	"os"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,4 +18,14 @@ func timeSuspended() time.Duration {
 		return 0
 	}
 	return time.Duration(sinceBoot.Nano() - awake.Nano())
+}
+
+// machineUptime names this boot of the machine and says how long it has lasted, or returns zeros.
+func machineUptime() (boot uint64, uptime time.Duration) {
+	var sinceBoot unix.Timespec
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || len(id) == 0 || unix.ClockGettime(unix.CLOCK_BOOTTIME, &sinceBoot) != nil {
+		return 0, 0
+	}
+	return xxhash.Sum64(id), time.Duration(sinceBoot.Nano())
 }

@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Time passes only as far as three machines bear it out. Each tick has their uptimes, and the
+// cell notes for each the uptime that it would have if it agreed with the cell exactly. What
+// a machine has counted beyond that is its claim, and the cell moves on by the third longest.
+// While at most two machines are wrong, that is never too long.
+//
+// It can be too short, if a slow machine is among the only three. The cell then owes the time
+// that the others have counted, and makes it up once three wall clocks bear it out.
+
+const (
+	// playMS is how far an uptime is remembered to be ahead of the cell or behind it. Without
+	// that, the jitter of the readings would add up. With much more, machines that were wrong
+	// in different weeks would make a majority.
+	playMS = 200
+	// minMakeUpMS is the least debt that is worth a correction. The slew sees to a smaller one.
+	minMakeUpMS = 1000
+)
+
+// measure returns how much time has passed since the last tick. If the uptimes can't say,
+// it opens a gap.
+func (e *Engine) measure(entry *wire.Entry) (elapsedMS int64) {
+	k := e.state.Timekeeping
+	for len(k.Uptimes) < cellSize {
+		k.Uptimes = append(k.Uptimes, &wire.ExpectedUptime{})
+	}
+	var claims []int64
+	for i, expected := range k.Uptimes {
+		if boot, uptimeMS, heard := readUptime(entry, i); heard && goesOn(expected, boot, uptimeMS) {
+			claims = append(claims, uptimeMS-expected.Ms)
+		}
+	}
+	slices.Sort(claims)
+	if len(claims) >= majority && !e.jumped(claims[len(claims)-majority], entry.ClocksMs) {
+		elapsedMS = max(0, claims[len(claims)-majority])
+	} else {
+		e.openGap()
+	}
+	var owedMS int64
+	if k.Gap == wire.Timekeeping_NONE {
+		// Of any three one is right, so no more than the third shortest claim can have passed.
+		owedMS = max(0, claims[majority-1]-elapsedMS-playMS)
+		k.OwedMs += owedMS
+		if claims[(len(claims)-1)/2]-elapsedMS-playMS > e.state.Settings.GetDeadlineMs() {
+			// By two of the only three, every deadline has passed. To fail early harms nobody.
+			k.OverdueAdmission = e.state.LastAdmission
+		}
+	}
+	expectUptimes(k, entry, elapsedMS, owedMS)
+	return elapsedMS
+}
+
+func readUptime(entry *wire.Entry, i int) (boot uint64, uptimeMS int64, heard bool) {
+	var uptime *wire.Uptime
+	if i < len(entry.Uptimes) {
+		uptime = entry.Uptimes[i]
+	}
+	heard = i >= len(entry.ClocksMs) || entry.ClocksMs[i] > 0
+	return uptime.GetBoot(), min(max(entry.TickMs+uptime.GetLeadMs(), 0), maxClockMS), heard
+}
+
+// goesOn reports whether a reading can be compared with the machine's last. One that has
+// fallen far back can't: the machine was frozen while the cell ran, or was put back to a snapshot.
+func goesOn(expected *wire.ExpectedUptime, boot uint64, uptimeMS int64) bool {
+	return !expected.Unknown && expected.Boot == boot && uptimeMS >= expected.Ms-toleranceMS
+}
+
+func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, owedMS int64) {
+	for i, expected := range k.Uptimes {
+		boot, uptimeMS, heard := readUptime(entry, i)
+		switch {
+		case !heard:
+			// When it returns, it must not claim what the cell has counted or owes.
+			expected.Ms += elapsedMS + owedMS
+			continue
+		case !goesOn(expected, boot, uptimeMS):
+			expected.Boot, expected.Ms, expected.Unknown = boot, uptimeMS, false
+		case k.Gap != wire.Timekeeping_NONE:
+			// It keeps its claim to the gap, for a third may yet come and bear that out.
+			expected.Ms = min(expected.Ms+elapsedMS, uptimeMS+playMS)
+		default:
+			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+playMS)
+		}
+		expected.HeardMs = uptimeMS
+	}
+}
+
+// dropClaims follows a gap that the wall clocks have measured, so that no machine claims it
+// again. The claim of one that is silent is not known, so that one must start afresh.
+func dropClaims(k *wire.Timekeeping) {
+	for i, clock := range k.Clocks[:min(len(k.Clocks), len(k.Uptimes))] {
+		expected := k.Uptimes[i]
+		expected.Ms, expected.Unknown = expected.HeardMs, !clock.Heard
+	}
+}
+
+// jumped reports whether the uptimes claim a long while, and three wall clocks deny it.
+// Replicas that share a machine share its uptime, so one jump of that can be three.
+func (e *Engine) jumped(elapsedMS int64, clocksMS []int64) bool {
+	denials := 0
+	for i, clockMS := range clocksMS {
+		lastMS := e.state.NowMs + min(0, e.state.Timekeeping.Clocks[i].OffsetMs)
+		if clockMS > 0 && clockMS-lastMS < elapsedMS-toleranceMS {
+			denials++
+		}
+	}
+	return elapsedMS > toleranceMS && denials >= majority
+}
+
+// makeUp returns the step, from nowMS, that pays as much of the cell's debt as three wall clocks
+// bear out. It is a correction, because the tasks that were admitted meanwhile were dated too early.
+func makeUp(k *wire.Timekeeping, nowMS int64) (stepMS int64) {
+	if k.OwedMs == 0 {
+		return 0
+	}
+	offsets := heardOffsetsMS(k)
+	if len(offsets) < majority {
+		return 0
+	}
+	k.OwedMs = min(k.OwedMs, max(0, offsets[majority-1])) // Three deny any more.
+	stepMS = min(k.OwedMs, offsets[len(offsets)-majority])
+	// The steps grow, or a machine that stays slow would fill the state with corrections.
+	if stepMS < minMakeUpMS*int64(1+len(k.Corrections)) {
+		return 0
+	}
+	k.OwedMs -= stepMS
+	k.Corrections = append(k.Corrections, &wire.Correction{FromMs: nowMS, ToMs: nowMS + stepMS})
+	moveAgainstClocks(k, stepMS)
+	return stepMS
+}
+
+// likelyDebtMS is how much of the debt most of the clocks that are heard bear out. While one
+// slow machine holds the cell back, requests with the true date must still be taken.
+func likelyDebtMS(k *wire.Timekeeping) int64 {
+	if k.OwedMs == 0 {
+		return 0
+	}
+	offsets := heardOffsetsMS(k)
+	if len(offsets) == 0 {
+		return 0
+	}
+	return min(k.OwedMs, offsets[(len(offsets)-1)/2])
+}

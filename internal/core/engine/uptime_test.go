@@ -1,0 +1,133 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+)
+
+// withTwoDown returns a cell that has heard all five machines, and now hears the first three.
+func withTwoDown(t *testing.T) *et.Cell {
+	c := et.New(t)
+	c.TickWith(0, rightClocks)
+	setDown(c, true, 3, 4)
+	c.TickWith(0, rightClocks)
+	return c
+}
+
+func setDown(c *et.Cell, down bool, machines ...int) {
+	for _, i := range machines {
+		c.Machines[i].Down = down
+	}
+}
+
+// wantCountsFor checks that Ann's aspirin counts for that much longer, to within a second.
+func wantCountsFor(t *testing.T, c *et.Cell, longer time.Duration) {
+	t.Helper()
+	c.TickWith(longer-time.Second, rightClocks)
+	c.Place(c.Order("too-soon", "ann", "warfarin"), et.Clashing)
+	c.Want("too-soon", "rejected interaction")
+	c.TickWith(2*time.Second, rightClocks)
+	c.Place(c.Order("in-time", "ann", "warfarin"), et.Clashing)
+	c.WantSent("cabinet", "in-time")
+}
+
+func TestTwoOfTheOnlyThreeMachinesJumpAndNothingExpires(t *testing.T) {
+	c := withTwoDown(t)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.Machines[0].Error, c.Machines[1].Error = 8*day, 8*day
+	c.TickWith(time.Second, rightClocks)
+	wantLead(t, c, 0, "")
+	setDown(c, false, 3, 4)
+	c.TickWith(time.Second, rightClocks)
+	wantLead(t, c, 0, "")
+	wantCountsFor(t, c, day-2*time.Second)
+}
+
+func TestMachinesThatJumpAndAreMendedInTurnMakeNoMajority(t *testing.T) {
+	c, mended := et.New(t), allOffBy(0)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	for i := range c.Machines {
+		c.Machines[i].Error, mended[i] = 8*day, -8*day
+		c.TickWith(10*minute, mended)
+	}
+	wantLead(t, c, 0, "")
+	c.Want("o1", "dispensed")
+}
+
+func TestTimeThatWasHeldBackIsMadeUpAsACorrection(t *testing.T) {
+	for name, then := range map[string]func(*et.Cell){
+		"two return":                func(*et.Cell) {},
+		"two return from a reboot":  func(c *et.Cell) { c.Machines[3].Boot, c.Machines[4].Boot = 1, 1 },
+		"two return as one jumps":   func(c *et.Cell) { c.Machines[1].Error = 5 * hour },
+		"two take the place of two": func(c *et.Cell) { setDown(c, true, 0, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := withTwoDown(t)
+			c.Machines[0].Error = -2 * hour
+			c.TickWith(4*hour, rightClocks)
+			wantLead(t, c, -2*hour, "")
+			c.Dispense(c.Order("o1", "ann", "aspirin"))
+			setDown(c, false, 3, 4)
+			then(c)
+			c.TickWith(0, rightClocks)
+			if lead := time.UnixMilli(c.NowMS()).Sub(c.Now); lead.Abs() > time.Second || c.Halt() != "" {
+				t.Fatalf("the cell is %v ahead with halt %q", lead, c.Halt())
+			}
+			wantCountsFor(t, c, day)
+		})
+	}
+}
+
+func TestNoOrderGoesOnLateBecauseOneOfTheOnlyThreeMachinesWasFrozen(t *testing.T) {
+	c := withTwoDown(t)
+	c.Offer(c.Order("o1", "ann", "aspirin"))
+	c.Machines[0].Error = -15 * minute
+	c.TickWith(15*minute, rightClocks)
+	c.Want("o1", "failed deadline")
+}
+
+func TestOneOfTheOnlyThreeMachinesJumpsAndNoOrderFails(t *testing.T) {
+	c := withTwoDown(t)
+	c.Offer(c.Order("o1", "ann", "aspirin"))
+	c.Machines[0].Error = 15 * minute
+	c.TickWith(time.Second, rightClocks)
+	c.Want("o1", "pending")
+}
+
+func TestJitterInTheUptimesDoesNotAddUp(t *testing.T) {
+	c := withTwoDown(t)
+	for tick := range 300 {
+		c.Machines[tick%3].Error, c.Machines[(tick+1)%3].Error = -50*time.Millisecond, 0
+		c.TickWith(100*time.Millisecond, rightClocks)
+	}
+	if lead := time.UnixMilli(c.NowMS()).Sub(c.Now); lead.Abs() > 100*time.Millisecond {
+		t.Errorf("the cell is %v ahead", lead)
+	}
+}
+
+func TestALongStopIsBelievedOnceThreeUptimesBearItOut(t *testing.T) {
+	c := withTwoDown(t)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.Machines[0].Boot++
+	c.TickWith(2*hour, rightClocks)
+	c.TickWith(minute, rightClocks)
+	wantLead(t, c, -2*hour, engine.HaltClock)
+	setDown(c, false, 3)
+	c.TickWith(0, rightClocks)
+	wantLead(t, c, 0, "")
+	wantCountsFor(t, c, day-2*hour-minute)
+}
+
+func TestAGapThatTheWallClocksMeasuredIsNotCountedAgain(t *testing.T) {
+	c := withTwoDown(t)
+	c.Machines[0].Boot++
+	c.TickWith(20*minute, rightClocks)
+	wantLead(t, c, 0, "")
+	setDown(c, false, 3, 4)
+	c.Machines[1].Error = hour
+	c.TickWith(time.Second, rightClocks)
+	wantLead(t, c, 0, "")
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestAJumpOfTheLeadersCounterExpiresNothingWhileTwoReplicasAreDown(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		o := s.wholeDay()
+		s.expectAnswer(o, s.cell.leader(), http.StatusOK)
+		replicas := s.cell.leaderFirst()
+		replicas[3].crash()
+		replicas[4].crash()
+		s.wait(time.Second)
+		replicas[0].jumpCounter(8 * day)
+		s.wait(time.Second)
+		s.expectTrueTime()
+		s.expectStillCounts(o, replicas[1])
+
+		s.start()
+		replicas[0].jumpCounter(8 * day) // With the two that return, it makes no three.
+		s.wait(time.Second)
+		s.expectTrueTime()
+		s.expectStillCounts(o, replicas[1])
+	})
+}
+
+func TestTheTimeDoesNotFollowALeaderThatRunsFastOrSlow(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		for _, rate := range []float64{1.15, 0.5} {
+			leader := s.cell.leader()
+			leader.setRate(rate)
+			s.wait(4 * time.Second)
+			s.expectTrueTime()
+			leader.setRate(1)
+		}
+	})
+}
+
+func TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		replicas := s.cell.leaderFirst()
+		replicas[3].losePower()
+		replicas[4].losePower()
+		replicas[1].setRate(0.5)
+		s.wait(4 * time.Second)
+		s.awaitDispensed(s.placed(plainDrug))
+		s.expect(s.cell.time.lead < -time.Second, "the cell's time is off by only %v", s.cell.time.lead)
+		s.start()
+		s.wait(2 * time.Second)
+		s.expect(s.cell.time.lead.Abs() < 500*ms, "the cell's time is still off by %v", s.cell.time.lead)
+	})
+}
+
+func TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.system("formulary").pause()
+		waiting := s.placed(plainDrug)
+		s.wait(200 * ms)
+		s.cell.stopFor(3 * day)
+		s.system("formulary").resume()
+		replicas := shuffled(s.random, s.cell.replicas)
+		replicas[0].resetUptime()
+		for _, r := range replicas[:3] {
+			r.start()
+		}
+		s.expectHalted()
+		replicas[3].start()
+		s.expectTrueTime()
+		s.await("the old order ends", func() bool { return waiting.final })
+		s.expectReleases(waiting, 0)
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}

@@ -1,0 +1,28 @@
+# H1. One machine's wrong clock ended doses early and erased acknowledged orders
+
+**Showed.** `one_wrong_clock_test.go`. With two replicas down, a jump of the leader's clocks let a second day's dose leave after two hours, and one of
+eight days erased an order. With all five up, a leader that ran fast, or ran slow and crashed, ended a window early.
+
+**Cause.** The cell's time followed one monotonic clock, the leader's. Only three wall clocks could deny it, and only a single step of over 10 s.
+
+**Fix.** The shared timebase is gone. A tick carries each machine's own uptime, named by its boot, and the time moves by the third longest claim (`engine/uptime.go`).
+
+- A claim is remembered to within 200 ms. That absorbs jitter, and keeps machines that were wrong at different times from making a majority.
+- While fewer than three machines go on from before, there is a gap, which the wall clocks measure as they did.
+- A machine that is silent is expected to have counted all that the cell has counted or may owe, so it claims nothing twice.
+- A slow machine among the only three holds the time back. The cell notes the debt, and takes requests dated by the other two meanwhile. It pays the
+  debt as a correction once three wall clocks bear it out. If two of the three say that a whole deadline has passed in one tick, the waiting tasks fail.
+- A heartbeat names the last stamp that its sender had heard, which bounds its age. One from before a pause of the leader is not used, and one
+  that was merely delayed does not hold the time back (`replica/clock.go`).
+
+What remains can't be told apart: one slow machine among three looks like two fast ones. Until a fourth returns or its wall clock is set, `admitted_at` lags
+and deadlines stretch with it. A debt of under a second, or under a second for each correction that is held, is left to the slew.
+
+**Test.** `engine/uptime_test.go` and `sim/machine_test.go`. The simulator has a new fault, in which a machine's two clocks jump or run fast or slow
+together. The planted bug "the leader's uptime alone measures the time" is the old behaviour, and fresh seeds catch it. The reproduction holds.
+
+**Cost.** Ticks, heartbeats and the state have new fields, and a tick is some 80 bytes longer. After a pause, a leader needs a round trip before it ticks.
+Two machines that reboot while two others are down now leave a gap, where the fifth used to carry the time. Two of the only three that jump together fail the waiting orders.
+
+**Tests replaced.** The planted bug "a new leader asks the wall clocks for the time" patched the timebase. "A restart is taken for a reboot" takes its place.
+The simulator used to excuse a gap once three replicas had restarted. It now goes by the gaps that the cell had, and fails one that no reboot explains.
