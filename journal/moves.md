@@ -15,7 +15,7 @@ hospital comes back.
 
 | Trap | Answer |
 | --- | --- |
-| The destination's time is ahead, so doses would age early | It takes no records while it is over a minute ahead. |
+| The destination's time is ahead, so doses would age early | It takes no records while it is over 10 s ahead. |
 | The source has forgotten an id, and the destination's clock is behind | The source's horizon moves with the hospital. |
 | An id expired and was used again, and the hospital returns to a cell with the old record | A key beside the old one marks it as superseded, so its expiry leaves the index alone. Checking the index at each expiry would cost every order a read. |
 | A hospital that keeps moving keeps its records for ever | A record past retention is not stored, and raises the horizon. |

@@ -36,7 +36,7 @@ be compared, whoever leads. Everything that is decided is then in the log, and i
 | Slew | 1 ms in each second | Ten times the drift of a poor crystal. A slew toward clocks that lead by over 10 s is a correction, so it shortens no dose's day. |
 | Clocks agree within | 10 s | A reading can be seconds late after a pause or a partition. |
 | Step or offset without an operator | 1 hour | Longer than a reboot or a power cut, and shorter than most mistakes of time zone. |
-| A destination may be ahead by | 1 minute | A page of records may take seconds to arrive. |
+| A destination may be ahead by | 10 s | As for two clocks. A page that takes longer to arrive is fetched again. |
 
 A slew that small takes 35 days to make up 50 minutes. So the cell takes orders dated by the majority's time as well as its own, and an
 operator can close the distance at once.
@@ -59,7 +59,7 @@ That was tried, and took the file from 148 lines to 124. It was dropped:
 - With five right clocks, a dose then counts for a day plus the outage. After 20 minutes off, an order was rejected for a dose that
   was admitted 24 hours and 10 minutes before it, which the rules say is not recent. No engine test noticed, so
   `AnOutageThatTheClocksBearOutCountsTowardADosesDay` was added.
-- No hospital may leave a cell for a day after a correction of over a minute. That would follow every power cut.
+- No hospital may leave a cell for a day after a correction of over 10 s. That would follow every power cut.
 - The step still dates new orders, so each clock's lead must still be known. With the flags gone, one fast clock that was mended
   during the outage left the cell two minutes behind.
 

@@ -36,7 +36,7 @@ func (e *Engine) amend(incident *wire.Incident) {
 	for _, change := range changes {
 		claim := claims[change.Claim]
 		entry := Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, incident: incident.Id}
-		e.setStored(tenant, claim, e.withEntry(e.stored(tenant, claim), entry))
+		e.setStored(tenant, claim, e.withEntry(tenant, claim, entry))
 		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil {
 			for reader := range set.lanes[0].all() {
 				reader.task.StaleReads = true

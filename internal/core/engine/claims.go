@@ -137,7 +137,7 @@ func (t *Task) store(changes []Change) {
 		claim := t.plan.Claims[changes[i].Claim]
 		value := changes[i].Value
 		if claim.History {
-			value = e.withEntry(e.stored(t.Tenant, claim), t.entryOf(changes[i]))
+			value = e.withEntry(t.Tenant, claim, t.entryOf(changes[i]))
 		}
 		e.setStored(t.Tenant, claim, value)
 	}

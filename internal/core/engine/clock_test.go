@@ -284,7 +284,9 @@ func TestAHospitalDoesNotMoveToACellWhoseTimeIsAhead(t *testing.T) {
 	b.Tick(2 * minute)
 	m := begin(t, a, b)
 	step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.OutOfStep)
-	a.Tick(minute)
+	a.Tick(minute + 49*time.Second)
+	step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.OutOfStep)
+	a.Tick(time.Second)
 	copyAll(t, m, a, b)
 }
 

@@ -9,8 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// typingMS is how far the time that an operator states may be from the clocks that it
-// confirms.
+// typingMS is how far the time that an operator states may be from the one that it confirms.
 const typingMS = 5 * 60_000
 
 // confirmTime sets the cell's time on an operator's word, and ends a halt for the clock.
@@ -20,13 +19,18 @@ func (e *Engine) confirmTime(statedMS int64) error {
 	k, nowMS := e.state.Timekeeping, e.state.NowMs
 	stepMS := min(max(statedMS, 0), maxClockMS) - nowMS
 	offsetMS, agreed := agreedOffsetMS(k)
-	if agreed && abs(stepMS-offsetMS) <= min(typingMS, abs(stepMS)) {
+	// A typed time is never exact. So it only chooses between the clocks and the cell's own
+	// time, unless it is near neither.
+	switch {
+	case agreed && abs(stepMS-offsetMS) <= min(typingMS, abs(stepMS)):
 		stepMS = offsetMS
-	} else if far(stepMS) {
+	case abs(stepMS) <= typingMS:
+		stepMS = 0
+	case far(stepMS):
 		return fmt.Errorf("that is over an hour from the cell's time, %s, and no three of its clocks are within five minutes of it", formatMS(nowMS))
 	}
 	if -toleranceMS <= stepMS && stepMS < 0 {
-		stepMS = 0 // The operator's command took a moment to get here.
+		stepMS = 0 // The clocks agree with the cell, and to set it back would fail its tasks.
 	}
 	if stepMS < 0 && e.state.ForgottenMs > nowMS+stepMS-e.state.Settings.GetWindowMs() {
 		return errors.New("the cell has already forgotten requests that would still count at that time; it can be set back once the true time is past " +

@@ -49,6 +49,7 @@ func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte, parkedA
 	page := &wire.Page{
 		Move: move, After: after, SweptAfter: sweptAfter, Last: last, AsOf: e.state.Lineage.Index, Incarnation: e.state.Incarnation,
 		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.WindowStartMS(e.state.NowMs),
+		KeptWindowMs: e.keptWindowMS(), KeptStartMs: e.before(e.state.NowMs, e.keptWindowMS()),
 	}
 	if page.Again = again; !again {
 		page.ParkedAfter, page.ParkedLive, page.ParkedTail = parkedAfter, queue.Live, queue.Tail
@@ -122,10 +123,9 @@ func (v *View) Export(after uint64) Export {
 // TooFarAhead reports whether a tenant must not move, given where the source's window begins,
 // and the destination's plain one. A record keeps the time that its own cell gave it, so a
 // destination that is ahead ages every record by its lead. One that is behind only keeps
-// them for longer.
+// them for longer. The time that a page takes to get there counts as lead.
 func TooFarAhead(destinationMS, sourceMS int64) bool {
-	const maxLeadMS = 60_000 // This includes the time that a page takes to get there.
-	return destinationMS-maxLeadMS > sourceMS
+	return destinationMS-toleranceMS > sourceMS
 }
 
 // plainWindowStartMS leaves out this cell's corrections, which shelter only what is dated
@@ -152,7 +152,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	}
 	if move.GetTo() != e.cell || move.From == e.cell || tenant.Home.Cell == e.cell ||
 		move.Version <= tenant.Home.Version || move.Version < tenant.Move.GetVersion() || page.After > copied ||
-		TooFarAhead(e.plainWindowStartMS(), page.WindowStartMs) {
+		TooFarAhead(e.plainWindowStartMS(), page.WindowStartMs) || TooFarAhead(e.state.NowMs-page.KeptWindowMs, page.KeptStartMs) {
 		return OutOfStep
 	}
 	swept := sweptBefore(tenant, page, copied)
@@ -168,6 +168,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 		}
 		return Accepted
 	}
+	e.state.WidestWindowMs = max(e.state.WidestWindowMs, page.KeptWindowMs)
 	records, programs, ok := e.decodePage(page)
 	parked, resumable := e.decodeParked(page)
 	if !ok || !resumable || page.Unplanned != "" || !soundIncidents(page) || !e.adoptValues(page) {

@@ -125,14 +125,11 @@ func (r *Replica) append(entry *wire.Entry) bool {
 }
 
 // AllowingForLag lengthens the deadline by the most that the cell's time can lag, so that
-// no task fails before its deadline by a real clock. It lengthens it less if retention
-// would otherwise end while an entry of a history still counts.
+// no task fails before its deadline by a real clock. The least retention grows with it, or
+// it would end while an entry of a history still counts.
 func AllowingForLag(s *wire.Settings) *wire.Settings {
-	spareMS := s.GetRetentionMs() - (s.GetWindowMs() + s.GetAheadMs() + s.GetDeadlineMs())
-	if spareMS <= 0 {
-		return s
-	}
 	s = proto.CloneOf(s)
-	s.DeadlineMs += min(timeLag.Milliseconds(), spareMS)
+	s.DeadlineMs += timeLag.Milliseconds()
+	s.RetentionMs = max(s.RetentionMs, s.WindowMs+s.AheadMs+s.DeadlineMs)
 	return s
 }

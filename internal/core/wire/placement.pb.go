@@ -575,6 +575,9 @@ type Page struct {
 	ForgottenMs int64  `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// Where the source's window began when the page was read.
 	WindowStartMs int64 `protobuf:"varint,40,opt,name=window_start_ms,json=windowStartMs,proto3" json:"window_start_ms,omitempty"`
+	// How long the source keeps a history's entries, in case a wider window is put back, and where that begins.
+	KeptWindowMs int64 `protobuf:"varint,141,opt,name=kept_window_ms,json=keptWindowMs,proto3" json:"kept_window_ms,omitempty"`
+	KeptStartMs  int64 `protobuf:"varint,142,opt,name=kept_start_ms,json=keptStartMs,proto3" json:"kept_start_ms,omitempty"`
 	// The last page has all of the tenant's incidents.
 	Incidents []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// The tenant's parked tasks, encoded, from the places in its queue just before
@@ -714,6 +717,20 @@ func (x *Page) GetForgottenMs() int64 {
 func (x *Page) GetWindowStartMs() int64 {
 	if x != nil {
 		return x.WindowStartMs
+	}
+	return 0
+}
+
+func (x *Page) GetKeptWindowMs() int64 {
+	if x != nil {
+		return x.KeptWindowMs
+	}
+	return 0
+}
+
+func (x *Page) GetKeptStartMs() int64 {
+	if x != nil {
+		return x.KeptStartMs
 	}
 	return 0
 }
@@ -1178,7 +1195,7 @@ const file_placement_proto_rawDesc = "" +
 	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\"I\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\xc3\x05\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\x8f\x06\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1194,7 +1211,9 @@ const file_placement_proto_rawDesc = "" +
 	" \x01(\fR\fsweptThrough\x12\x18\n" +
 	"\aexpired\x18\v \x01(\x04R\aexpired\x12!\n" +
 	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12&\n" +
-	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMs\x12/\n" +
+	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMs\x12%\n" +
+	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12#\n" +
+	"\rkept_start_ms\x18\x8e\x01 \x01(\x03R\vkeptStartMs\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12\x16\n" +
 	"\x06parked\x18\x1e \x03(\fR\x06parked\x12!\n" +
 	"\fparked_after\x18\x1f \x01(\x04R\vparkedAfter\x12%\n" +

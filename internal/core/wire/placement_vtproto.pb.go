@@ -364,6 +364,12 @@ func (this *Page) EqualVT(that *Page) bool {
 	if this.Unplanned != that.Unplanned {
 		return false
 	}
+	if this.KeptWindowMs != that.KeptWindowMs {
+		return false
+	}
+	if this.KeptStartMs != that.KeptStartMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1071,6 +1077,20 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptStartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptStartMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.KeptWindowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptWindowMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.Unplanned) > 0 {
 		i -= len(m.Unplanned)
@@ -1861,6 +1881,12 @@ func (m *Page) SizeVT() (n int) {
 	l = len(m.Unplanned)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeptWindowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptWindowMs))
+	}
+	if m.KeptStartMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptStartMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3701,6 +3727,44 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unplanned = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptWindowMs", wireType)
+			}
+			m.KeptWindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptWindowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptStartMs", wireType)
+			}
+			m.KeptStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6175,6 +6239,44 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Unplanned = stringValue
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptWindowMs", wireType)
+			}
+			m.KeptWindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptWindowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptStartMs", wireType)
+			}
+			m.KeptStartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,3 +57,14 @@ func (w *world) allowForCorrections(evidence *workload.Evidence) {
 		}
 	}
 }
+
+// mayLag reports whether the cell's entries would age in the other by about all that a move allows.
+func (c *cell) mayLag(other *cell) bool {
+	return other.time.lead-c.time.lead+c.time.correctedBy(c.time.nowMS) > clocksAgree-time.Second
+}
+
+func (w *world) anyCellMayLag() bool {
+	return slices.ContainsFunc(w.cells, func(c *cell) bool {
+		return slices.ContainsFunc(w.cells, func(other *cell) bool { return other != c && c.mayLag(other) })
+	})
+}

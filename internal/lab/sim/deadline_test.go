@@ -21,6 +21,19 @@ func TestNoOrderFailsBeforeItsDeadline(t *testing.T) {
 	})
 }
 
+func TestNoOrderFailsBeforeItsDeadlineWithTheLeastRetention(t *testing.T) {
+	setup := defaultSetup()
+	setup.deadline, setup.deferrable = time.Second, nil
+	setup.retention = setup.window + setup.ahead + setup.deadline
+	play(t, setup, func(s scene) {
+		s.system("billing").crash()
+		for range 4 {
+			s.wait(25 * ms)
+			s.expectAFullDeadline(s.placed(plainDrug))
+		}
+	})
+}
+
 func TestAnOrderSentToAPausedCellHasItsWholeDeadline(t *testing.T) {
 	setup := defaultSetup()
 	setup.deadline, setup.deferrable = 3*time.Second, nil

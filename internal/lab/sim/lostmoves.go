@@ -20,7 +20,7 @@ func (s setup) restoresAmidMoves() bool {
 // owners, each must move again, and only tasks that the cell itself forgot may be missing.
 func (w *world) restoreAmidMoves() {
 	s := w.setup
-	if w.err != nil || !s.restoresAmidMoves() || w.timeWasCorrected() {
+	if w.err != nil || !s.restoresAmidMoves() || w.timeWasCorrected() || w.anyCellMayLag() {
 		return
 	}
 	c := w.anyCell()

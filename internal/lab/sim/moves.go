@@ -123,6 +123,8 @@ func (w *world) demandMove(tenant, to string) {
 		case err == nil:
 		case errors.Is(err, mover.ErrTimesDiffer) && w.timeWasCorrected():
 			// A tenant rightly stays, for a day, in a cell whose time was corrected.
+		case (errors.Is(err, mover.ErrTimesDiffer) || errors.Is(err, mover.ErrOutOfStep)) && source.mayLag(w.cell(to)):
+			w.reached["move refused because the times differ"]++
 		case errors.Is(err, mover.ErrOutOfStep) && incidents() > before:
 			// An incident undoes a move whose last page may lack it. The next must succeed.
 			w.demandMove(tenant, to)

@@ -17,6 +17,8 @@ const (
 	shortPass = 1024
 	// drainGap is how often a frozen tenant's last tasks are looked for.
 	drainGap = 10 * time.Millisecond
+	// pageTries is how many times in a row a page may be refused.
+	pageTries = 5
 )
 
 // Progress says how far a copy has got. A slot holds any tenant's record.
@@ -114,8 +116,15 @@ func (c *copier) look(ctx context.Context) error {
 	return nil
 }
 
+// copyPage fetches a refused page afresh, since a destination can't tell one that was long on
+// its way from one whose source's time is behind.
 func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
-	return withFreshSeal(func() (bool, error) { return c.carryPage(ctx) })
+	for range pageTries {
+		if last, err = withFreshSeal(func() (bool, error) { return c.carryPage(ctx) }); !errors.Is(err, ErrOutOfStep) {
+			break
+		}
+	}
+	return last, err
 }
 
 func (c *copier) carryPage(ctx context.Context) (last bool, err error) {

@@ -165,6 +165,14 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return err
 	}
 	move := source.Tenant.Move
+	if engine.TooFarAhead(destination.PlainWindowStartMs, source.WindowStartMs) {
+		// The destination may only have been slow to answer.
+		later, err := m.Cells.Standing(ctx, source.Cell, m.Tenant)
+		if err != nil {
+			return err
+		}
+		source.WindowStartMs = later.WindowStartMs
+	}
 	switch {
 	case move != nil && move.To != to:
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)

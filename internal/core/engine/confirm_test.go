@@ -1,0 +1,34 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+)
+
+func TestATypedTimeOnlyChoosesBetweenTheCellsOwnAndItsClocks(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		clocks      et.Clocks
+		typed, lead time.Duration
+		order       string
+	}{
+		"typed a while ago, and the clocks lead": {allOffBy(5 * ms), -40 * time.Second, 0, "pending"},
+		"typed a while ago, and the clocks lag":  {allOffBy(-5 * ms), -40 * time.Second, 0, "pending"},
+		"typed ahead, and the clocks lag":        {allOffBy(-5 * ms), 4 * minute, 0, "pending"},
+		"no three clocks agree":                  {et.Clocks{-minute, 0, minute}, -40 * time.Second, 0, "pending"},
+		"nearer to the clocks":                   {allOffBy(3 * minute), 2 * minute, 3 * minute, "failed deadline"},
+		"near neither":                           {rightClocks, -20 * minute, -20 * minute, "failed deadline"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			c.Offer(c.Order("o1", "ann", "aspirin"))
+			c.TickWith(0, test.clocks)
+			confirm(t, c, test.typed, engine.Accepted)
+			wantLead(t, c, test.lead, "")
+			c.Want("o1", test.order)
+		})
+	}
+}

@@ -1,0 +1,45 @@
+package engine_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+func setWindow(t *testing.T, c *et.Cell, window time.Duration) {
+	t.Helper()
+	settings := proto.CloneOf(c.Settings())
+	settings.WindowMs = window.Milliseconds()
+	act := &wire.Act{Id: rand.Uint64(), Kind: &wire.Act_ChangeSettings{ChangeSettings: settings}}
+	if receipt := c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: act}}); receipt.Refusal != engine.Accepted {
+		t.Fatalf("the window was not changed: %+v", receipt)
+	}
+}
+
+func TestAWindowThatIsPutBackAfterTwoMovesFindsEveryDose(t *testing.T) {
+	founding, narrow := &wire.Placement{Cells: []string{"a"}}, func(s *wire.Settings) { s.WindowMs = minute.Milliseconds() }
+	a, b, c := et.NewIn(t, "a", founding), et.NewIn(t, "b", founding, narrow), et.NewIn(t, "c", founding, narrow)
+	a.Dispense(a.Order("o1", "ann", "aspirin"))
+	setWindow(t, a, minute)
+	move(t, a, b)
+	move(t, b, c)
+	c.Tick(hour)
+	c.Dispense(c.Order("unrelated", "ann", "saline"))
+	setWindow(t, c, day)
+	c.Place(c.Order("o2", "ann", "warfarin"), et.Clashing)
+	c.Want("o2", "rejected interaction")
+}
+
+func TestANarrowedWindowDoesNotHideThatTheDestinationIsAhead(t *testing.T) {
+	a, b := twoCells(t)
+	setWindow(t, a, minute)
+	b.Tick(50 * minute)
+	begin(t, a, b)
+	step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.OutOfStep)
+}

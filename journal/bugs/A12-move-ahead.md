@@ -1,0 +1,15 @@
+# A12. A move ended doses up to a minute early
+
+**Showed.** `move_ahead_test.go`: the destination was 55 s ahead, and a patient at the daily limit got through 15 s before the day was over.
+
+**Cause.** A destination might lead by a minute, to allow for a page's time on its way, and nothing made up for that.
+
+**Fix.** It may lead by 10 s, as two clocks may that agree. The mover fetches a refused page afresh, up to five times. Before it gives up for the times,
+it asks the source again, in case the destination was only slow to answer.
+
+**Test.** `TestAHospitalDoesNotMoveToACellWhoseTimeIsAhead` and `TestAPageThatWasLongOnItsWayIsFetchedAgain`. The reproduction holds.
+
+**Cost.** A move is refused if the cells' times differ by 10 to 60 s, and for a day after corrections of that much.
+
+**Tests replaced.** `TestAHospitalDoesNotMoveToACellWhoseTimeIsAhead` demanded that a lead of a minute be taken. It now demands that 11 s are refused and 10 s taken.
+The simulator excuses a refused move when it knows that the two times differ by over 9 s, corrections included, and then plays no restore amid moves.

@@ -1,0 +1,11 @@
+# A14. With the least retention, the deadline came early
+
+**Showed.** `deadline-comes-early.py`: orders failed for their deadline up to 42 ms before it.
+
+**Cause.** The half second that allows for the lag of the cell's time was left out if retention had no room for it.
+
+**Fix.** The deadline always gets it, and a retention that has no room grows by as much. So no configuration that was valid is refused.
+
+**Test.** `TestNoOrderFailsBeforeItsDeadlineWithTheLeastRetention`. The reproduction holds.
+
+**Cost.** With the least retention, records are kept for half a second longer.
