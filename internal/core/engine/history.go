@@ -70,23 +70,28 @@ func (e *Engine) appendWanted(to, history []byte, wanted func(Entry) bool) []byt
 	return to
 }
 
-// outlivedMS is the latest admission whose entries in that history no task can find recent any
-// more. Every task that can both run and still fail was admitted within one deadline. One that
-// can't fail may be of any age, but it has a position, and so is in the history's lane.
-func (e *Engine) outlivedMS(tenant string, history Claim) int64 {
-	oldestMS := e.before(e.state.NowMs, e.state.Settings.GetDeadlineMs())
+// outlivedMS is the latest admission whose entries no task can find recent any more, if it can
+// both run and still fail. Every such task was admitted within one deadline.
+func (e *Engine) outlivedMS() int64 {
+	return e.before(e.before(e.state.NowMs, e.state.Settings.GetDeadlineMs()), e.keptWindowMS())
+}
+
+// outlivedIn allows for the tasks that claim a history, too. One that can't fail may be of any
+// age, but it has a position, and so is in the history's lane.
+func (e *Engine) outlivedIn(tenant string, history Claim) int64 {
+	outlivedMS := e.outlivedMS()
 	if set := e.findLanes(e.stateKey(tenant, history)); set != nil {
 		for c := range set.lanes[0].all() {
-			oldestMS = min(oldestMS, c.task.AdmittedMs)
+			outlivedMS = min(outlivedMS, e.before(c.task.AdmittedMs, e.keptWindowMS()))
 		}
 	}
-	return e.before(oldestMS, e.keptWindowMS())
+	return outlivedMS
 }
 
 // withEntry returns a stored history with one more entry, and without those that are outlived.
 func (e *Engine) withEntry(tenant string, claim Claim, added Entry) []byte {
 	const entryOverheadBytes = 32
-	history, outlivedMS := e.stored(tenant, claim), e.outlivedMS(tenant, claim)
+	history, outlivedMS := e.stored(tenant, claim), e.outlivedIn(tenant, claim)
 	var later bool
 	longer := make([]byte, 0, len(history)+len(added.ID)+len(added.Tag)+len(added.Value)+entryOverheadBytes)
 	longer = e.appendWanted(longer, history, func(entry Entry) bool {
@@ -110,7 +115,7 @@ func (e *Engine) pruneHistories(tenant string, plan *Plan) {
 			continue
 		}
 		if history := e.stored(tenant, claim); history != nil {
-			outlivedMS := e.outlivedMS(tenant, claim)
+			outlivedMS := e.outlivedIn(tenant, claim)
 			e.setStored(tenant, claim, e.appendWanted(nil, history, func(entry Entry) bool { return entry.AdmittedMS > outlivedMS }))
 		}
 	}

@@ -147,7 +147,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 func (s *setup) shortenMemory(window time.Duration) {
 	s.window, s.ahead, s.deadline = window, window/4, window
 	s.retention = s.window + s.ahead + s.deadline
-	s.retention = time.Duration(s.settings().RetentionMs) * ms // It grows with the allowance for lag.
+	s.deadline -= time.Duration(s.settings().DeadlineMs)*ms - window // With the allowance for lag, it is one window.
 }
 
 func (s *setup) system(name string) *systemSetup {
