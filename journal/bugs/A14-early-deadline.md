@@ -9,3 +9,5 @@
 **Test.** `TestNoOrderFailsBeforeItsDeadlineWithTheLeastRetention`. The reproduction holds.
 
 **Cost.** With the least retention, records are kept for half a second longer.
+
+**Tests replaced.** None. The simulator's runs with a short memory configure a deadline that is half a second shorter, so that the cell has the same settings as before.

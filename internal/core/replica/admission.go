@@ -12,6 +12,8 @@ const (
 	MaxQueue = 4096
 	// The window returns to calmWindow by itself, and grows beyond that only while tasks wait for it.
 	minWindow, calmWindow = 128, 256
+	// overloadWindow is as far as late commits shrink it. That sets the backlog which an overload leaves behind.
+	overloadWindow = 96
 	// targetDelay is how long a task may wait for the window, and then for its entry, beside
 	// what the disks and the network account for.
 	targetDelay   = 100 * time.Millisecond
@@ -64,7 +66,7 @@ func (r *Replica) resizeWindow(madeAt time.Duration, tasks int) {
 			c.window = min(c.window+(tasks+7)/8, MaxQueue)
 		}
 	} else if madeAt >= c.cutAt {
-		c.window, c.cutAt = max(c.window/2, minWindow), r.now
+		c.window, c.cutAt = max(c.window/2, overloadWindow), r.now
 	}
 }
 
