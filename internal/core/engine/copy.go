@@ -133,6 +133,12 @@ func TooFarAhead(destinationMS, sourceMS int64) bool {
 // begin together for a day, but each entry that the other dates meanwhile looks 50 minutes old here.
 func (e *Engine) plainWindowStartMS() int64 { return e.state.NowMs - e.state.Settings.GetWindowMs() }
 
+// wouldAge reports whether this cell is too far ahead for a page, by the window as it is or as it may be put back.
+func (e *Engine) wouldAge(page *wire.Page) bool {
+	return TooFarAhead(e.plainWindowStartMS(), page.WindowStartMs) ||
+		page.KeptWindowMs > 0 && TooFarAhead(e.state.NowMs-page.KeptWindowMs, page.KeptStartMs)
+}
+
 // CopiedFrom reports whether a tenant's cursors count that cell's slots and entries. A
 // cell that was restored uses the same numbers again, for other records.
 func CopiedFrom(tenant *wire.Tenancy, cell string, incarnation uint64) bool {
@@ -152,7 +158,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	}
 	if move.GetTo() != e.cell || move.From == e.cell || tenant.Home.Cell == e.cell ||
 		move.Version <= tenant.Home.Version || move.Version < tenant.Move.GetVersion() || page.After > copied ||
-		TooFarAhead(e.plainWindowStartMS(), page.WindowStartMs) || TooFarAhead(e.state.NowMs-page.KeptWindowMs, page.KeptStartMs) {
+		e.wouldAge(page) {
 		return OutOfStep
 	}
 	swept := sweptBefore(tenant, page, copied)

@@ -36,10 +36,10 @@ type Entry struct {
 	// each in the log counts. After that, settings change only by an Act.
 	Settings  *Settings  `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Placement *Placement `protobuf:"bytes,12,opt,name=placement,proto3" json:"placement,omitempty"`
-	// Unless zero, a tick: a reading of the monotonic clock that the timebase names. The
-	// cell's time moves on by the difference between two readings of one timebase.
-	TickMs   int64  `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
-	Timebase uint64 `protobuf:"fixed64,40,opt,name=timebase,proto3" json:"timebase,omitempty"`
+	// Unless zero, a tick: the uptime of the leader's machine.
+	TickMs int64 `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
+	// With a tick, the uptime of each replica's machine, in the order of their ids.
+	Uptimes []*Uptime `protobuf:"bytes,42,rep,name=uptimes,proto3" json:"uptimes,omitempty"`
 	// With a tick, each replica's wall clock in the order of their ids, or zero for one
 	// that the leader does not hear.
 	ClocksMs []int64 `protobuf:"varint,41,rep,packed,name=clocks_ms,json=clocksMs,proto3" json:"clocks_ms,omitempty"`
@@ -133,11 +133,11 @@ func (x *Entry) GetTickMs() int64 {
 	return 0
 }
 
-func (x *Entry) GetTimebase() uint64 {
+func (x *Entry) GetUptimes() []*Uptime {
 	if x != nil {
-		return x.Timebase
+		return x.Uptimes
 	}
-	return 0
+	return nil
 }
 
 func (x *Entry) GetClocksMs() []int64 {
@@ -1630,15 +1630,15 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x8e\x04\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x9d\x04\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
 	"\troll_call\x183 \x03(\tR\brollCall\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12\x17\n" +
-	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12\x1a\n" +
-	"\btimebase\x18( \x01(\x06R\btimebase\x12\x1b\n" +
+	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12)\n" +
+	"\auptimes\x18* \x03(\v2\x0f.unidose.UptimeR\auptimes\x12\x1b\n" +
 	"\tclocks_ms\x18) \x03(\x03R\bclocksMs\x12\x18\n" +
 	"\alagging\x18n \x01(\bR\alagging\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12\x14\n" +
@@ -1796,49 +1796,51 @@ var file_log_proto_goTypes = []any{
 	(*Unsent)(nil),      // 13: unidose.Unsent
 	(*Resolve)(nil),     // 14: unidose.Resolve
 	(*Placement)(nil),   // 15: unidose.Placement
-	(*MoveStep)(nil),    // 16: unidose.MoveStep
-	(*Events)(nil),      // 17: unidose.Events
-	(*Testimony)(nil),   // 18: unidose.Testimony
-	(*Evidence)(nil),    // 19: unidose.Evidence
-	(*Closure)(nil),     // 20: unidose.Closure
-	(*ConfirmTime)(nil), // 21: unidose.ConfirmTime
-	(*Fence)(nil),       // 22: unidose.Fence
-	(*Revocations)(nil), // 23: unidose.Revocations
-	(*Tokens)(nil),      // 24: unidose.Tokens
+	(*Uptime)(nil),      // 16: unidose.Uptime
+	(*MoveStep)(nil),    // 17: unidose.MoveStep
+	(*Events)(nil),      // 18: unidose.Events
+	(*Testimony)(nil),   // 19: unidose.Testimony
+	(*Evidence)(nil),    // 20: unidose.Evidence
+	(*Closure)(nil),     // 21: unidose.Closure
+	(*ConfirmTime)(nil), // 22: unidose.ConfirmTime
+	(*Fence)(nil),       // 23: unidose.Fence
+	(*Revocations)(nil), // 24: unidose.Revocations
+	(*Tokens)(nil),      // 25: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	3,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
 	15, // 1: unidose.Entry.placement:type_name -> unidose.Placement
-	4,  // 2: unidose.Entry.proposals:type_name -> unidose.Proposal
-	2,  // 3: unidose.Entry.decided:type_name -> unidose.Digest
-	1,  // 4: unidose.Entry.comparison:type_name -> unidose.Comparison
-	5,  // 5: unidose.Proposal.commands:type_name -> unidose.Command
-	7,  // 6: unidose.Command.admit:type_name -> unidose.Admit
-	8,  // 7: unidose.Command.reply:type_name -> unidose.Reply
-	9,  // 8: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	10, // 9: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	11, // 10: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	12, // 11: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	13, // 12: unidose.Command.unsent:type_name -> unidose.Unsent
-	14, // 13: unidose.Command.resolve:type_name -> unidose.Resolve
-	6,  // 14: unidose.Command.act:type_name -> unidose.Act
-	16, // 15: unidose.Command.move:type_name -> unidose.MoveStep
-	17, // 16: unidose.Command.events:type_name -> unidose.Events
-	18, // 17: unidose.Command.testimony:type_name -> unidose.Testimony
-	19, // 18: unidose.Command.evidence:type_name -> unidose.Evidence
-	20, // 19: unidose.Command.closure:type_name -> unidose.Closure
-	3,  // 20: unidose.Act.change_settings:type_name -> unidose.Settings
-	21, // 21: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	22, // 22: unidose.Act.unfence:type_name -> unidose.Fence
-	23, // 23: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	24, // 24: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	16, // 25: unidose.Act.move:type_name -> unidose.MoveStep
-	8,  // 26: unidose.Resolve.reply:type_name -> unidose.Reply
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 2: unidose.Entry.uptimes:type_name -> unidose.Uptime
+	4,  // 3: unidose.Entry.proposals:type_name -> unidose.Proposal
+	2,  // 4: unidose.Entry.decided:type_name -> unidose.Digest
+	1,  // 5: unidose.Entry.comparison:type_name -> unidose.Comparison
+	5,  // 6: unidose.Proposal.commands:type_name -> unidose.Command
+	7,  // 7: unidose.Command.admit:type_name -> unidose.Admit
+	8,  // 8: unidose.Command.reply:type_name -> unidose.Reply
+	9,  // 9: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	10, // 10: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	11, // 11: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	12, // 12: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	13, // 13: unidose.Command.unsent:type_name -> unidose.Unsent
+	14, // 14: unidose.Command.resolve:type_name -> unidose.Resolve
+	6,  // 15: unidose.Command.act:type_name -> unidose.Act
+	17, // 16: unidose.Command.move:type_name -> unidose.MoveStep
+	18, // 17: unidose.Command.events:type_name -> unidose.Events
+	19, // 18: unidose.Command.testimony:type_name -> unidose.Testimony
+	20, // 19: unidose.Command.evidence:type_name -> unidose.Evidence
+	21, // 20: unidose.Command.closure:type_name -> unidose.Closure
+	3,  // 21: unidose.Act.change_settings:type_name -> unidose.Settings
+	22, // 22: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	23, // 23: unidose.Act.unfence:type_name -> unidose.Fence
+	24, // 24: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	25, // 25: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	17, // 26: unidose.Act.move:type_name -> unidose.MoveStep
+	8,  // 27: unidose.Resolve.reply:type_name -> unidose.Reply
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -68,9 +68,6 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.Comparison.EqualVT(that.Comparison) {
 		return false
 	}
-	if this.Timebase != that.Timebase {
-		return false
-	}
 	if len(this.ClocksMs) != len(that.ClocksMs) {
 		return false
 	}
@@ -78,6 +75,23 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		vy := that.ClocksMs[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Uptimes) != len(that.Uptimes) {
+		return false
+	}
+	for i, vx := range this.Uptimes {
+		vy := that.Uptimes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Uptime{}
+			}
+			if q == nil {
+				q = &Uptime{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if this.Stretch != that.Stretch {
@@ -1157,6 +1171,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
+	if len(m.Uptimes) > 0 {
+		for iNdEx := len(m.Uptimes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Uptimes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if len(m.ClocksMs) > 0 {
 		var pksize2 int
 		for _, num := range m.ClocksMs {
@@ -1179,14 +1207,6 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xca
-	}
-	if m.Timebase != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timebase))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc1
 	}
 	if m.Comparison != nil {
 		size, err := m.Comparison.MarshalToSizedBufferVT(dAtA[:i])
@@ -2770,15 +2790,18 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Comparison.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Timebase != 0 {
-		n += 10
-	}
 	if len(m.ClocksMs) > 0 {
 		l = 0
 		for _, e := range m.ClocksMs {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Uptimes) > 0 {
+		for _, e := range m.Uptimes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Stretch != 0 {
 		n += 10
@@ -3734,16 +3757,6 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 40:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timebase", wireType)
-			}
-			m.Timebase = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Timebase = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 41:
 			if wireType == 0 {
 				var v int64
@@ -3820,6 +3833,40 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClocksMs", wireType)
 			}
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uptimes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Uptimes = append(m.Uptimes, &Uptime{})
+			if err := m.Uptimes[len(m.Uptimes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stretch", wireType)
@@ -7238,16 +7285,6 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 40:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timebase", wireType)
-			}
-			m.Timebase = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Timebase = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 41:
 			if wireType == 0 {
 				var v int64
@@ -7324,6 +7361,40 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClocksMs", wireType)
 			}
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uptimes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Uptimes = append(m.Uptimes, &Uptime{})
+			if err := m.Uptimes[len(m.Uptimes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stretch", wireType)

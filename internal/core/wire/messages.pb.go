@@ -211,15 +211,17 @@ func (x *Synced) GetHeardUs() int64 {
 // Heartbeat is what every replica keeps telling every other.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's wall clock, and its reading of its timebase, if it has one.
-	ClockMs     int64  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	Timebase    uint64 `protobuf:"fixed64,40,opt,name=timebase,proto3" json:"timebase,omitempty"`
-	MonotonicMs int64  `protobuf:"varint,41,opt,name=monotonic_ms,json=monotonicMs,proto3" json:"monotonic_ms,omitempty"`
-	Trusted     bool   `protobuf:"varint,2,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	Leading     bool   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
-	Term        uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm    uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex   uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The sender's wall clock, and the boot and the uptime of its machine.
+	ClockMs  int64  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	Boot     uint64 `protobuf:"fixed64,40,opt,name=boot,proto3" json:"boot,omitempty"`
+	UptimeMs int64  `protobuf:"varint,41,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// The last stamp that the sender had heard from the receiver, so the heartbeat is no older.
+	AfterStampUs int64  `protobuf:"varint,142,opt,name=after_stamp_us,json=afterStampUs,proto3" json:"after_stamp_us,omitempty"`
+	Trusted      bool   `protobuf:"varint,2,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	Leading      bool   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	Term         uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm     uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex    uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The sender's round of probing, and the receiver's that this heartbeat answers.
 	Probe        uint64 `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	AnswersProbe uint64 `protobuf:"varint,8,opt,name=answers_probe,json=answersProbe,proto3" json:"answers_probe,omitempty"`
@@ -303,16 +305,23 @@ func (x *Heartbeat) GetClockMs() int64 {
 	return 0
 }
 
-func (x *Heartbeat) GetTimebase() uint64 {
+func (x *Heartbeat) GetBoot() uint64 {
 	if x != nil {
-		return x.Timebase
+		return x.Boot
 	}
 	return 0
 }
 
-func (x *Heartbeat) GetMonotonicMs() int64 {
+func (x *Heartbeat) GetUptimeMs() int64 {
 	if x != nil {
-		return x.MonotonicMs
+		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetAfterStampUs() int64 {
+	if x != nil {
+		return x.AfterStampUs
 	}
 	return 0
 }
@@ -1155,11 +1164,12 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\x99\a\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xb2\a\n" +
 	"\tHeartbeat\x12\x19\n" +
-	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1a\n" +
-	"\btimebase\x18( \x01(\x06R\btimebase\x12!\n" +
-	"\fmonotonic_ms\x18) \x01(\x03R\vmonotonicMs\x12\x18\n" +
+	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
+	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
+	"\tuptime_ms\x18) \x01(\x03R\buptimeMs\x12%\n" +
+	"\x0eafter_stamp_us\x18\x8e\x01 \x01(\x03R\fafterStampUs\x12\x18\n" +
 	"\atrusted\x18\x02 \x01(\bR\atrusted\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +

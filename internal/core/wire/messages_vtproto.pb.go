@@ -192,10 +192,10 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.Stopping != that.Stopping {
 		return false
 	}
-	if this.Timebase != that.Timebase {
+	if this.Boot != that.Boot {
 		return false
 	}
-	if this.MonotonicMs != that.MonotonicMs {
+	if this.UptimeMs != that.UptimeMs {
 		return false
 	}
 	if this.Joined != that.Joined {
@@ -235,6 +235,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.AfterTakeover != that.AfterTakeover {
+		return false
+	}
+	if this.AfterStampUs != that.AfterStampUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -779,6 +782,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterStampUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterStampUs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.AfterTakeover != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterTakeover))
 		i--
@@ -890,16 +900,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.MonotonicMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MonotonicMs))
+	if m.UptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
 		i--
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.Timebase != 0 {
+	if m.Boot != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timebase))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1758,11 +1768,11 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Stopping {
 		n += 3
 	}
-	if m.Timebase != 0 {
+	if m.Boot != 0 {
 		n += 10
 	}
-	if m.MonotonicMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MonotonicMs))
+	if m.UptimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
 	}
 	if m.Joined {
 		n += 3
@@ -1800,6 +1810,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.AfterTakeover != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterTakeover))
+	}
+	if m.AfterStampUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterStampUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2845,19 +2858,19 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			m.Stopping = bool(v != 0)
 		case 40:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timebase", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
 			}
-			m.Timebase = 0
+			m.Boot = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Timebase = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 41:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
 			}
-			m.MonotonicMs = 0
+			m.UptimeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2867,7 +2880,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MonotonicMs |= int64(b&0x7F) << shift
+				m.UptimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3180,6 +3193,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterTakeover |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterStampUs", wireType)
+			}
+			m.AfterStampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterStampUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5319,19 +5351,19 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Stopping = bool(v != 0)
 		case 40:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timebase", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
 			}
-			m.Timebase = 0
+			m.Boot = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Timebase = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 41:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
 			}
-			m.MonotonicMs = 0
+			m.UptimeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5341,7 +5373,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MonotonicMs |= int64(b&0x7F) << shift
+				m.UptimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5654,6 +5686,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterTakeover |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterStampUs", wireType)
+			}
+			m.AfterStampUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterStampUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -130,7 +130,7 @@ var plantedBugs = []plantedBug{
 	{"a dose counts from its order's date", "internal/core/engine/history.go",
 		"AdmittedMS: t.AdmittedMs,", "AdmittedMS: t.plan.DatedNS / 1e6,"},
 	{"a chart is pruned while an order waits to read it", "internal/core/engine/history.go",
-		"e.keptWindowMS())", "e.keptWindowMS()) + 1000"},
+		"return outlivedMS\n", "return outlivedMS + 1000\n"},
 	{"a shorter retention applies to what is already written", "internal/core/engine/settings.go",
 		"if settings.RetentionMs < e.state.Settings.GetRetentionMs() {", "if false {"},
 	{"a forgotten order is admitted again", "internal/core/engine/admit.go",
