@@ -23,6 +23,14 @@ func (c *cell) outputOf(name string, args ...string) (string, error) {
 	return string(output), err
 }
 
+// unfence gives cell a the stand-ins' logs.
+func (c *cell) unfence(flags ...string) (string, error) {
+	for _, system := range c.deployment.Systems {
+		flags = append(flags, "--log", system.Name+"="+system.ActionLog())
+	}
+	return c.outputOf("unfence", append([]string{"a", "--why", "restored"}, flags...)...)
+}
+
 // awaitStatus waits until `unidose status` prints the phrase.
 func (c *cell) awaitStatus(phrase string) {
 	c.t.Helper()
@@ -156,9 +164,13 @@ func TestACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt(t *testing.T) {
 			}
 			c.audit()
 
-			if output, err := c.outputOf("unfence", "a", "--why", "restored"); err != nil {
+			if output, err := c.unfence(); err != nil {
 				t.Fatal(output)
 			}
+			if resent := c.caller.put("a2", lost).record(); resent.State != "dispensed" || resent.Position != seen {
+				t.Errorf("the forgotten order had position %d, and a resend got %+v", seen, resent)
+			}
+			c.wantDoses("bob", 1)
 			if next := c.caller.place("a4", newOrder("next", "cat", "d0003", 1)).record(); next.State != "dispensed" || next.Position <= seen {
 				t.Errorf("after position %d was lost, a new order ended as %+v", seen, next)
 			}

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -22,7 +21,7 @@ func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.
 		c.awaitStatus("shim-cabinet saw entry")
 	}
 	unfence := func() {
-		eventually(t, func() error { _, err := c.command("unfence", "a", "--why", "emptied"); return err })
+		eventually(t, func() error { _, err := c.unfence(); return err })
 	}
 	wantRemembered := func(cell, id string) {
 		if resent := c.caller.place("a2", first); string(resent.body) != string(acknowledged.body) {
@@ -40,10 +39,10 @@ func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.
 	for _, name := range others {
 		must(t, b.Kill(name))
 	}
-	if output, err := c.outputOf("unfence", "a", "--why", "emptied", "--patience", "5s"); err == nil || !strings.Contains(output, "could be asked") {
+	if output, err := c.unfence("--patience", "5s"); err == nil || !strings.Contains(output, "could be asked") {
 		t.Fatalf("with cell b down, unfence gave %q (%v)", output, err)
 	}
-	if output, err := c.outputOf("unfence", "a", "--why", "emptied", "--patience", "5s", "--risk-two-owners"); err != nil {
+	if output, err := c.unfence("--patience", "5s", "--risk-two-owners"); err != nil {
 		t.Fatal(output)
 	}
 	for _, name := range others {
@@ -63,10 +62,6 @@ func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.
 	eventually(t, func() error { _, err := c.command("move", "h900", "a"); return err })
 	emptyCellA()
 	unfence()
-	if got := c.caller.put("a1", first); got.status != http.StatusServiceUnavailable {
-		t.Fatalf("before its records were copied again, a resend got %v", got)
-	}
-	eventually(t, func() error { _, err := c.command("move", "h900", "a"); return err })
 	wantRemembered("a", "third")
 	must(t, b.Crashed())
 }

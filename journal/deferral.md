@@ -24,7 +24,7 @@ The wait after a lost probe starts at 1 s and doubles up to 64 s. That alone wou
 about one call in doubt twice a second, which risks nothing, and about all of them once it is back.
 
 **Moves and restores.** The pages of a move copy the queue while the source goes on draining it, and each says which copies are out of date.
-The source stops when the hospital is frozen, and the destination starts with the receipt. Orders that were parked when a fence was lifted are stranded, and so are those
+The source stops when the hospital is frozen, and the destination starts with the receipt. Orders that were parked on restored disks take their bills from the action log, and so do those
 that are copied again to a destination that lost them. For that, the source keeps what it handed over, as records that have no end.
 
 **Measured.** Real processes on one busy machine, one run each. Every audit was clean, and no order failed.

@@ -46,7 +46,8 @@ running cell calls none. A restart of three or more replicas does, and if a shim
 | Let them go on | The lost history has almost certainly made their calls. The simulator shows a second release. |
 | Fail them | `failed` promises that no dose was released, and the nurse would order another. |
 | Ask `settle` | It can say that attempt 1 is void, and the lost history may have made attempt 2. |
-| **Put their calls in doubt, unsent** | The ids are those that the lost history would have used, so `reconcile` finds them in the action logs. |
+| Put their calls in doubt, unsent | We did this first. It left the forgotten orders out, and asked the formulary afresh. |
+| **Replay the action logs before the cell serves** | See [R1](bugs/R1-replay.md). |
 
 ## A replica as a witness
 

@@ -43,7 +43,7 @@ to the cells, so a serial order existed all along.
 
 A restored cell may have forgotten moves, and then two cells served one hospital, or none did.
 
-**Ask the others.** Every move is known to its other end, so the act that lifts a fence carries the latest homes that the other cells
+**Ask the others.** Every move is known to its other end, so the first step of a replay carries the latest homes that the other cells
 know. We considered having cells ask each other at every start. They have no connection to each other, and one cell's outage would
 then stop the rest.
 
@@ -57,4 +57,4 @@ version as the true hand-over. Homes are therefore ordered first by the move tha
 **Two owners are not merged.** If a fence was lifted without asking, both cells may have dispensed. `move` then fences the one that
 forgot, and exits 1. To pick a winner quietly would lose acknowledged orders with nobody's consent.
 
-**Left.** If the cell that a hospital came from has been restored too, the copy brings only what that cell still has.
+**Left.** If the cell that a hospital came from has been restored too, the copy brings only what that cell still has, and the action logs the rest.

@@ -37,17 +37,7 @@ A reply now finds its task by name and not by number, since the number in its id
 
 ## After a restore
 
-A stranded task with no position takes one when the fence is lifted, so that it holds its lanes. The lost history may have
-ordered it differently. Say that warfarin lists aspirin as an interaction, but not the reverse, and both were dispensed, warfarin first. In
-the other order the rules reject the warfarin, and nobody would ask the cabinet about it.
-
-| Option | Why not alone |
-| --- | --- |
-| Ask a person before any such rejection. | If the dose did leave, the rules still reject it, and the order is stuck. |
-| Run the rules without the doses of the other such orders. | That is right for the pharmacy, but another application's rules may still be wrong. |
-
-So we do the second and then the first (`internal/core/engine/displaced.go`). If a person says that a call was performed and the
-rules still can't get there, the task is set aside as a fault, and ends as rejected once a person closes that. The `daily_total` of such an order may differ from the one that the cabinet was sent.
+An order takes the position that its cabinet call's id has in the action log. See [R1](bugs/R1-replay.md) and [R3](bugs/R3-released-order-rejected.md).
 
 ## Where an order waited
 

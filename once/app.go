@@ -74,7 +74,7 @@ type App[R any] struct {
 	Config Config
 	// Standins play the outside systems in tests and demos.
 	Standins []Standin
-	// Recovery helps people to settle calls in doubt.
+	// Recovery helps people to settle calls in doubt, and to recover a restored cell.
 	Recovery Recovery
 }
 

@@ -139,6 +139,18 @@ func (c *Call[Q, A]) Expect(t *Task, will bool) {
 	}
 }
 
+// Logged reports whether the task is being replayed after a restore, and an action log shows
+// the call as performed. If so it returns the request that the log has, which may be empty. The
+// call is not sent again, and [Call.Do] returns its logged reply. Rules should not turn such a
+// task down on the way to that call, since their state may differ from what it was.
+func (c *Call[Q, A]) Logged(t *Task) (request []byte, performed bool) {
+	index, listed := c.indexIn(t)
+	if !listed {
+		return nil, false
+	}
+	return t.task.Logged(index)
+}
+
 func (c *Call[Q, A]) make(t *Task, request Q) {
 	if index, listed := c.indexIn(t); listed && t.task.Make(index) {
 		c.send(t, index, request)

@@ -19,7 +19,8 @@ func TestATaskThatEndsJustAsItsCellHaltsLeavesNothingBehind(t *testing.T) {
 	c.want("2", "failed: bank_unavailable")
 
 	c.apply(&wire.Entry{},
-		&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{}}}}},
+		&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: &wire.Replay{Run: 1}}}},
+		&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: &wire.Replay{Run: 1}}}}}},
 		&wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Tenant: "t", Id: "3", Request: []byte(`{"From":"a","To":"b"}`)}}})
 	if c.record("3").Id != "3" {
 		t.Error("the new task was not admitted")

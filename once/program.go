@@ -40,6 +40,19 @@ func (r *rules[R]) Start(request []byte) (engine.Program, error) {
 	return p, p.Restart(request)
 }
 
+func (r *rules[R]) Rebuild(call int, logged []byte, atMS int64) []byte {
+	if r.Recovery.Rebuild == nil {
+		return nil
+	}
+	defer contain("Rebuild", nil)
+	request, rebuilt := r.Recovery.Rebuild(r.specs[call].Name, logged, time.UnixMilli(atMS).UTC()).(R)
+	if !rebuilt {
+		return nil
+	}
+	stored, _ := r.store(&request) // An error leaves it nil.
+	return stored
+}
+
 type program[R any] struct {
 	rules   *rules[R]
 	encoded []byte

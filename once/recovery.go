@@ -3,14 +3,25 @@ package once
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 )
 
-// Recovery helps people to settle calls in doubt. All of it is optional: the commands
-// reconcile and resolve work for any application without it.
+// Recovery helps people to settle calls in doubt, and to recover a cell that was restored from
+// old disks. The commands reconcile and resolve work for any application without it, but only
+// Rebuild can bring back a task that a cell has forgotten. Without it, each call of such a task
+// becomes an incident, and its id is refused as taken.
 type Recovery struct {
+	// Rebuild returns the request, of the App's type, of a forgotten task that made the call with
+	// this request at this time. It returns nil for a call that does not say enough. Like the
+	// rules it must be deterministic, and App.Same should overlook what a log can't give back.
+	Rebuild func(call string, request json.RawMessage, at time.Time) any
+	// Follows has, by a call's name, another whose reply the rules always have before they make
+	// it. Logs that have the first and lack the second are not whole.
+	Follows map[string]string
+
 	// Counts has, by the name of an outside system, a count that its replies carry.
 	Counts map[string]Count
 
@@ -51,10 +62,12 @@ type Detail struct {
 func (a *App[R]) recovery() app.Recovery {
 	r := app.Recovery{
 		ReplyFields: map[string][]string{}, Counts: map[string]app.Count{}, ReplyByHand: a.Recovery.ReplyByHand,
+		Rebuilds: a.Recovery.Rebuild != nil, Follows: a.Recovery.Follows,
 		DoubtColumns: a.Recovery.DoubtColumns, IncidentColumns: a.Recovery.IncidentColumns,
 	}
-	var systems []string
+	var names, systems []string
 	for _, call := range a.Calls {
+		names = append(names, call.Name())
 		r.ReplyFields[call.Name()], systems = call.replyFields(), append(systems, engine.SystemOf(call.Name()))
 	}
 	for system, count := range a.Recovery.Counts {
@@ -62,6 +75,11 @@ func (a *App[R]) recovery() app.Recovery {
 			panic("once: the count of " + system + " needs a Lane, a Follow and a call to that system")
 		}
 		r.Counts[system] = app.Count(count)
+	}
+	for later, earlier := range r.Follows {
+		if !slices.Contains(names, later) || !slices.Contains(names, earlier) {
+			panic("once: Follows names " + later + " and " + earlier + ", which must both be in App.Calls")
+		}
 	}
 	for _, detail := range a.Recovery.Details {
 		r.Details = append(r.Details, app.Detail(detail))

@@ -100,6 +100,8 @@ type order struct {
 	resendOnly  bool
 
 	sendersClockNS int64
+	// rebuilt says that the order has only what the cabinet's log has.
+	rebuilt bool
 }
 
 func (o *order) AppendBinary(to []byte) ([]byte, error) {
@@ -108,7 +110,7 @@ func (o *order) AppendBinary(to []byte) ([]byte, error) {
 		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS,
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
 		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS,
-		Digest: o.digest, ResendOnly: o.resendOnly, SendersClockNs: o.sendersClockNS,
+		Digest: o.digest, ResendOnly: o.resendOnly, SendersClockNs: o.sendersClockNS, Rebuilt: o.rebuilt,
 	}).MarshalVT()
 	return extend(to, encoded), err
 }
@@ -121,7 +123,7 @@ func (o *order) UnmarshalBinary(encoded []byte) error {
 		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs,
 		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Occurrence: s.Occurrence},
 		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
-		digest:   s.Digest, resendOnly: s.ResendOnly, sendersClockNS: s.SendersClockNs,
+		digest:   s.Digest, resendOnly: s.ResendOnly, sendersClockNS: s.SendersClockNs, rebuilt: s.Rebuilt,
 	}
 	return err
 }
@@ -150,7 +152,7 @@ func (o order) isResentBy(p order) bool {
 		return sameText
 	}
 	return o.patient == p.patient && o.cabinet == p.cabinet && o.drug == p.drug &&
-		o.quantity == p.quantity && o.orderedAtNS == p.orderedAtNS && o.sameOrigin(p)
+		o.quantity == p.quantity && (o.rebuilt || o.orderedAtNS == p.orderedAtNS && o.sameOrigin(p))
 }
 
 // maxPriceCents keeps every amount within an int64.

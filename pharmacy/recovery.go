@@ -2,6 +2,7 @@ package pharmacy
 
 import (
 	"errors"
+	"time"
 
 	"github.com/segmentio/encoding/json"
 
@@ -10,7 +11,9 @@ import (
 
 // recovery tells the operator's commands what only a pharmacy knows.
 var recovery = once.Recovery{
-	Counts: map[string]once.Count{cabinet.Name(): binCount, register.Name(): binCount},
+	Rebuild: rebuild,
+	Follows: map[string]string{cabinet.Name(): formulary.Name(), billing.Name(): cabinet.Name(), register.Name(): cabinet.Name()},
+	Counts:  map[string]once.Count{cabinet.Name(): binCount, register.Name(): binCount},
 	Details: []once.Detail{
 		{Name: "remaining", Usage: "cabinet: the dose was released, and left this much in the bin"},
 		{Name: "out-of-stock", Usage: "cabinet: it refused, and released nothing", Switch: true},
@@ -25,9 +28,36 @@ var recovery = once.Recovery{
 var binCount = once.Count{Lane: loggedBin, Follow: followBin}
 
 type loggedRequest struct {
-	Cabinet  string `json:"cabinet"`
-	Drug     string `json:"drug"`
-	Quantity int64  `json:"quantity"`
+	Patient    string `json:"patient"`
+	Cabinet    string `json:"cabinet"`
+	Drug       string `json:"drug"`
+	Quantity   int64  `json:"quantity"`
+	DailyTotal int64  `json:"daily_total"`
+}
+
+// rebuild makes a forgotten order from the cabinet's line, which has all of it but its date and
+// its origin.
+func rebuild(call string, request json.RawMessage, at time.Time) any {
+	var logged loggedRequest
+	if call != cabinet.Name() || json.Unmarshal(request, &logged) != nil ||
+		errors.Join(once.CheckName("patient", logged.Patient), once.CheckName("cabinet", logged.Cabinet), once.CheckName("drug", logged.Drug)) != nil {
+		return nil
+	}
+	return order{
+		patient: logged.Patient, cabinet: logged.Cabinet, drug: logged.Drug, quantity: logged.Quantity,
+		orderedAt: at.Format(time.RFC3339Nano), orderedAtNS: at.UnixNano(), rebuilt: true,
+	}
+}
+
+// loggedTotal returns the daily total with which a replayed order called the cabinet.
+func (o order) loggedTotal(t *once.Task) (total int64, replayed bool) {
+	request, replayed := cabinet.Logged(t)
+	if !replayed {
+		return 0, false
+	}
+	var logged loggedRequest
+	_ = json.Unmarshal(request, &logged) // If the log does not say, only this dose is known to count.
+	return max(logged.DailyTotal, o.quantity), true
 }
 
 func loggedBin(request json.RawMessage) string {

@@ -69,7 +69,10 @@ func dispense(t *once.Task, o order) error {
 	if err != nil {
 		return err
 	}
-	if !drug.Listed {
+	// After a restore, the cabinet's log may show that the order passed the checks below. They
+	// must not reject it now, though the chart is not quite what it was.
+	loggedTotal, passed := o.loggedTotal(t)
+	if !drug.Listed && !passed {
 		return once.Reject("not_on_formulary")
 	}
 	billing.Expect(t, drug.PriceCents > 0)
@@ -81,7 +84,7 @@ func dispense(t *once.Task, o order) error {
 	if err != nil {
 		return err
 	}
-	if len(interacting) > 0 {
+	if len(interacting) > 0 && !passed {
 		return once.Reject("interaction")
 	}
 
@@ -94,7 +97,9 @@ func dispense(t *once.Task, o order) error {
 	for _, dose := range recent {
 		dailyTotal += dose.Value.quantity
 	}
-	if dailyTotal > drug.MaxDaily {
+	if passed {
+		dailyTotal = loggedTotal
+	} else if dailyTotal > drug.MaxDaily {
 		return once.Reject("dose_limit")
 	}
 	t.Note("daily_total", dailyTotal)

@@ -22,6 +22,8 @@ type CallAttempt struct {
 	Stage string `json:"stage"`
 	// Why is a person's reason, if it was a person who gave the answer.
 	Why string `json:"why"`
+	// Performed says that one which is still out has had a reply, which was of no use.
+	Performed bool `json:"performed"`
 	// These are zero for a void. The times are by the leader's clock.
 	Epoch      uint64 `json:"epoch"`
 	SentUS     int64  `json:"sent_us"`
@@ -32,6 +34,10 @@ type CallAttempt struct {
 type CallAttempts struct {
 	Cell     string        `json:"cell"`
 	Attempts []CallAttempt `json:"attempts"`
+	// Unfinished has those of the page's tasks that have not ended.
+	Unfinished []Unfinished `json:"unfinished"`
+	// Parked asks for the next page of parked tasks, and is empty if there is none.
+	Parked string `json:"parked"`
 	// These are slots, as in an Export.
 	Through uint64 `json:"through"`
 	Last    uint64 `json:"last"`
@@ -39,13 +45,32 @@ type CallAttempts struct {
 	EndedEpoch uint64 `json:"ended_epoch"`
 	// NowUS is the leader's clock.
 	NowUS int64 `json:"now_us"`
+	// A task's id stays taken for TakenUS, and no record is kept of one that ended by ExpiredUS.
+	TakenUS   int64 `json:"taken_us"`
+	ExpiredUS int64 `json:"expired_us"`
+}
+
+// Unfinished names a task that is in flight, or is or has been parked.
+type Unfinished struct {
+	Tenant   string `json:"tenant"`
+	ID       string `json:"id"`
+	Position uint64 `json:"position"`
+	Parked   bool   `json:"parked"`
 }
 
 // CallAttempts returns the page after that slot, from the cell of the replica at that
 // URL. The page after slot 0 also covers the tasks in flight.
 func (c *Client) CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (CallAttempts, error) {
-	var page CallAttempts
-	path := fmt.Sprintf("/v1/attempts?system=%s&after=%d", url.QueryEscape(system), after)
-	err := c.DoInCell(ctx, replicaURL, http.MethodGet, path, nil, &page)
+	return c.listAttempts(ctx, replicaURL, url.Values{"system": {system}, "after": {fmt.Sprint(after)}})
+}
+
+// ParkedAttempts returns the page that an earlier one's Parked asks for. To miss no task, read
+// these after the first page, and then the slots up to the Last of the last of them.
+func (c *Client) ParkedAttempts(ctx context.Context, replicaURL, system, parked string) (CallAttempts, error) {
+	return c.listAttempts(ctx, replicaURL, url.Values{"system": {system}, "parked": {parked}})
+}
+
+func (c *Client) listAttempts(ctx context.Context, replicaURL string, query url.Values) (page CallAttempts, err error) {
+	err = c.DoInCell(ctx, replicaURL, http.MethodGet, "/v1/attempts?"+query.Encode(), nil, &page)
 	return page, err
 }

@@ -98,6 +98,9 @@ type Evidence struct {
 	Call    string            `json:"call"`
 	Replies []json.RawMessage `json:"replies,omitempty"`
 	Void    bool              `json:"void,omitempty"`
+	// Request and AtUS are those of the first performance. They matter if no record explains it.
+	Request json.RawMessage `json:"request,omitempty"`
+	AtUS    int64           `json:"at_us,omitempty"`
 }
 
 // SubmitEvidence shows evidence to the cell of that task, which raises an incident if it

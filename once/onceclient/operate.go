@@ -23,9 +23,6 @@ type Doubt struct {
 	Lane string `json:"lane,omitempty"`
 	// Behind has the first few tasks that wait for it.
 	Behind []string `json:"behind"`
-	// Stranded says that a history which the cell has forgotten may have made the call,
-	// under this id or that of a later attempt.
-	Stranded bool `json:"stranded,omitempty"`
 	// Reply, if there is one, is what the system said, perhaps without its long members. It
 	// proves that the call was performed, and a resolution must agree with it.
 	Reply json.RawMessage `json:"reply,omitempty"`

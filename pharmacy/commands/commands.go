@@ -22,25 +22,5 @@ the patient's limit.
 With --close, close one call's incidents instead. The cell keeps why, when, and the
 name of your token. The dose goes on counting.`,
 		},
-		"unfence": {
-			Long: `A cell is fenced when a witness remembers something that the cell's disks lack, as
-after a restore. "unidose status" shows what each witness saw. Lifting the fence brings
-nothing back. It records that you accept the loss, and this is what you accept:
-
-  - An order that the cell has forgotten IS DISPENSED AGAIN if it is sent again within
-    24 hours of its ordered_at. Senders resend whatever they have no answer for.
-  - Forgotten doses no longer count toward any patient's daily limit or interactions.
-  - Whatever else was done in the lost time is undone. Keys and tokens that were revoked
-    then may work again.
-
-So first have pharmacists go through the cabinets' logs for the lost time, and have the
-senders drop the orders that are in those logs.
-
-The other cells are asked where the hospitals are. One that moved away in the lost time
-stays there. One that moved here gets 503 until you run "unidose move" for it again.
-
-Orders that were in flight on the restored disks are never sent on. Their calls go into
-doubt, and hold up their bins and patients until a pharmacist has resolved them.`,
-		},
 	}
 }

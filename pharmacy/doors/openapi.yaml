@@ -233,6 +233,8 @@ paths:
                 call: {type: string}
                 replies: {type: array, maxItems: 16, items: {type: object}, description: One for each time that the call was performed.}
                 void: {type: boolean, description: The log has a line that calls it void.}
+                request: {type: object, description: "The request of the first performance, from which an order that no record explains is rebuilt."}
+                at_us: {type: integer, description: "When that was, in Unix microseconds."}
       responses:
         "204": {description: It has been weighed.}
         "409":
@@ -251,9 +253,10 @@ paths:
     get:
       operationId: listAttempts
       summary: Read the next attempts that this cell has made at one system's calls, to hold against its action log
-      description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight."
+      description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight. Read the pages of deferred orders next, and then the slots up to the last of the last of those."
       parameters:
         - {name: system, in: query, schema: {$ref: "#/components/schemas/System"}}
+        - {name: parked, in: query, description: "An earlier page's parked, to read the next deferred orders in place of slots.", schema: {type: string}}
         - $ref: "#/components/parameters/After"
       responses:
         "200":
@@ -338,6 +341,26 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "409":
           description: The cell declined the act, and the detail says why.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/replay:
+    post:
+      operationId: replay
+      summary: Take one step of showing a fenced cell the action logs, as unfence does
+      description: "Role: admin, of every hospital. It is safe to repeat."
+      requestBody:
+        required: true
+        description: The protobuf JSON of a ReplayStep, of internal/core/wire.
+        content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+      responses:
+        "204": {description: The step has taken effect.}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409":
+          description: The cell declined the step, and the detail says why.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
@@ -618,8 +641,8 @@ components:
         reason:
           type: string
           description: |
-            If rejected: not_on_formulary, interaction, dose_limit or out_of_stock. Or fenced: after a restore, the dose may have left though the rules now refuse it.
-            If failed: SYSTEM_unavailable, blocked, deadline, or fenced (it was in flight on disks that were restored).
+            If rejected: not_on_formulary, interaction, dose_limit or out_of_stock.
+            If failed: SYSTEM_unavailable, blocked, deadline, or fenced (it was in flight on disks that were restored, and had released nothing).
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
         deferred: {type: string, description: "It says \"released, not yet billed\" while a pending order waits on disk for billing to return."}
         daily_total: {type: integer, description: The quantity and the patient's recent doses of this drug.}
@@ -677,19 +700,17 @@ components:
         position: {type: integer, description: Its place in the serial order of the cell.}
         lane: {type: string, description: "The calls to this system with the same lane and hospital keep their order. It is left out for a call that may pass any other."}
         behind: {type: array, items: {type: string}, description: The first few orders that wait for it.}
-        stranded:
-          type: boolean
-          description: A history that the cell has forgotten may have made the call, under this id or that of a later attempt.
         reply:
           type: object
           description: What the system said, perhaps without its long members. It proves that the call was performed, and a resolution must agree with it.
         listed_us: {type: integer, description: "When this list was made, in Unix microseconds."}
     Incident:
       type: object
-      required: [id, kind, call, system, hospital, order_id, patient, cabinet, drug, quantity, ordered_at, cell, at, extra_dose, taken]
+      description: The order's own fields are left out if it was forgotten, and the call does not give them.
+      required: [id, kind, call, system, hospital, order_id, cell, at, extra_dose, taken]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, repeated_voids]}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, unexplained, repeated_voids]}
         call: {type: string}
         system: {$ref: "#/components/schemas/System"}
         hospital: {$ref: "#/components/schemas/ID"}
@@ -730,11 +751,19 @@ components:
               call: {type: string}
               stage: {type: string, enum: [sent, answered, void]}
               why: {type: string, description: "A person's reason, if a person gave the answer."}
+              performed: {type: boolean, description: "It is still out, and has had a reply that was of no use."}
               epoch: {type: integer}
               sent_us: {type: integer}
               answered_us: {type: integer}
         through: {type: integer}
         last: {type: integer}
+        unfinished:
+          type: array
+          description: Those of the page's orders that have not ended.
+          items: {type: object, properties: {tenant: {type: string}, id: {type: string}, position: {type: integer}, parked: {type: boolean}}}
+        parked: {type: string, description: "It asks for the next page of deferred orders, and is left out if there is none."}
+        taken_us: {type: integer, description: How long an order's id stays taken at least.}
+        expired_us: {type: integer, description: An order that ended by then is past its retention.}
         ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
         now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Export:

@@ -47,8 +47,10 @@ type Order struct {
 	Digest string `protobuf:"bytes,17,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The sender's clock when it sent an order that has a start, or zero.
 	SendersClockNs int64 `protobuf:"varint,110,opt,name=senders_clock_ns,json=sendersClockNs,proto3" json:"senders_clock_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The order was forgotten, and made again from the cabinet's log, whose time is its date.
+	Rebuilt       bool `protobuf:"varint,50,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -186,6 +188,13 @@ func (x *Order) GetSendersClockNs() int64 {
 	return 0
 }
 
+func (x *Order) GetRebuilt() bool {
+	if x != nil {
+		return x.Rebuilt
+	}
+	return false
+}
+
 // Dose is an entry of a patient's chart.
 type Dose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -243,7 +252,7 @@ var File_stored_proto protoreflect.FileDescriptor
 
 const file_stored_proto_rawDesc = "" +
 	"\n" +
-	"\fstored.proto\x12\bpharmacy\"\xc7\x03\n" +
+	"\fstored.proto\x12\bpharmacy\"\xe1\x03\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -265,7 +274,8 @@ const file_stored_proto_rawDesc = "" +
 	"\vresend_only\x18\x10 \x01(\bR\n" +
 	"resendOnly\x12\x16\n" +
 	"\x06digest\x18\x11 \x01(\tR\x06digest\x12(\n" +
-	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNsJ\x04\b(\x10)\"A\n" +
+	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x18\n" +
+	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"A\n" +
 	"\x04Dose\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +

@@ -7,6 +7,9 @@ import "encoding/json"
 type Recovery struct {
 	// ReplyFields has, by the call's name, the fields that its reply declares.
 	ReplyFields map[string][]string
+	// Rebuilds says that the rules can rebuild a forgotten task.
+	Rebuilds bool
+	Follows  map[string]string
 	// Counts is by the system's name.
 	Counts map[string]Count
 	// Details and ReplyByHand are both set, or neither.

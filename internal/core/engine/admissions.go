@@ -16,8 +16,12 @@ func (b *byAdmission) all() iter.Seq[*Task] {
 	}
 }
 
-// first returns nil if there is no task.
+// first passes over the suspended tasks, and returns nil if there is no other.
 func (b *byAdmission) first() *Task {
-	_, task, _ := b.Min()
-	return task
+	for task := range b.all() {
+		if !task.Suspended {
+			return task
+		}
+	}
+	return nil
 }

@@ -106,6 +106,9 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if receipt, known := e.resend(admit, key, program); known {
 		return receipt
 	}
+	if e.actedUnrecorded(admit.Tenant, admit.Id) {
+		return Receipt{Refusal: Taken}
+	}
 	if e.stage(admit.Tenant) == wire.Move_FROZEN {
 		return Receipt{Refusal: Moving}
 	}

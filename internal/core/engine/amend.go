@@ -7,7 +7,7 @@ import "larchfield.example/unidose/internal/core/wire"
 func Amendments(rules Rules, incident *wire.Incident) (Program, []Change) {
 	program, err := rules.Start(incident.Request)
 	call, known := FindCall(rules, CallName(incident.Call))
-	if err != nil || !known {
+	if err != nil || !known || len(incident.Request) == 0 {
 		return nil, nil
 	}
 	switch {

@@ -14,15 +14,15 @@ const (
 	maxDoublings = 6
 )
 
-// unreadable stands in an incident for a reply that was too bad to pass on.
-const unreadable = `"unreadable"`
+// Unreadable stands in an incident for a reply that was too bad to pass on.
+const Unreadable = `"unreadable"`
 
 func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 	switch call := e.boundCall(bad.Call); {
 	case call == nil && bad.Performed:
 		late := &wire.Reply{Call: bad.Call, Body: bad.Abridged, Shim: bad.Shim}
 		if len(late.Body) == 0 {
-			late.Body = []byte(unreadable)
+			late.Body = []byte(Unreadable)
 		}
 		return e.lateReply(late)
 	case call == nil:

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,22 +37,31 @@ func (c *call) attemptID() string { return string(c.scratchID()) }
 
 func (c *call) scratchID() []byte {
 	e := c.task.engine
-	e.scratch = appendAttemptID(e.scratch[:0], &c.task.Task, c.Early, c.spec.Name, c.Voids+1)
+	e.scratch = appendAttemptID(e.scratch[:0], &c.task.Task, &c.Call, c.spec.Name, c.Voids+1)
 	return e.scratch
 }
 
 // AttemptID returns the id of an attempt, counted from 1, at a task's call.
 func AttemptID(task *wire.Task, callName string, attempt uint32) string {
-	early := false
+	return string(appendAttemptID(nil, task, callNamed(task, callName), callName, attempt))
+}
+
+// callNamed returns nil if the build that ran the task had no such call.
+func callNamed(task *wire.Task, callName string) *wire.Call {
 	for name, call := range CallsOf(task) {
-		early = early || name == callName && call.GetEarly()
+		if name == callName {
+			return call
+		}
 	}
-	return string(appendAttemptID(nil, task, early, callName, attempt))
+	return nil
 }
 
 // idNumber is the number that stands for the task in the ids of one of its calls.
-func idNumber(task *wire.Task, early bool) uint64 {
-	if early {
+func idNumber(task *wire.Task, call *wire.Call) uint64 {
+	if call.GetLoggedCell() != "" {
+		return call.LoggedNumber
+	}
+	if call.GetEarly() {
 		return task.Admission
 	}
 	return task.Position
@@ -63,8 +73,8 @@ func callNumber(idNumber uint64, call, calls int) uint64 {
 	return idNumber*uint64(calls) + uint64(call)
 }
 
-func appendAttemptID(id []byte, task *wire.Task, early bool, callName string, attempt uint32) []byte {
-	id = strconv.AppendUint(append(append(id, task.Cell...), ':'), idNumber(task, early), 10)
+func appendAttemptID(id []byte, task *wire.Task, call *wire.Call, callName string, attempt uint32) []byte {
+	id = strconv.AppendUint(append(append(id, cmp.Or(call.GetLoggedCell(), task.Cell)...), ':'), idNumber(task, call), 10)
 	for _, name := range [...]string{task.Tenant, task.Id, callName} {
 		id = append(append(id, ':'), name...)
 	}
@@ -129,7 +139,7 @@ func (c *call) inDoubt() bool { return c.Binding.GetInDoubt() }
 func (c *call) bind(request []byte) {
 	e := c.task.engine
 	e.assert(c.Stage == wire.Call_PLANNED || c.Stage == wire.Call_NEEDED, "a call is made only if no attempt is out or answered")
-	e.assert(!c.Stranded && c.task.Result == "", "a call is made only for a task that may go on")
+	e.assert(!c.task.Suspended && c.task.Result == "", "a call is made only for a task that may go on")
 	c.change(func() {
 		c.Stage, c.Epoch = wire.Call_BOUND, c.system.Number
 		c.Early = c.Early || c.task.Position == 0
@@ -181,17 +191,11 @@ func (c *call) answer(reply []byte) {
 // way that a call is ever made again. It keeps its place in its lane, if it has one.
 func (c *call) void() {
 	c.task.engine.assert(c.Stage == wire.Call_BOUND, "only an attempt that is out can be void")
-	if c.Stranded {
-		return
-	}
 	c.change(func() {
 		c.Stage, c.Binding = wire.Call_NEEDED, nil
 		c.Voids++
 		c.Overtaken = c.Overtaken || c.LeftLane
 	})
-	if c.task.Stranded {
-		c.skipAttempts()
-	}
 	c.task.engine.wake(c.task)
 	c.takeProof()
 }
@@ -205,7 +209,7 @@ func (c *call) drop() {
 func (c *call) finish(stage wire.Call_Stage) {
 	c.task.engine.assert(c.unfinished(), "a call finishes once")
 	c.task.engine.table.digest.addNumber(c.task.Admission<<8 | uint64(stage))
-	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane, c.Stranded = stage, nil, false, false, false })
+	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane = stage, nil, false, false })
 	c.countUse()
 	c.task.engine.leave(&c.claim)
 }

@@ -93,7 +93,7 @@ func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
 		}
-		value, err := e.reading(t.Tenant, claim, t.readsAsOf(), t.AdmittedMs).with(tags)
+		value, err := e.reading(t.Tenant, claim, t.Position, t.AdmittedMs).with(tags)
 		if err != nil {
 			e.table.fail(err)
 		}

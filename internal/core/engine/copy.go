@@ -166,6 +166,10 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	if string(page.SweptAfter) > string(swept) || page.ParkedAfter > parkedThrough || page.Again != (move.Version <= tenant.Awaited.GetVersion()) {
 		return OutOfStep
 	}
+	if page.Again && !e.Replaying() {
+		e.fenceForLostMove(tenant.Awaited)
+		return OutOfStep
+	}
 	if page.AsOf < asOf {
 		// It was delayed, and its values may be older than those that this cell has.
 		if page.Through > copied || string(page.SweptThrough) > string(swept) || page.ParkedThrough > parkedThrough ||

@@ -35,7 +35,7 @@ func (c *call) deferrable() bool {
 // defers reports whether the tasks that wait for the system should be parked now.
 func (e *Engine) defers(s *system) bool {
 	h := s.Health
-	return !e.hasRoom(s) && (e.takesCalls(s) || e.state.Ticks >= max(h.LostTick, h.ProbeTick)+reconnectTicks)
+	return !e.hasRoom(s) && (e.takesCalls(s) || e.state.Fence != nil || e.state.Ticks >= max(h.LostTick, h.ProbeTick)+reconnectTicks)
 }
 
 // noteProbe follows the sending of any call.

@@ -184,14 +184,13 @@ func TestASystemThatCanSettleIsBackToNormalWithinASecond(t *testing.T) {
 	wantParked(t, c, 0, 0)
 }
 
-func TestAnOrderThatWasParkedBeforeAFenceIsStranded(t *testing.T) {
+func TestAnOrderThatWasParkedBeforeAFenceIsBilledUnderANewID(t *testing.T) {
 	c := et.New(t, deferBilling)
 	takeBillingAway(c)
 	release(c, "o")
 	forgetAndGoOn(t, c)
-	c.WantSent("billing")
-	if call := resolveOnlyDoubt(t, c, et.Done); call != c.Call("billing", "o", 1) {
-		t.Errorf("the doubt was about %s, which the lost history can't have sent", call)
+	if call := answerOnlyVote(c, "billing", "o", et.Done); call == c.Call("billing", "o", 1) {
+		t.Errorf("it was billed as %s, which the lost history may have had voided", call)
 	}
 	c.Want("o", "dispensed")
 }

@@ -10,7 +10,7 @@ import (
 // and now is the time.
 func (e *Engine) trySettle(call *call) {
 	system, binding := call.system, call.Binding
-	if !call.inDoubt() || call.Stranded || binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.maxOut() || e.Halt() != "" {
+	if !call.inDoubt() || binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.maxOut() || e.Halt() != "" {
 		return
 	}
 	early := call.mayAskEarly()
@@ -78,9 +78,6 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	}
 	if len(body) > 0 && !call.task.program.Understands(call.spec.index, body) {
 		return Receipt{Refusal: Malformed}
-	}
-	if len(body) == 0 && call.Stranded {
-		call.Stranded = false
 	}
 	if len(body) == 0 && call.Binding.Nonce == call.system.Nonce {
 		// Its epoch may yet forward the attempt, and has calls out behind it.

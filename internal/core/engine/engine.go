@@ -135,6 +135,8 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 		return e.act(kind.Act)
 	case *wire.Command_Testimony:
 		e.takeTestimony(kind.Testimony)
+	case *wire.Command_Replay:
+		return e.replayStep(kind.Replay)
 	case *wire.Command_Move:
 		return Receipt{Refusal: e.moveStep(kind.Move)}
 	}
@@ -198,7 +200,7 @@ func (e *Engine) wakeAll() {
 // saved state alone and not on who was woken why. That is what lets a restored
 // replica number its calls exactly as its peers do.
 func (e *Engine) runWoken() {
-	for e.Halt() == "" {
+	for e.Halt() == "" || e.Replaying() {
 		var next *Task
 		if len(e.woken) > 0 {
 			next = e.woken[0]

@@ -37,7 +37,7 @@ func (t *Task) takeFault(why string) {
 // faultedCall is the call under which the incident of a task that can't fail is filed.
 func (t *Task) faultedCall() *call {
 	for i := range t.calls {
-		if call := &t.calls[i]; call.Stranded || call.changesOutside() {
+		if call := &t.calls[i]; call.changesOutside() {
 			return call
 		}
 	}

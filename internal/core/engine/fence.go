@@ -2,7 +2,6 @@ package engine
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -10,7 +9,7 @@ import (
 
 // A cell that has forgotten committed entries would take a resent request for a new one,
 // and make its calls again. If a witness shows that, the cell is fenced: it halts until a
-// person lifts the fence.
+// person has replayed the action logs (see replay.go), and lifts the fence.
 //
 // A witness testifies through the log. It can only have heard of entries that were
 // committed before its testimony, so a cell that has lost nothing has applied them all
@@ -77,46 +76,72 @@ func (e *Engine) raiseFence(testimony *wire.Testimony) {
 // never changes it, so it may be kept.
 func (e *Engine) Fence() *wire.Fence { return e.state.Fence }
 
-// liftFence accepts the loss of what the witnesses saw, and adds their evidence to the
-// record of the act. The cell goes on as a new incarnation.
+// liftFence ends a replay, and adds the witnesses' evidence to the record of the act. It is the
+// one step that takes a call's absence from the logs for proof that it was never made. The cell
+// goes on as a new incarnation.
 func (e *Engine) liftFence(incarnation uint64, lifted *wire.Fence) error {
-	fence := e.state.Fence
-	switch {
-	case fence == nil:
-		return errors.New("the cell is not fenced")
-	case e.InRollCall():
-		return errors.New("the cell is still hearing its witnesses; try again in a few seconds")
+	if err := e.checkReplay(lifted.GetReplay()); err != nil {
+		return err
 	}
-	seen := map[string]uint64{}
+	fence, seenPosition, seenEpochs := e.state.Fence, lifted.LoggedPosition, map[string]uint64{}
 	for _, testimony := range fence.Testimonies {
 		point := testimony.Point
 		key := writtenOffKey(point.Stretch)
 		e.setIndex(key, max(e.getIndex(key), point.Index))
-		e.state.LastPosition = max(e.state.LastPosition, min(point.Position, maxSeenPosition))
-		seen[testimony.System] = max(seen[testimony.System], testimony.Epoch)
+		seenPosition = max(seenPosition, point.Position)
+		seenEpochs[testimony.System] = max(seenEpochs[testimony.System], testimony.Epoch)
 	}
 	// Witnesses see only positions. Admissions, which are in the ids of early calls, run
 	// ahead of those by no more than the tasks in flight.
+	e.state.LastPosition = max(e.state.LastPosition, e.state.LastAdmission, min(seenPosition, maxSeenPosition))
 	e.state.LastPosition += uint64(e.state.Settings.GetMaxInFlight()) + skippedPositions
-	skipped := e.state.LastPosition
 	for _, system := range e.systems {
-		e.skipEpochs(system, seen[system.Name])
+		e.skipEpochs(system, seenEpochs[system.Name])
 	}
-	for task := range e.tasks.all() {
-		task.displace(skipped)
-		task.strand()
-	}
-	for _, queue := range e.state.Parking.Queues {
-		queue.Stranded = queue.Tail
+	for _, task := range slices.Collect(e.tasks.all()) {
+		task.endReplay()
 	}
 	e.state.LastAdmission = e.state.LastPosition
-	for _, home := range lifted.Homes {
-		e.recallHome(home)
+	for _, queue := range e.state.Parking.Queues {
+		queue.BeforeFence = queue.Tail
 	}
+	e.holdBackArrivals(lifted.Unasked)
 	lifted.Position, lifted.Testimonies = fence.Position, fence.Testimonies
-	e.state.Fence, e.state.Incarnation = nil, incarnation
+	e.state.Fence, e.state.Replay, e.state.Incarnation = nil, nil, incarnation
 	e.setHalt(Fenced, false)
 	return nil
+}
+
+// endReplay fails a task that has changed nothing outside. It is not tried again, because its
+// client may have been told that it failed. Any other makes the calls that the logs lack.
+func (t *Task) endReplay() {
+	for i := range t.calls {
+		if call := &t.calls[i]; call.Stage == wire.Call_BOUND && !call.Binding.Performed {
+			call.void()
+		}
+	}
+	if t.Result != "" {
+		return
+	}
+	if !t.canFail() {
+		t.skipAttempts()
+		return
+	}
+	if t.Position == 0 {
+		t.Moves = t.engine.Moves(t.Tenant)
+	}
+	t.Suspended = false
+	t.decide(Outcome{Failed, Fenced})
+}
+
+// skipAttempts passes over the ids that a lost history may have used. The epoch's
+// number serves because every lifted fence raises it far above what any witness saw.
+func (t *Task) skipAttempts() {
+	for i := range t.calls {
+		if call := &t.calls[i]; call.unfinished() && !call.made() {
+			call.Voids = max(call.Voids, uint32(call.system.Number))
+		}
+	}
 }
 
 func (e *Engine) skipEpochs(system *system, seen uint64) {

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -18,8 +19,18 @@ func testify(c *et.Cell, testimony *wire.Testimony) {
 	c.Commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: testimony}})
 }
 
+// unfence replays action logs that have nothing which the cell lacks.
 func unfence(c *et.Cell, id uint64) engine.Receipt {
-	return c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: id, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{}}}}})
+	beginReplay(c, id)
+	return lift(c, &wire.Replay{Run: id})
+}
+
+func beginReplay(c *et.Cell, run uint64) engine.Receipt {
+	return c.Commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: &wire.Replay{Run: run}}}})
+}
+
+func lift(c *et.Cell, after *wire.Replay) engine.Receipt {
+	return c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: after.GetRun() + 1, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: after}}}}})
 }
 
 // forgetAndGoOn fences the cell, lifts the fence, and has the shims open their epochs again.
@@ -39,17 +50,6 @@ func wantHalt(t *testing.T, c *et.Cell, want string) {
 	if c.Halt() != want {
 		t.Fatalf("the halt is %q, want %q", c.Halt(), want)
 	}
-}
-
-// resolveOnlyDoubt returns the id of the call. With no body it is void.
-func resolveOnlyDoubt(t *testing.T, c *et.Cell, body string) string {
-	t.Helper()
-	doubts := c.Doubts()
-	if len(doubts) != 1 || !doubts[0].Stranded {
-		t.Fatalf("the doubts are %+v", doubts)
-	}
-	c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: &wire.Reply{Call: doubts[0].Call, Body: []byte(body)}}}})
-	return doubts[0].Call
 }
 
 // answerOnlyVote returns the id of the call.
@@ -79,6 +79,7 @@ func TestAFencedCellWithdrawsItsVotesAndDecidesNothing(t *testing.T) {
 
 func TestALiftedFenceSkipsWhatTheWitnessSawAndReturnsOnlyForNewEvidence(t *testing.T) {
 	c := et.New(t)
+	c.Dispense(c.Order("old", "ann", "saline"))
 	if unfence(c, 7).Refusal != engine.Declined {
 		t.Fatal("a fence was lifted before it was raised")
 	}
@@ -94,45 +95,51 @@ func TestALiftedFenceSkipsWhatTheWitnessSawAndReturnsOnlyForNewEvidence(t *testi
 	wantHalt(t, c, engine.Fenced)
 }
 
-func TestAStrandedOrderNeitherCallsTheCabinetNorFailsByItself(t *testing.T) {
+func TestAFenceIsLiftedOnlyAfterTheLastPageOfTheLatestReplay(t *testing.T) {
 	c := et.New(t)
-	c.Offer(c.Order("o", "ann", "saline"))
-	forgetAndGoOn(t, c)
-	if again := answerOnlyVote(c, "formulary", "o", et.Free); again == c.Call("formulary", "o", 1) || again == c.Call("formulary", "o", 2) {
-		t.Errorf("the formulary was called as %s, which the lost history may have used", again)
+	testify(c, lostHistory)
+	refused := func(after *wire.Replay) {
+		t.Helper()
+		if lift(c, after).Refusal != engine.Declined {
+			t.Fatalf("the fence was lifted after %v", after)
+		}
 	}
-	c.Tick(2 * et.Deadline)
-	c.WantSent("cabinet")
-	c.Want("o", "in_doubt")
-
-	if call := resolveOnlyDoubt(t, c, et.Released); call != c.Call("cabinet", "o", 1) {
-		t.Errorf("the call in doubt was %s, which no action log has", call)
-	}
-	c.Want("o", "dispensed")
+	refused(nil)
+	refused(&wire.Replay{Run: 1})
+	beginReplay(c, 1)
+	refused(&wire.Replay{Run: 1, Pages: 1})
+	beginReplay(c, 2)
+	refused(&wire.Replay{Run: 1})
 }
 
-func TestAStrandedOrderThatReleasedNothingFailsAndIsNotTriedAgain(t *testing.T) {
+func TestNothingIsReplayedWhileTheCellCannotTellTheTime(t *testing.T) {
 	c := et.New(t)
-	c.Place(c.Order("o", "ann", "morphine"), et.Controlled)
-	nonce := c.Epoch("cabinet").Nonce
-	forgetAndGoOn(t, c)
-	// The shim never forwarded this attempt, but the lost history may have made the next.
-	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "cabinet", Nonce: nonce, Forwarded: new(uint64(0))}}})
-	c.Want("o", "in_doubt")
-
-	resolveOnlyDoubt(t, c, et.Void)
-	c.Want("o", "failed fenced")
-	c.WantSent("cabinet")
+	testify(c, lostHistory)
+	c.TickWith(time.Second, et.Clocks{48 * time.Hour, 48 * time.Hour, 48 * time.Hour, 0, 0})
+	if receipt := beginReplay(c, 1); receipt.Refusal != engine.Declined {
+		t.Errorf("the replay began: %+v", receipt)
+	}
 }
 
-func TestAStrandedDoseIsBilledUnderANewIDOnceAPersonSaysThatItWasNot(t *testing.T) {
+func TestAnOrderInFlightThatReleasedNothingFailsAndIsNotTriedAgain(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("out", "ann", "morphine"), et.Controlled)
+	c.Offer(c.Order("waiting", "ann", "morphine"))
+	forgetAndGoOn(t, c)
+	c.Want("out", "failed fenced")
+	c.Want("waiting", "failed fenced")
+	c.WantSent("formulary")
+	if c.WantSent("cabinet"); c.Lookup("waiting").Position <= lostHistory.Point.Position {
+		t.Errorf("an order failed at a position that the lost history may have used: %+v", c.Lookup("waiting"))
+	}
+}
+
+func TestADoseWhoseBillTheLogLacksIsBilledUnderANewID(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o", "ann", "saline"), et.Priced)
 	c.Reply("cabinet", "o", et.Released)
 	forgetAndGoOn(t, c)
-	c.WantSent("billing")
-	resolveOnlyDoubt(t, c, et.Void)
-	if again := answerOnlyVote(c, "billing", "o", et.Done); again == c.Call("billing", "o", 2) {
+	if again := answerOnlyVote(c, "billing", "o", et.Done); again == c.Call("billing", "o", 1) || again == c.Call("billing", "o", 2) {
 		t.Errorf("it was billed as %s, which the lost history may have used", again)
 	}
 	c.Want("o", "dispensed")

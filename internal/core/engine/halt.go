@@ -5,7 +5,8 @@ import "slices"
 // A cell halts when it has evidence that something it relies on is false, so that
 // any answer might be wrong. It then admits nothing, answers no read, and runs no task:
 // none makes a call, ends or fails. It still agrees on its log, so it keeps the
-// replies that arrive, and takes the act that ends the halt.
+// replies that arrive, and takes the act that ends the halt. The one exception is a replay,
+// in which tasks go as far as the action logs take them: see replay.go.
 
 // Halt returns the oldest reason why the cell is halted, or "" if it is not. A reason
 // is one word, which the runbook explains.

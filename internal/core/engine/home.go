@@ -48,7 +48,7 @@ func (e *Engine) Moved() (homes []*wire.Home) {
 
 // Tenancies returns an encoded wire.Tenancies.
 func (e *Engine) Tenancies() []byte {
-	return wire.Marshal(&wire.Tenancies{List: e.state.Tenants, Fenced: e.state.Fence != nil})
+	return wire.Marshal(&wire.Tenancies{List: e.state.Tenants, Fenced: e.isFencedOrBlank()})
 }
 
 // Home returns the tenant's, as an encoded wire.Home.

@@ -96,18 +96,26 @@ func (l *lane) reserve(c *claim, task *Task, call *call) {
 	l.set.claims++
 }
 
-// join puts the claim last in the lane where it has reserved room, if it has any.
+// join puts the claim in the lane where it has reserved room, if it has any. Its place is the
+// last, unless its task is being replayed.
 func (c *claim) join() {
 	l := c.lane
 	if l == nil {
 		return
 	}
-	if c.ahead = l.last; l.last == nil {
+	for c.ahead = l.last; c.ahead != nil && c.ahead.task.Position > c.task.Position; {
+		c.ahead, c.behind = c.ahead.ahead, c.ahead
+	}
+	if c.ahead == nil {
 		l.first = c
 	} else {
-		l.last.behind = c
+		c.ahead.behind = c
 	}
-	l.last = c
+	if c.behind == nil {
+		l.last = c
+	} else {
+		c.behind.ahead = c
+	}
 }
 
 // wakeBehind wakes whoever may have waited for the claim. Those that must still wait say so again.

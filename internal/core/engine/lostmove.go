@@ -8,15 +8,16 @@ import (
 )
 
 // A cell that is restored may have forgotten moves. The other cells remember them, so the
-// act that lifts its fence brings the homes that they know.
+// first step of its replay brings the homes that they know.
 //
 //   - If a tenant left in the lost time, the cell lets go of it.
 //   - If one arrived, the cell awaits it, and answers Moving until its records have been
-//     copied again from the cell that it came from.
+//     copied again from the cell that it came from. That is done only in a replay, before its
+//     first page, so that the tenant's lines are replayed too.
 //
 // One that left and came back is let go of, and then awaited.
 
-// recallHome takes a home from the act that lifts the fence.
+// recallHome takes a home from the first step of a replay.
 func (e *Engine) recallHome(home *wire.Home) {
 	tenant := e.tenancyOrFounding(home.Tenant)
 	if CompareHomes(home, tenant.Home) <= 0 || home.Cell == "" {
@@ -46,8 +47,24 @@ func MoveInto(home *wire.Home) *wire.Move {
 	return &wire.Move{Tenant: home.Tenant, Version: home.Version, From: home.From, To: home.Cell}
 }
 
-// fenceForLostMove follows the news that a tenant which this cell serves has left it. That
-// can be only if a fence was lifted without asking the cell that the tenant went to.
+// takesInReplay reports whether a fenced cell takes the step. It must own the same tenants at
+// every page.
+func (e *Engine) takesInReplay(step *wire.MoveStep) bool {
+	return e.Replaying() && e.state.Replay.Pages == 0 && (step.GetCopy().GetAgain() || step.GetLearn() != nil)
+}
+
+// holdBackArrivals follows a replay that left out the tenants which this cell has all the records
+// of, and may have owned in the lost time. A receipt alone must not let it serve them.
+func (e *Engine) holdBackArrivals(unasked []string) {
+	for _, tenant := range e.state.Tenants {
+		if move := tenant.Move; move.GetStage() == wire.Move_COPIED && (tenant.Awaited != nil || slices.Contains(unasked, move.From)) {
+			tenant.Move = atStage(move, wire.Move_COPYING)
+		}
+	}
+}
+
+// fenceForLostMove follows the news that a tenant which this cell serves has left it, or a page
+// for one that it awaits. That can be only if a fence was lifted without the other cell's word.
 func (e *Engine) fenceForLostMove(home *wire.Home) {
 	e.raiseFence(&wire.Testimony{Witness: fmt.Sprintf("the move of %s to cell %s", home.Tenant, home.Cell), Point: &wire.Point{Cell: e.cell}})
 }
@@ -57,7 +74,7 @@ func (e *Engine) fenceForLostMove(home *wire.Home) {
 func (e *Engine) discardTasks(tenant string) {
 	for _, task := range slices.Collect(e.tasks.all()) {
 		if task.Tenant == tenant {
-			task.letGo(func(c *call) { c.finish(wire.Call_DROPPED) })
+			task.abandonCalls()
 			e.remove(task)
 		}
 	}

@@ -56,7 +56,7 @@ func actOf(step *wire.MoveStep) *wire.Act {
 }
 
 func (e *Engine) takeStep(step *wire.MoveStep) Refusal {
-	if e.Halt() != "" {
+	if e.Halt() != "" && !e.takesInReplay(step) {
 		return Halted
 	}
 	switch kind := step.GetKind().(type) {
@@ -126,8 +126,6 @@ func (e *Engine) freeze(move *wire.Move) Refusal {
 		return OutOfStep // It would not drain.
 	default:
 		tenant.Move, tenant.FrozenTick = atStage(move, wire.Move_FROZEN), e.state.Ticks
-		// A freeze may end by itself while the cell is fenced, when no position may be given out.
-		e.placeTasksOf(move.Tenant)
 	}
 	return Accepted
 }
@@ -238,8 +236,8 @@ func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 			tasks++
 		}
 	}
-	if queue := e.queueOf(tenant); queue != nil && queue.Stranded > queue.Live {
-		tasks += queue.Stranded - queue.Live // They will be, once they are resumed.
+	if queue := e.queueOf(tenant); queue != nil && queue.BeforeFence > queue.Live {
+		tasks += queue.BeforeFence - queue.Live // Only this cell knows which of those the replay has overtaken.
 	}
 	return tasks
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 
@@ -130,33 +129,51 @@ func (e *Engine) mayResume(queue *wire.ParkedQueue) bool {
 
 // step takes the first task out of a queue.
 func (e *Engine) step(queue *wire.ParkedQueue) {
-	key, live, stranded := parkedKey(queue.Tenant, queue.Head), queue.Head == queue.Live, queue.Head < queue.Stranded
+	key, live, beforeFence := parkedKey(queue.Tenant, queue.Head), queue.Head == queue.Live, queue.Head < queue.BeforeFence
 	saved, program := e.decodeRecord(e.table.get(key))
 	queue.Head++
 	queue.Live = max(queue.Live, queue.Head)
 	e.table.set(key, nil)
 	name := indexKey(saved.Tenant, saved.Id)
 	if program == nil || string(e.table.get(name)) != key {
-		return // A move has brought a later state of it.
+		return // A move or a replay has brought a later state of it.
 	}
 	if !live {
 		e.leaveBehind(saved, program)
 		return
 	}
+	if task := e.unpark(saved); task != nil && beforeFence {
+		task.skipAttempts()
+	}
+}
+
+// unpark puts a parked task back in flight. It returns nil, and sets Err, if it can't.
+func (e *Engine) unpark(saved *wire.Task) *Task {
+	name := indexKey(saved.Tenant, saved.Id)
 	e.table.set(name, nil)
 	e.state.Parking.Resumed++
 	saved.Parked, saved.Resumed = false, firstResumed+e.state.Parking.Resumed
 	if err := e.restoreTask(saved); err != nil {
 		e.table.fail(fmt.Errorf("resuming a parked task: %w", err))
-		return
+		return nil
 	}
 	task := e.named(name)
 	task.joinLanes()
-	if stranded {
-		task.strand()
-	}
 	for i := range task.calls {
 		task.calls[i].takeProof()
+	}
+	return task
+}
+
+// trimQueue clears the front of a queue of the tasks that a replay has taken out of it.
+func (e *Engine) trimQueue(queue *wire.ParkedQueue) {
+	for queue.Head < queue.Tail {
+		key := parkedKey(queue.Tenant, queue.Head)
+		saved, program := e.decodeRecord(e.table.get(key))
+		if program == nil || queue.Head == queue.Live && string(e.table.get(indexKey(saved.Tenant, saved.Id))) == key {
+			return
+		}
+		e.step(queue)
 	}
 }
 
@@ -184,26 +201,4 @@ func owed(queue *wire.ParkedQueue) int {
 		return 0
 	}
 	return int(queue.GetTail() - queue.GetLive())
-}
-
-// places are those of a queue, from head up to tail.
-type places struct{ head, tail uint64 }
-
-func (e *Engine) parkedPlaces() map[string]places {
-	all := make(map[string]places, len(e.state.Parking.Queues))
-	for _, queue := range e.state.Parking.Queues {
-		all[queue.Tenant] = places{queue.Head, queue.Tail}
-	}
-	return all
-}
-
-// Parked yields the tasks in a tenant's queue, each an encoded wire.Task.
-func (v *View) Parked(tenant string) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for place := v.parked[tenant].head; place < v.parked[tenant].tail; place++ {
-			if !yield(v.get(parkedKey(tenant, place))) {
-				return
-			}
-		}
-	}
 }

@@ -79,8 +79,7 @@ func (e *Engine) adoptParked(page *wire.Page, tasks []*wire.Task, resumed bool) 
 		}
 	}
 	if page.Again {
-		queue.Stranded = queue.Tail // This cell's lost history may have sent their calls.
-		return
+		return // The replay that follows finds the calls that this cell's lost history has sent.
 	}
 	queue.Copied = max(queue.Copied, page.ParkedThrough)
 	// The source still has the last so many of the tasks that were copied.

@@ -20,8 +20,6 @@ type pass struct {
 	// waiting says that a step could not be finished, and fault that one was misused.
 	waiting bool
 	fault   string
-	// awaited is the call whose reply it waits for, if that is why.
-	awaited *call
 	// inStep is true while the engine's own code runs, so that a panic there is not
 	// taken for a fault in the rules.
 	inStep bool
@@ -37,8 +35,6 @@ type pass struct {
 	notes       []byte
 	noteLengths []int
 }
-
-func (p *pass) await(call *call) { p.waiting, p.awaited = true, call }
 
 // beginStep reports whether the pass is still going. If so, endStep must follow.
 func (t *Task) beginStep() bool {
@@ -87,6 +83,9 @@ func (t *Task) Note(member []byte) {
 // halted, or its call was out and has since been proven void. Another attempt might
 // act a day after its admission, on what the task read back then.
 func (t *Task) resume() {
+	if t.Suspended {
+		return
+	}
 	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() && t.Result == "" {
 		t.decide(Outcome{Failed, "deadline"})
 		return
@@ -99,9 +98,6 @@ func (t *Task) run() {
 	switch {
 	case t.Result != "" || t.Fault != "":
 		return
-	case t.Stranded && t.canFail():
-		t.decide(strandedFailure)
-		return
 	case t.ending != pending && t.endWithoutPass():
 		return
 	case t.StaleReads && t.canFail():
@@ -112,15 +108,8 @@ func (t *Task) run() {
 	*p = pass{changes: p.changes[:0], notes: p.notes[:0], noteLengths: p.noteLengths[:0]}
 	outcome := t.program.Run(t)
 	finished := !t.Stopped()
-	misplaced := finished && t.mayBeMisplaced()
-	if misplaced {
-		if !t.OverlooksDisplaced {
-			t.OverlooksDisplaced = true
-			t.forgetReads()
-			t.run()
-			return
-		}
-		t.doubtUnmadeCalls()
+	if finished {
+		outcome = t.allowForUnreached(outcome)
 	}
 	if finished && t.mayCommitUnsent() {
 		t.Committed = true
@@ -138,8 +127,6 @@ func (t *Task) run() {
 	}
 
 	switch {
-	case p.fault != "" && misplaced && !t.canFail():
-		t.takeUnexplained(p.fault + unexplainedWarning)
 	case p.fault != "":
 		t.takeFault(p.fault)
 	case !p.waiting:
@@ -148,8 +135,6 @@ func (t *Task) run() {
 		}
 		t.store(p.changes)
 		t.decide(outcome)
-	case t.neverActed():
-		t.failStranded()
 	case t.hopeless != nil && t.canFail():
 		t.decide(t.hopeless.unavailable())
 	case t.ending != pending:
@@ -191,9 +176,9 @@ func (t *Task) awaitCalls() {
 		switch call := &t.calls[i]; {
 		case t.hasMade(i):
 			if call.Stage != wire.Call_ANSWERED {
-				t.engine.pass.await(call)
+				t.engine.pass.waiting = true
 			}
-		case call.changesOutside():
+		case call.changesOutside() && !call.isReplayed():
 			t.Misused("the rules made the call " + call.spec.Name + ", and left it out when they were run again")
 		}
 	}

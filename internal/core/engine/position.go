@@ -26,9 +26,12 @@ func (t *Task) takePosition() {
 
 // placeTasksOf comes before a change in the tenant's count of moves, which even a move that
 // is undone makes. Its serial order is by that count first, so positions must agree with it.
+//
+// A fenced cell gives out no position that the action logs may hold. Its tasks take the new
+// count with their positions instead.
 func (e *Engine) placeTasksOf(tenant string) {
 	for task := range e.tasks.all() {
-		if task.Tenant == tenant {
+		if task.Tenant == tenant && e.state.Fence == nil {
 			task.takePosition()
 		}
 	}

@@ -58,14 +58,7 @@ func LatestIsMade(call *wire.Call) bool {
 }
 
 // call returns nil if the build that ran the task had no such call.
-func (a attempt) call() *wire.Call {
-	for name, call := range CallsOf(a.task) {
-		if name == a.spec.Name {
-			return call
-		}
-	}
-	return nil
-}
+func (a attempt) call() *wire.Call { return callNamed(a.task, a.spec.Name) }
 
 // settled returns nil unless the attempt ended on somebody's word.
 func (a attempt) settled() *wire.Settled {
@@ -114,7 +107,7 @@ func (a attempt) incident(kind string, truth []byte, from informant) *wire.Incid
 		Believed: bytes.Clone(believed), Truth: bytes.Clone(truth), Shim: strings.Clone(from.shim), Reporter: from.person,
 		Taken: kind == VoidedButPerformed && a.call().Taken == a.number,
 	}
-	if string(truth) == unreadable {
+	if string(truth) == Unreadable {
 		incident.Id += "/unreadable" // The same proof may yet come in a form that can be read.
 	}
 	for _, r := range a.task.Resolutions {
@@ -168,6 +161,16 @@ func (c *call) takeProof() {
 	}
 }
 
+// doubtUnsent puts a call straight into doubt. It takes the place of bind, and casts no vote.
+func (c *call) doubtUnsent() {
+	ticks := c.task.engine.state.Ticks
+	c.change(func() {
+		c.Stage = wire.Call_BOUND
+		c.binding = wire.Binding{Tick: ticks, InDoubt: true, DoubtTick: ticks}
+		c.Binding = &c.binding
+	})
+}
+
 // takeEvidence weighs what a person found in an action log.
 func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 	tenant, _, _ := ParseCall(evidence.Call)
@@ -177,22 +180,34 @@ func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 	if err := e.roomForEvidence(tenant); err != nil {
 		return Receipt{Refusal: Declined, Why: err.Error()}
 	}
-	a, made := e.findAttempt(evidence.Call)
-	incidents := len(e.state.Incidents)
-	switch {
-	case len(evidence.Replies) == 0 && !evidence.Void, len(evidence.Replies) > MaxEvidenceReplies,
-		slices.ContainsFunc(evidence.Replies, func(reply []byte) bool { return len(reply) == 0 }):
+	if !isSound(evidence) {
 		return Receipt{Refusal: Malformed}
+	}
+	incidents := len(e.state.Incidents)
+	if request := e.weighEvidence(evidence); len(e.state.Incidents) > incidents {
+		_, id, _ := ParseCall(evidence.Call)
+		e.fileChange("evidence", evidence.By, tenant, id, request)
+	}
+	return Receipt{}
+}
+
+func isSound(evidence *wire.Evidence) bool {
+	return (len(evidence.Replies) > 0 || evidence.Void) && len(evidence.Replies) <= MaxEvidenceReplies &&
+		!slices.ContainsFunc(evidence.Replies, func(reply []byte) bool { return len(reply) == 0 })
+}
+
+// weighEvidence returns the request of the task that it is about, if that is known.
+func (e *Engine) weighEvidence(evidence *wire.Evidence) (request []byte) {
+	a, made := e.findAttempt(evidence.Call)
+	switch {
 	case !made:
+		return e.weighUnrecorded(evidence)
 	case len(evidence.Replies) == 0:
 		e.weigh(a, nil, informant{person: evidence.By})
 	default:
 		e.weighPerformances(a, evidence)
 	}
-	if len(e.state.Incidents) > incidents {
-		e.fileChange("evidence", evidence.By, a.task.Tenant, a.task.Id, a.task.Request)
-	}
-	return Receipt{}
+	return a.task.Request
 }
 
 // MaxEvidenceReplies bounds the performances of one attempt that are told apart.

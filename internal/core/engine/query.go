@@ -105,9 +105,6 @@ type Doubt struct {
 	// Behind has the ids of its tenant's tasks that wait behind it in its lane. In
 	// total ordering other tenants' wait there too, and are none of its business.
 	Behind []string
-	// Stranded says that a forgotten history may have made the call, under this id or a later
-	// attempt's.
-	Stranded bool
 	// Reply, unless empty, proves that the call was performed. It may be abridged.
 	Reply []byte
 }
@@ -124,7 +121,7 @@ func (e *Engine) Doubts() []Doubt {
 			if !call.inDoubt() {
 				continue
 			}
-			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task), Stranded: call.Stranded}
+			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
 			doubt.Reply = call.Binding.Heard
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Tenant == task.Tenant {

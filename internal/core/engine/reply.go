@@ -26,8 +26,6 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 		return Unentitled
 	case reply.Unasked:
 		call.keepAsProof(reply.Body, reply.Shim)
-	case void && call.Stranded:
-		// That is true of this attempt, but a lost history may have made the next.
 	case void && call.Binding.Performed:
 		// The system contradicts itself, and a second attempt could perform the call twice.
 		call.takeBadReply(&wire.BadReply{})
@@ -106,7 +104,7 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 // readable lets a malformed reply show that the attempt was performed, and nothing more.
 func (e *Engine) readable(a attempt, body []byte) []byte {
 	if len(body) > 0 && !e.understands(a.task.Request, a.spec.index, body) {
-		return []byte(unreadable)
+		return []byte(Unreadable)
 	}
 	return body
 }

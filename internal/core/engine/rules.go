@@ -17,6 +17,9 @@ type Rules interface {
 	// error it still returns a program, since an earlier build may have admitted the request. That one
 	// judges replies as usual, but its Plan is Unknown, it is the Same as none, and its Run is a fault.
 	Start(request []byte) (Program, error)
+	// Rebuild returns the request of a forgotten task, which made the call with that logged
+	// request at that time. It returns nil if the call does not say enough.
+	Rebuild(call int, logged []byte, atMS int64) (request []byte)
 }
 
 // MaxCalls bounds Rules.Calls.
@@ -131,6 +134,9 @@ const (
 	// Rejected is the result of a task that the rules turned down. Of its changes to
 	// the stored state, only those that it had committed are kept.
 	Rejected = "rejected"
+	// Unexplained is the result of a replayed task that changed something outside, though the
+	// rules would now turn it down without doing so. It is also the kind of its incident.
+	Unexplained = "unexplained"
 )
 
 // pending is the Outcome of a task that has not ended.

@@ -115,7 +115,7 @@ func (c *call) count(sign int) {
 	}
 	if bound && sign > 0 {
 		e.bound.add(c)
-		e.byNumber.add(&c.numbered, callNumber(idNumber(&c.task.Task, c.Early), c.spec.index, len(e.calls)), c)
+		e.byNumber.add(&c.numbered, callNumber(idNumber(&c.task.Task, &c.Call), c.spec.index, len(e.calls)), c)
 	} else if bound {
 		e.bound.remove(c)
 		e.byNumber.remove(&c.numbered)

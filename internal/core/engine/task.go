@@ -97,9 +97,6 @@ func (t *Task) Make(index int) (due bool) {
 	case !t.mayMake(index):
 	case call.made():
 		due = t.mayDiffer && call.RequestMark != 0
-	case call.Stranded:
-		due = true
-	case call.withheld():
 	case t.giveUpIfOvertaken():
 	default:
 		due = t.mayBind(call)
@@ -156,9 +153,6 @@ func (t *Task) Send(index int, request []byte) {
 			// The rules would take what the system did for one request as done for another.
 			t.Misused("the rules made the call " + call.spec.Name + " with another request when they were run again")
 		}
-	case call.Stranded:
-		call.RequestMark = mark
-		call.doubtUnsent()
 	default:
 		if !call.spec.Harmless && t.canFail() {
 			t.stake(call)
@@ -176,7 +170,7 @@ func (t *Task) Reply(index int) (reply []byte, answered bool) {
 		t.Misused("the rules waited for the call " + call.spec.Name + ", which they have not made")
 	}
 	if !t.Stopped() && call.Stage != wire.Call_ANSWERED {
-		t.engine.pass.await(call)
+		t.engine.pass.waiting = true
 	}
 	return call.Reply, !t.Stopped()
 }
@@ -232,8 +226,7 @@ func (t *Task) reachable(call, held *call) bool {
 // canFail reports whether the task is certain to have changed nothing, outside or in its state.
 func (t *Task) canFail() bool {
 	for i := range t.calls {
-		call := &t.calls[i]
-		if call.Stranded || call.changesOutside() {
+		if call := &t.calls[i]; call.changesOutside() {
 			return false
 		}
 	}
@@ -271,7 +264,7 @@ func (t *Task) letGo(drop func(*call)) {
 	t.stopWaiting()
 	for i := range t.calls {
 		call := &t.calls[i]
-		call.RequestMark = 0
+		call.RequestMark, call.LoggedRequest = 0, nil
 		if call.unfinished() {
 			drop(call)
 		}
@@ -279,6 +272,7 @@ func (t *Task) letGo(drop func(*call)) {
 }
 
 // endDecided ends the decided tasks that have none ahead of them, as total ordering wants.
+// A suspended task holds up nobody.
 func (e *Engine) endDecided() {
 	for first := e.tasks.first(); first != nil && first.Result != ""; first = e.tasks.first() {
 		e.end(first)

@@ -25,7 +25,7 @@ func (e *Engine) violate(violation invariant.Violation) {
 // Restore makes just such a recount. So where this fails, a replica that has restarted
 // would have gone another way than its peers.
 func (e *Engine) Verify() {
-	e.assert(len(e.woken) == 0 || e.Halt() != "", "every task has gone as far as it can")
+	e.assert(len(e.woken) == 0 || e.Halt() != "" && !e.Replaying(), "every task has gone as far as it can")
 	e.assert(e.state.ExpiredSlot <= e.state.LastSlot, "only a record that exists can expire")
 	e.verifyTasks()
 	e.verifyCalls()
@@ -47,7 +47,7 @@ func (e *Engine) verifyTasks() {
 		last = task.number
 		share.Take(task.Tenant)
 	}
-	e.assert(e.state.LastAdmission == e.state.LastPosition+unplaced, "every task that was admitted takes one position")
+	e.assert(e.state.LastAdmission == e.state.LastPosition+unplaced || e.state.Replay != nil, "every task that was admitted takes one position")
 	e.assert(share.Total() == e.tasks.Len() && share.Total() == e.byName.len(), "the count of tasks equals a recount")
 	e.assert(share.Equal(&e.share), "each tenant's share equals a recount")
 }

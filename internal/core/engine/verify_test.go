@@ -16,6 +16,7 @@ import (
 type sendsTwice struct{ engine.Program }
 
 func (sendsTwice) Calls() []engine.CallSpec             { return []engine.CallSpec{{Name: "ledger"}} }
+func (sendsTwice) Rebuild(int, []byte, int64) []byte    { return nil }
 func (sendsTwice) CheckReply(int, []byte) error         { return nil }
 func (sendsTwice) Start([]byte) (engine.Program, error) { return sendsTwice{}, nil }
 func (sendsTwice) Date(int64) []byte                    { return nil }

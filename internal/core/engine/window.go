@@ -22,8 +22,9 @@ func (e *Engine) window(s *system) int {
 	return min(int(s.Window), e.maxOut())
 }
 
+// hasRoom is false in a fenced cell, whose tasks may run in a replay but must bind nothing.
 func (e *Engine) hasRoom(s *system) bool {
-	return e.takesCalls(s) && s.awaited < e.window(s) && len(s.Stream) < e.maxOut() &&
+	return e.state.Fence == nil && e.takesCalls(s) && s.awaited < e.window(s) && len(s.Stream) < e.maxOut() &&
 		s.awaitedBytes < maxOutBytes && s.streamBytes < maxOutBytes
 }
 

@@ -82,7 +82,10 @@ func (r *Record) appendReplies(to []byte) (_ []byte, err error) {
 func appendRequest(to []byte, definition *app.Definition, tenant, id string, request []byte) ([]byte, error) {
 	to = append(appendText(to, definition.Words.Tenant, tenant), '"')
 	to = append(append(to, definition.Words.Task...), `_id":`...)
-	return definition.Show(append(json.AppendEscape(to, id, json.EscapeHTML), ','), request)
+	if to = append(json.AppendEscape(to, id, json.EscapeHTML), ','); len(request) == 0 {
+		return to, nil // An incident may be all that is known of a task.
+	}
+	return definition.Show(to, request)
 }
 
 func appendName(to []byte, name string) []byte {

@@ -40,6 +40,8 @@ type Request struct {
 	// EvenHalted lets the Read of a halted cell be answered. It must show no record and no
 	// stored value, which may be out of date.
 	EvenHalted bool
+	// InReplay lets it be answered while a fenced cell replays the action logs.
+	InReplay bool
 	// AnswerTo is where the shell should deliver the answer. The core never looks at it.
 	AnswerTo any
 
@@ -205,7 +207,7 @@ func (r *Replica) read(request *Request, position uint64) (answer Answer, done b
 	} else if request.OwnedOnly {
 		answer.Refusal, answer.Cell = r.engine.Serves(request.Tenant), r.engine.Owner(request.Tenant)
 	}
-	if r.engine.Halt() != "" && !request.EvenHalted {
+	if r.engine.Halt() != "" && !request.EvenHalted && !(request.InReplay && r.engine.Replaying()) {
 		answer.Refusal = engine.Halted
 	}
 	if answer.Refusal != engine.Accepted || request.Read == nil {

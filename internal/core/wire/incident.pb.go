@@ -257,8 +257,11 @@ type Evidence struct {
 	// One for each time that it was performed, in the log's order.
 	Replies [][]byte `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The log has a line that calls it void.
-	Void          bool   `protobuf:"varint,3,opt,name=void,proto3" json:"void,omitempty"`
-	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Void bool   `protobuf:"varint,3,opt,name=void,proto3" json:"void,omitempty"`
+	By   string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	// The request and the time of its first performance, if the log has them.
+	Request       []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	AtUs          int64  `protobuf:"varint,6,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +322,20 @@ func (x *Evidence) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *Evidence) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Evidence) GetAtUs() int64 {
+	if x != nil {
+		return x.AtUs
+	}
+	return 0
 }
 
 // Closure closes the open incidents of one call.
@@ -408,12 +425,14 @@ const file_incident_proto_rawDesc = "" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +
-	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\\\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\x8b\x01\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\areplies\x18\x02 \x03(\fR\areplies\x12\x12\n" +
 	"\x04void\x18\x03 \x01(\bR\x04void\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02by\"?\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\x12\x18\n" +
+	"\arequest\x18\x05 \x01(\fR\arequest\x12\x13\n" +
+	"\x05at_us\x18\x06 \x01(\x03R\x04atUs\"?\n" +
 	"\aClosure\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +

@@ -508,6 +508,7 @@ type Command struct {
 	//	*Command_Move
 	//	*Command_Events
 	//	*Command_Testimony
+	//	*Command_Replay
 	//	*Command_Evidence
 	//	*Command_Closure
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -660,6 +661,15 @@ func (x *Command) GetTestimony() *Testimony {
 	return nil
 }
 
+func (x *Command) GetReplay() *ReplayStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Replay); ok {
+			return x.Replay
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetEvidence() *Evidence {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Evidence); ok {
@@ -730,6 +740,10 @@ type Command_Testimony struct {
 	Testimony *Testimony `protobuf:"bytes,50,opt,name=testimony,proto3,oneof"`
 }
 
+type Command_Replay struct {
+	Replay *ReplayStep `protobuf:"bytes,51,opt,name=replay,proto3,oneof"`
+}
+
 type Command_Evidence struct {
 	Evidence *Evidence `protobuf:"bytes,60,opt,name=evidence,proto3,oneof"`
 }
@@ -761,6 +775,8 @@ func (*Command_Move) isCommand_Kind() {}
 func (*Command_Events) isCommand_Kind() {}
 
 func (*Command_Testimony) isCommand_Kind() {}
+
+func (*Command_Replay) isCommand_Kind() {}
 
 func (*Command_Evidence) isCommand_Kind() {}
 
@@ -931,7 +947,7 @@ type Act_ConfirmTime struct {
 }
 
 type Act_Unfence struct {
-	// The sender gives the homes, and the engine fills in the evidence.
+	// The sender says what it has replayed, and the engine fills in the evidence.
 	Unfence *Fence `protobuf:"bytes,50,opt,name=unfence,proto3,oneof"`
 }
 
@@ -1630,7 +1646,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x9d\x04\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x9d\x04\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -1677,7 +1693,7 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\x97\x05\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xc6\x05\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -1692,7 +1708,8 @@ const file_log_proto_rawDesc = "" +
 	"\x03act\x18\a \x01(\v2\f.unidose.ActH\x00R\x03act\x12'\n" +
 	"\x04move\x18\f \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12)\n" +
 	"\x06events\x18Z \x01(\v2\x0f.unidose.EventsH\x00R\x06events\x122\n" +
-	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimony\x12/\n" +
+	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimony\x12-\n" +
+	"\x06replay\x183 \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replay\x12/\n" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosureB\x06\n" +
 	"\x04kind\"\xa9\x03\n" +
@@ -1800,12 +1817,13 @@ var file_log_proto_goTypes = []any{
 	(*MoveStep)(nil),    // 17: unidose.MoveStep
 	(*Events)(nil),      // 18: unidose.Events
 	(*Testimony)(nil),   // 19: unidose.Testimony
-	(*Evidence)(nil),    // 20: unidose.Evidence
-	(*Closure)(nil),     // 21: unidose.Closure
-	(*ConfirmTime)(nil), // 22: unidose.ConfirmTime
-	(*Fence)(nil),       // 23: unidose.Fence
-	(*Revocations)(nil), // 24: unidose.Revocations
-	(*Tokens)(nil),      // 25: unidose.Tokens
+	(*ReplayStep)(nil),  // 20: unidose.ReplayStep
+	(*Evidence)(nil),    // 21: unidose.Evidence
+	(*Closure)(nil),     // 22: unidose.Closure
+	(*ConfirmTime)(nil), // 23: unidose.ConfirmTime
+	(*Fence)(nil),       // 24: unidose.Fence
+	(*Revocations)(nil), // 25: unidose.Revocations
+	(*Tokens)(nil),      // 26: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	3,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -1827,20 +1845,21 @@ var file_log_proto_depIdxs = []int32{
 	17, // 16: unidose.Command.move:type_name -> unidose.MoveStep
 	18, // 17: unidose.Command.events:type_name -> unidose.Events
 	19, // 18: unidose.Command.testimony:type_name -> unidose.Testimony
-	20, // 19: unidose.Command.evidence:type_name -> unidose.Evidence
-	21, // 20: unidose.Command.closure:type_name -> unidose.Closure
-	3,  // 21: unidose.Act.change_settings:type_name -> unidose.Settings
-	22, // 22: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	23, // 23: unidose.Act.unfence:type_name -> unidose.Fence
-	24, // 24: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	25, // 25: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	17, // 26: unidose.Act.move:type_name -> unidose.MoveStep
-	8,  // 27: unidose.Resolve.reply:type_name -> unidose.Reply
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 19: unidose.Command.replay:type_name -> unidose.ReplayStep
+	21, // 20: unidose.Command.evidence:type_name -> unidose.Evidence
+	22, // 21: unidose.Command.closure:type_name -> unidose.Closure
+	3,  // 22: unidose.Act.change_settings:type_name -> unidose.Settings
+	23, // 23: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	24, // 24: unidose.Act.unfence:type_name -> unidose.Fence
+	25, // 25: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	26, // 26: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	17, // 27: unidose.Act.move:type_name -> unidose.MoveStep
+	8,  // 28: unidose.Resolve.reply:type_name -> unidose.Reply
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1852,6 +1871,7 @@ func file_log_proto_init() {
 	file_keys_proto_init()
 	file_clock_proto_init()
 	file_placement_proto_init()
+	file_replay_proto_init()
 	file_tokens_proto_init()
 	file_trail_proto_init()
 	file_witness_proto_init()
@@ -1868,6 +1888,7 @@ func file_log_proto_init() {
 		(*Command_Move)(nil),
 		(*Command_Events)(nil),
 		(*Command_Testimony)(nil),
+		(*Command_Replay)(nil),
 		(*Command_Evidence)(nil),
 		(*Command_Closure)(nil),
 	}

@@ -500,9 +500,10 @@ func (x *Tenancy) GetAwaited() *Home {
 
 // Tenancies is what a cell knows of every tenant that has been part of a move.
 type Tenancies struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          []*Tenancy             `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
-	Fenced        bool                   `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  []*Tenancy             `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	// The cell is fenced, or has never had a task. Either way a replay may begin.
+	Fenced        bool `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

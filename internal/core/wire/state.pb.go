@@ -254,6 +254,8 @@ type EngineState struct {
 	ExpiredSlot uint64 `protobuf:"varint,6,opt,name=expired_slot,json=expiredSlot,proto3" json:"expired_slot,omitempty"`
 	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// The latest that a record can have ended and be gone, whatever the retention is now.
+	GoneMs int64 `protobuf:"varint,55,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// The widest window that a change of settings has replaced.
 	WidestWindowMs int64 `protobuf:"varint,41,opt,name=widest_window_ms,json=widestWindowMs,proto3" json:"widest_window_ms,omitempty"`
 	// When the retention was last shortened, and how long what was written until then is kept.
@@ -274,6 +276,8 @@ type EngineState struct {
 	// Each is there only while it halts the cell.
 	RollCall *RollCall `protobuf:"bytes,51,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Set from the first step of a replay until the fence is lifted.
+	Replay *Replay `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The id of the act that last lifted a fence, or zero.
 	Incarnation uint64 `protobuf:"fixed64,53,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Covers all that has been decided so far.
@@ -387,6 +391,13 @@ func (x *EngineState) GetForgottenMs() int64 {
 	return 0
 }
 
+func (x *EngineState) GetGoneMs() int64 {
+	if x != nil {
+		return x.GoneMs
+	}
+	return 0
+}
+
 func (x *EngineState) GetWidestWindowMs() int64 {
 	if x != nil {
 		return x.WidestWindowMs
@@ -467,6 +478,13 @@ func (x *EngineState) GetRollCall() *RollCall {
 func (x *EngineState) GetFence() *Fence {
 	if x != nil {
 		return x.Fence
+	}
+	return nil
+}
+
+func (x *EngineState) GetReplay() *Replay {
+	if x != nil {
+		return x.Replay
 	}
 	return nil
 }
@@ -604,7 +622,7 @@ type ParkedQueue struct {
 	// The tasks before this place are not this cell's to resume, and are only cleared away.
 	Live uint64 `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	// The tasks before this place were parked when a fence was lifted.
-	Stranded uint64 `protobuf:"varint,5,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	BeforeFence uint64 `protobuf:"varint,5,opt,name=before_fence,json=beforeFence,proto3" json:"before_fence,omitempty"`
 	// The systems that its tasks owe calls to, and the call_names that they all have.
 	Systems   []string `protobuf:"bytes,6,rep,name=systems,proto3" json:"systems,omitempty"`
 	CallNames string   `protobuf:"bytes,7,opt,name=call_names,json=callNames,proto3" json:"call_names,omitempty"`
@@ -674,9 +692,9 @@ func (x *ParkedQueue) GetLive() uint64 {
 	return 0
 }
 
-func (x *ParkedQueue) GetStranded() uint64 {
+func (x *ParkedQueue) GetBeforeFence() uint64 {
 	if x != nil {
-		return x.Stranded
+		return x.BeforeFence
 	}
 	return 0
 }
@@ -1133,8 +1151,8 @@ type Task struct {
 	// The version of its tenant's home when it was admitted. A tenant's tasks are in
 	// serial order by this, and then by position.
 	Moves uint64 `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
-	// It was in flight when a fence was lifted.
-	Stranded bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// It had changed nothing outside when a replay began, and waits to hear whether it went on to.
+	Suspended bool `protobuf:"varint,50,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// The attempts that ended on a person's word, or on a shim's that they were void.
 	Settled []*Settled `protobuf:"bytes,60,rep,name=settled,proto3" json:"settled,omitempty"`
 	// An incident has changed a history since the task read it.
@@ -1146,12 +1164,8 @@ type Task struct {
 	// Unless zero, it was parked, and is back in memory under this number.
 	Resumed uint64 `protobuf:"varint,31,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// It came from another cell while it was parked.
-	Inherited bool `protobuf:"varint,32,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	// Unless zero, a lifted fence gave it its position, and those above this to its neighbours.
-	DisplacedAbove uint64 `protobuf:"varint,111,opt,name=displaced_above,json=displacedAbove,proto3" json:"displaced_above,omitempty"`
-	// It reads histories without the entries of those neighbours.
-	OverlooksDisplaced bool    `protobuf:"varint,112,opt,name=overlooks_displaced,json=overlooksDisplaced,proto3" json:"overlooks_displaced,omitempty"`
-	Waits              []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
+	Inherited bool    `protobuf:"varint,32,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Waits     []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
 	// The first resend through each other door. No client is shown them. See engine/resend.go.
 	Resends       []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1349,9 +1363,9 @@ func (x *Task) GetMoves() uint64 {
 	return 0
 }
 
-func (x *Task) GetStranded() bool {
+func (x *Task) GetSuspended() bool {
 	if x != nil {
-		return x.Stranded
+		return x.Suspended
 	}
 	return false
 }
@@ -1394,20 +1408,6 @@ func (x *Task) GetResumed() uint64 {
 func (x *Task) GetInherited() bool {
 	if x != nil {
 		return x.Inherited
-	}
-	return false
-}
-
-func (x *Task) GetDisplacedAbove() uint64 {
-	if x != nil {
-		return x.DisplacedAbove
-	}
-	return 0
-}
-
-func (x *Task) GetOverlooksDisplaced() bool {
-	if x != nil {
-		return x.OverlooksDisplaced
 	}
 	return false
 }
@@ -1791,8 +1791,11 @@ type Call struct {
 	Overtaken bool `protobuf:"varint,7,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// It was performed, and let its lane go on without waiting for a readable reply.
 	LeftLane bool `protobuf:"varint,70,opt,name=left_lane,json=leftLane,proto3" json:"left_lane,omitempty"`
-	// A history that the cell has forgotten may have made it. Only a person can say that it did not.
-	Stranded bool `protobuf:"varint,50,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// Unless empty, the call was replayed from an action log, and its ids begin with these.
+	LoggedCell   string `protobuf:"bytes,50,opt,name=logged_cell,json=loggedCell,proto3" json:"logged_cell,omitempty"`
+	LoggedNumber uint64 `protobuf:"varint,51,opt,name=logged_number,json=loggedNumber,proto3" json:"logged_number,omitempty"`
+	// The request that the log has for it. A record has none.
+	LoggedRequest []byte `protobuf:"bytes,52,opt,name=logged_request,json=loggedRequest,proto3" json:"logged_request,omitempty"`
 	// The number of the epoch that the latest attempt was bound to.
 	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Those of the voids that rest only on a shim's report of what settle said.
@@ -1897,11 +1900,25 @@ func (x *Call) GetLeftLane() bool {
 	return false
 }
 
-func (x *Call) GetStranded() bool {
+func (x *Call) GetLoggedCell() string {
 	if x != nil {
-		return x.Stranded
+		return x.LoggedCell
 	}
-	return false
+	return ""
+}
+
+func (x *Call) GetLoggedNumber() uint64 {
+	if x != nil {
+		return x.LoggedNumber
+	}
+	return 0
+}
+
+func (x *Call) GetLoggedRequest() []byte {
+	if x != nil {
+		return x.LoggedRequest
+	}
+	return nil
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -2435,7 +2452,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xce\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xce\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2446,7 +2463,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12\x1f\n" +
 	"\voutvoted_by\x18\x0f \x01(\rR\n" +
-	"outvotedBy\"\x85\b\n" +
+	"outvotedBy\"\xc7\b\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -2457,7 +2474,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12!\n" +
 	"\fexpired_slot\x18\x06 \x01(\x04R\vexpiredSlot\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12(\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12\x17\n" +
+	"\agone_ms\x187 \x01(\x03R\x06goneMs\x12(\n" +
 	"\x10widest_window_ms\x18) \x01(\x03R\x0ewidestWindowMs\x12&\n" +
 	"\x0fshortened_at_ms\x18[ \x01(\x03R\rshortenedAtMs\x12.\n" +
 	"\x13former_retention_ms\x18\\ \x01(\x03R\x11formerRetentionMs\x12&\n" +
@@ -2470,7 +2488,8 @@ const file_state_proto_rawDesc = "" +
 	"\x05halts\x18\v \x03(\tR\x05halts\x12*\n" +
 	"\alineage\x182 \x01(\v2\x10.unidose.LineageR\alineage\x12.\n" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
-	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12 \n" +
+	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12'\n" +
+	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12 \n" +
 	"\vincarnation\x185 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12%\n" +
 	"\x0ecompared_index\x18\x0e \x01(\x04R\rcomparedIndex\x12/\n" +
@@ -2483,13 +2502,13 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\x04R\aresumed\x12\x14\n" +
 	"\x05total\x18\x05 \x01(\x04R\x05total\x12\x1d\n" +
 	"\n" +
-	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xea\x01\n" +
+	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xf1\x01\n" +
 	"\vParkedQueue\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x03 \x01(\x04R\x04tail\x12\x12\n" +
-	"\x04live\x18\x04 \x01(\x04R\x04live\x12\x1a\n" +
-	"\bstranded\x18\x05 \x01(\x04R\bstranded\x12\x18\n" +
+	"\x04live\x18\x04 \x01(\x04R\x04live\x12!\n" +
+	"\fbefore_fence\x18\x05 \x01(\x04R\vbeforeFence\x12\x18\n" +
 	"\asystems\x18\x06 \x03(\tR\asystems\x12\x1d\n" +
 	"\n" +
 	"call_names\x18\a \x01(\tR\tcallNames\x12\x1a\n" +
@@ -2535,7 +2554,7 @@ const file_state_proto_rawDesc = "" +
 	"usualTicks\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\x82\b\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xaa\a\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2563,17 +2582,15 @@ const file_state_proto_rawDesc = "" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x122\n" +
 	"\vresolutions\x18\x0e \x03(\v2\x10.unidose.ResolveR\vresolutions\x12\x16\n" +
 	"\x06copied\x18\x14 \x01(\bR\x06copied\x12\x14\n" +
-	"\x05moves\x18\x16 \x01(\x04R\x05moves\x12\x1a\n" +
-	"\bstranded\x182 \x01(\bR\bstranded\x12*\n" +
+	"\x05moves\x18\x16 \x01(\x04R\x05moves\x12\x1c\n" +
+	"\tsuspended\x182 \x01(\bR\tsuspended\x12*\n" +
 	"\asettled\x18< \x03(\v2\x10.unidose.SettledR\asettled\x12\x1f\n" +
 	"\vstale_reads\x18= \x01(\bR\n" +
 	"staleReads\x12\x1d\n" +
 	"\tcommitted\x18\x82\x01 \x01(\bR\tcommitted\x12\x16\n" +
 	"\x06parked\x18\x1e \x01(\bR\x06parked\x12\x18\n" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
-	"\tinherited\x18  \x01(\bR\tinherited\x12'\n" +
-	"\x0fdisplaced_above\x18o \x01(\x04R\x0edisplacedAbove\x12/\n" +
-	"\x13overlooks_displaced\x18p \x01(\bR\x12overlooksDisplaced\x12#\n" +
+	"\tinherited\x18  \x01(\bR\tinherited\x12#\n" +
 	"\x05waits\x18q \x03(\v2\r.unidose.WaitR\x05waits\x12+\n" +
 	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresendsJ\x04\b\x15\x10\x16\"7\n" +
 	"\aSending\x12\x12\n" +
@@ -2606,7 +2623,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +
 	"\x04shim\x18\x03 \x01(\tR\x04shim\x12\x1a\n" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
-	"\x05heard\x18\x05 \x01(\fR\x05heard\"\xb4\x04\n" +
+	"\x05heard\x18\x05 \x01(\fR\x05heard\"\x85\x05\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -2615,8 +2632,11 @@ const file_state_proto_rawDesc = "" +
 	"\x11answered_after_us\x18\x05 \x01(\x03R\x0fansweredAfterUs\x12*\n" +
 	"\abinding\x18\x06 \x01(\v2\x10.unidose.BindingR\abinding\x12\x1c\n" +
 	"\tovertaken\x18\a \x01(\bR\tovertaken\x12\x1b\n" +
-	"\tleft_lane\x18F \x01(\bR\bleftLane\x12\x1a\n" +
-	"\bstranded\x182 \x01(\bR\bstranded\x12\x14\n" +
+	"\tleft_lane\x18F \x01(\bR\bleftLane\x12\x1f\n" +
+	"\vlogged_cell\x182 \x01(\tR\n" +
+	"loggedCell\x12#\n" +
+	"\rlogged_number\x183 \x01(\x04R\floggedNumber\x12%\n" +
+	"\x0elogged_request\x184 \x01(\fR\rloggedRequest\x12\x14\n" +
 	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12#\n" +
 	"\rsettled_voids\x18< \x01(\rR\fsettledVoids\x12\x14\n" +
 	"\x05taken\x18= \x01(\rR\x05taken\x12!\n" +
@@ -2720,8 +2740,9 @@ var file_state_proto_goTypes = []any{
 	(*Lineage)(nil),        // 25: unidose.Lineage
 	(*RollCall)(nil),       // 26: unidose.RollCall
 	(*Fence)(nil),          // 27: unidose.Fence
-	(*Incident)(nil),       // 28: unidose.Incident
-	(*Resolve)(nil),        // 29: unidose.Resolve
+	(*Replay)(nil),         // 28: unidose.Replay
+	(*Incident)(nil),       // 29: unidose.Incident
+	(*Resolve)(nil),        // 30: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
 	21, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
@@ -2733,29 +2754,30 @@ var file_state_proto_depIdxs = []int32{
 	25, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
 	26, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
 	27, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	28, // 9: unidose.EngineState.incidents:type_name -> unidose.Incident
-	4,  // 10: unidose.EngineState.parking:type_name -> unidose.Parking
-	5,  // 11: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	8,  // 12: unidose.Epoch.stream:type_name -> unidose.Vote
-	7,  // 13: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	15, // 14: unidose.Task.calls:type_name -> unidose.Call
-	29, // 15: unidose.Task.resolutions:type_name -> unidose.Resolve
-	14, // 16: unidose.Task.settled:type_name -> unidose.Settled
-	11, // 17: unidose.Task.waits:type_name -> unidose.Wait
-	10, // 18: unidose.Task.resends:type_name -> unidose.Sending
-	0,  // 19: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	13, // 20: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 21: unidose.Call.stage:type_name -> unidose.Call.Stage
-	16, // 22: unidose.Call.binding:type_name -> unidose.Binding
-	19, // 23: unidose.LogHead.marker:type_name -> unidose.Marker
-	19, // 24: unidose.LogHead.inherited:type_name -> unidose.Marker
-	17, // 25: unidose.LogFrame.head:type_name -> unidose.LogHead
-	20, // 26: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	28, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
+	29, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
+	4,  // 11: unidose.EngineState.parking:type_name -> unidose.Parking
+	5,  // 12: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	8,  // 13: unidose.Epoch.stream:type_name -> unidose.Vote
+	7,  // 14: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	15, // 15: unidose.Task.calls:type_name -> unidose.Call
+	30, // 16: unidose.Task.resolutions:type_name -> unidose.Resolve
+	14, // 17: unidose.Task.settled:type_name -> unidose.Settled
+	11, // 18: unidose.Task.waits:type_name -> unidose.Wait
+	10, // 19: unidose.Task.resends:type_name -> unidose.Sending
+	0,  // 20: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	13, // 21: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 22: unidose.Call.stage:type_name -> unidose.Call.Stage
+	16, // 23: unidose.Call.binding:type_name -> unidose.Binding
+	19, // 24: unidose.LogHead.marker:type_name -> unidose.Marker
+	19, // 25: unidose.LogHead.inherited:type_name -> unidose.Marker
+	17, // 26: unidose.LogFrame.head:type_name -> unidose.LogHead
+	20, // 27: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2767,6 +2789,7 @@ func file_state_proto_init() {
 	file_incident_proto_init()
 	file_log_proto_init()
 	file_placement_proto_init()
+	file_replay_proto_init()
 	file_trail_proto_init()
 	file_witness_proto_init()
 	type x struct{}

@@ -184,6 +184,12 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.Incarnation != that.Incarnation {
 		return false
 	}
+	if !this.Replay.EqualVT(that.Replay) {
+		return false
+	}
+	if this.GoneMs != that.GoneMs {
+		return false
+	}
 	if len(this.Incidents) != len(that.Incidents) {
 		return false
 	}
@@ -292,7 +298,7 @@ func (this *ParkedQueue) EqualVT(that *ParkedQueue) bool {
 	if this.Live != that.Live {
 		return false
 	}
-	if this.Stranded != that.Stranded {
+	if this.BeforeFence != that.BeforeFence {
 		return false
 	}
 	if len(this.Systems) != len(that.Systems) {
@@ -596,7 +602,7 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.Inherited != that.Inherited {
 		return false
 	}
-	if this.Stranded != that.Stranded {
+	if this.Suspended != that.Suspended {
 		return false
 	}
 	if len(this.Settled) != len(that.Settled) {
@@ -626,12 +632,6 @@ func (this *Task) EqualVT(that *Task) bool {
 		return false
 	}
 	if this.Admission != that.Admission {
-		return false
-	}
-	if this.DisplacedAbove != that.DisplacedAbove {
-		return false
-	}
-	if this.OverlooksDisplaced != that.OverlooksDisplaced {
 		return false
 	}
 	if len(this.Waits) != len(that.Waits) {
@@ -886,7 +886,13 @@ func (this *Call) EqualVT(that *Call) bool {
 			return false
 		}
 	}
-	if this.Stranded != that.Stranded {
+	if this.LoggedCell != that.LoggedCell {
+		return false
+	}
+	if this.LoggedNumber != that.LoggedNumber {
+		return false
+	}
+	if string(this.LoggedRequest) != string(that.LoggedRequest) {
 		return false
 	}
 	if this.SettledVoids != that.SettledVoids {
@@ -1297,6 +1303,25 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.GoneMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Replay != nil {
+		size, err := m.Replay.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Incarnation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
@@ -1602,8 +1627,8 @@ func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.Stranded != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stranded))
+	if m.BeforeFence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeFence))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2020,25 +2045,6 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
-	if m.OverlooksDisplaced {
-		i--
-		if m.OverlooksDisplaced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.DisplacedAbove != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisplacedAbove))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.Admission != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Admission))
 		i--
@@ -2090,9 +2096,9 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
-	if m.Stranded {
+	if m.Suspended {
 		i--
-		if m.Stranded {
+		if m.Suspended {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2666,17 +2672,30 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Stranded {
-		i--
-		if m.Stranded {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if len(m.LoggedRequest) > 0 {
+		i -= len(m.LoggedRequest)
+		copy(dAtA[i:], m.LoggedRequest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LoggedRequest)))
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0xa2
+	}
+	if m.LoggedNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedNumber))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.LoggedCell) > 0 {
+		i -= len(m.LoggedCell)
+		copy(dAtA[i:], m.LoggedCell)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LoggedCell)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Settlers) > 0 {
 		for iNdEx := len(m.Settlers) - 1; iNdEx >= 0; iNdEx-- {
@@ -3307,6 +3326,13 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 10
 	}
+	if m.Replay != nil {
+		l = m.Replay.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GoneMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
+	}
 	if len(m.Incidents) > 0 {
 		for _, e := range m.Incidents {
 			l = e.SizeVT()
@@ -3383,8 +3409,8 @@ func (m *ParkedQueue) SizeVT() (n int) {
 	if m.Live != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Live))
 	}
-	if m.Stranded != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stranded))
+	if m.BeforeFence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeFence))
 	}
 	if len(m.Systems) > 0 {
 		for _, s := range m.Systems {
@@ -3633,7 +3659,7 @@ func (m *Task) SizeVT() (n int) {
 	if m.Inherited {
 		n += 3
 	}
-	if m.Stranded {
+	if m.Suspended {
 		n += 3
 	}
 	if len(m.Settled) > 0 {
@@ -3655,12 +3681,6 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.Admission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
-	}
-	if m.DisplacedAbove != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisplacedAbove))
-	}
-	if m.OverlooksDisplaced {
-		n += 3
 	}
 	if len(m.Waits) > 0 {
 		for _, e := range m.Waits {
@@ -3855,8 +3875,16 @@ func (m *Call) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Stranded {
-		n += 3
+	l = len(m.LoggedCell)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LoggedNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedNumber))
+	}
+	l = len(m.LoggedRequest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SettledVoids != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledVoids))
@@ -4870,6 +4898,61 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 54:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Replay == nil {
+				m.Replay = &Replay{}
+			}
+			if err := m.Replay.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
+			}
+			m.GoneMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GoneMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incidents", wireType)
@@ -5338,9 +5421,9 @@ func (m *ParkedQueue) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeFence", wireType)
 			}
-			m.Stranded = 0
+			m.BeforeFence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5350,7 +5433,7 @@ func (m *ParkedQueue) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stranded |= uint64(b&0x7F) << shift
+				m.BeforeFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6990,7 +7073,7 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			m.Inherited = bool(v != 0)
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspended", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7007,7 +7090,7 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Stranded = bool(v != 0)
+			m.Suspended = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
@@ -7145,45 +7228,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 111:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedAbove", wireType)
-			}
-			m.DisplacedAbove = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DisplacedAbove |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 112:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OverlooksDisplaced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OverlooksDisplaced = bool(v != 0)
 		case 113:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waits", wireType)
@@ -8423,10 +8467,10 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			m.Settlers = append(m.Settlers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedCell", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8436,12 +8480,77 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Stranded = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoggedCell = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedNumber", wireType)
+			}
+			m.LoggedNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedRequest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoggedRequest = append(m.LoggedRequest[:0], dAtA[iNdEx:postIndex]...)
+			if m.LoggedRequest == nil {
+				m.LoggedRequest = []byte{}
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledVoids", wireType)
@@ -10414,6 +10523,61 @@ func (m *EngineState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 54:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Replay == nil {
+				m.Replay = &Replay{}
+			}
+			if err := m.Replay.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
+			}
+			m.GoneMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GoneMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incidents", wireType)
@@ -10886,9 +11050,9 @@ func (m *ParkedQueue) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeFence", wireType)
 			}
-			m.Stranded = 0
+			m.BeforeFence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10898,7 +11062,7 @@ func (m *ParkedQueue) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stranded |= uint64(b&0x7F) << shift
+				m.BeforeFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12576,7 +12740,7 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Inherited = bool(v != 0)
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspended", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12593,7 +12757,7 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Stranded = bool(v != 0)
+			m.Suspended = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
@@ -12739,45 +12903,6 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 111:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedAbove", wireType)
-			}
-			m.DisplacedAbove = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DisplacedAbove |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 112:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OverlooksDisplaced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OverlooksDisplaced = bool(v != 0)
 		case 113:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waits", wireType)
@@ -14050,10 +14175,10 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Settlers = append(m.Settlers, stringValue)
 			iNdEx = postIndex
 		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedCell", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14063,12 +14188,78 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Stranded = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LoggedCell = stringValue
+			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedNumber", wireType)
+			}
+			m.LoggedNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedRequest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoggedRequest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledVoids", wireType)

@@ -324,10 +324,16 @@ type Fence struct {
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The latest from each witness that remembers what the cell lacks.
 	Testimonies []*Testimony `protobuf:"bytes,2,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
-	// Only in the act that lifts it: the homes that other cells know and this one does
-	// not, and the cells that could not be asked.
-	Homes         []*Home  `protobuf:"bytes,3,rep,name=homes,proto3" json:"homes,omitempty"`
-	Unasked       []string `protobuf:"bytes,4,rep,name=unasked,proto3" json:"unasked,omitempty"`
+	// The rest is only in the act that lifts it. These are the homes that other cells knew
+	// and this one did not, and the cells that could not be asked.
+	Homes   []*Home  `protobuf:"bytes,3,rep,name=homes,proto3" json:"homes,omitempty"`
+	Unasked []string `protobuf:"bytes,4,rep,name=unasked,proto3" json:"unasked,omitempty"`
+	// The run that has shown the cell the action logs, and the highest position or admission
+	// number that they have in the id of one of its calls.
+	Replay         *Replay `protobuf:"bytes,5,opt,name=replay,proto3" json:"replay,omitempty"`
+	LoggedPosition uint64  `protobuf:"varint,6,opt,name=logged_position,json=loggedPosition,proto3" json:"logged_position,omitempty"`
+	// The calls at which a log did not look whole, and the operator went on.
+	Despite       []string `protobuf:"bytes,7,rep,name=despite,proto3" json:"despite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +396,27 @@ func (x *Fence) GetUnasked() []string {
 	return nil
 }
 
+func (x *Fence) GetReplay() *Replay {
+	if x != nil {
+		return x.Replay
+	}
+	return nil
+}
+
+func (x *Fence) GetLoggedPosition() uint64 {
+	if x != nil {
+		return x.LoggedPosition
+	}
+	return 0
+}
+
+func (x *Fence) GetDespite() []string {
+	if x != nil {
+		return x.Despite
+	}
+	return nil
+}
+
 // Memory is a shim's file of what it would testify to each cell.
 type Memory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -447,7 +474,7 @@ var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\aunidose\x1a\x0fplacement.proto\"|\n" +
+	"\rwitness.proto\x12\aunidose\x1a\x0fplacement.proto\x1a\freplay.proto\"|\n" +
 	"\x05Point\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x06R\astretch\x12\x14\n" +
@@ -470,12 +497,15 @@ const file_witness_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06absent\x18\x02 \x03(\tR\x06absent\x12\x1d\n" +
 	"\n" +
-	"until_tick\x18\x03 \x01(\x04R\tuntilTick\"\x98\x01\n" +
+	"until_tick\x18\x03 \x01(\x04R\tuntilTick\"\x84\x02\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
 	"\x05homes\x18\x03 \x03(\v2\r.unidose.HomeR\x05homes\x12\x18\n" +
-	"\aunasked\x18\x04 \x03(\tR\aunasked\"R\n" +
+	"\aunasked\x18\x04 \x03(\tR\aunasked\x12'\n" +
+	"\x06replay\x18\x05 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12'\n" +
+	"\x0flogged_position\x18\x06 \x01(\x04R\x0eloggedPosition\x12\x18\n" +
+	"\adespite\x18\a \x03(\tR\adespite\"R\n" +
 	"\x06Memory\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\tR\n" +
@@ -503,17 +533,19 @@ var file_witness_proto_goTypes = []any{
 	(*Fence)(nil),     // 4: unidose.Fence
 	(*Memory)(nil),    // 5: unidose.Memory
 	(*Home)(nil),      // 6: unidose.Home
+	(*Replay)(nil),    // 7: unidose.Replay
 }
 var file_witness_proto_depIdxs = []int32{
 	0, // 0: unidose.Testimony.point:type_name -> unidose.Point
 	1, // 1: unidose.Fence.testimonies:type_name -> unidose.Testimony
 	6, // 2: unidose.Fence.homes:type_name -> unidose.Home
-	1, // 3: unidose.Memory.cells:type_name -> unidose.Testimony
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: unidose.Fence.replay:type_name -> unidose.Replay
+	1, // 4: unidose.Memory.cells:type_name -> unidose.Testimony
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -522,6 +554,7 @@ func file_witness_proto_init() {
 		return
 	}
 	file_placement_proto_init()
+	file_replay_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

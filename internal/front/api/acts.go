@@ -35,6 +35,25 @@ func (a *api) postAct(w http.ResponseWriter, r *http.Request, grant access.Grant
 	return nil
 }
 
+func (a *api) postReplay(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if !grant.Operates() {
+		return service.ErrForbidden
+	}
+	body, err := readJSONUpTo(w, r, maxStepBytes)
+	if err != nil {
+		return err
+	}
+	step := &wire.ReplayStep{}
+	if protojson.Unmarshal(body, step) != nil {
+		return &problem{Status: http.StatusBadRequest, Detail: "the body must be one step of a replay"}
+	}
+	if err := a.service.Replay(r.Context(), grant, step); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 func (a *api) listActs(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	after, err := slotAfter(r)
 	if err != nil {

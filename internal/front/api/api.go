@@ -71,6 +71,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		"/v1/export":                   {http.MethodGet: a.export},
 		"/v1/keys":                     {http.MethodGet: a.listKeys},
 		"/v1/placement":                {http.MethodGet: a.getPlacement},
+		"/v1/replay":                   {http.MethodPost: a.postReplay},
 		"/v1/settings":                 {http.MethodGet: a.getSettings},
 		"/v1/status":                   {http.MethodGet: a.getStatus},
 		"/v1/tokens":                   {http.MethodGet: a.listTokens},

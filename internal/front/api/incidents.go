@@ -54,7 +54,7 @@ func (a *api) listAttempts(w http.ResponseWriter, r *http.Request, grant access.
 	if err != nil {
 		return err
 	}
-	page, err := a.service.Attempts(r.Context(), grant, r.URL.Query().Get("system"), after)
+	page, err := a.service.Attempts(r.Context(), grant, r.URL.Query().Get("system"), after, r.URL.Query().Get("parked"))
 	if err != nil {
 		return err
 	}

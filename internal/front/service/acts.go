@@ -48,6 +48,16 @@ func (s Service) Act(ctx context.Context, grant access.Grant, act *wire.Act) err
 	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: operating + grant.Name, Command: command}, DefaultWait))
 }
 
+// Replay puts one step of a fenced cell's replay into the log, in the name of the grant.
+func (s Service) Replay(ctx context.Context, grant access.Grant, step *wire.ReplayStep) error {
+	if !grant.Operates() {
+		return ErrForbidden
+	}
+	step.By = grant.Name
+	command := &wire.Command{Kind: &wire.Command_Replay{Replay: step}}
+	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: operating + grant.Name, Command: command}, DefaultWait))
+}
+
 func (s Service) checkWhy(why string) error {
 	if strings.TrimSpace(why) == "" || len(why) > maxWhyBytes {
 		return s.badField("why", "is required, and may be 1000 bytes long")

@@ -21,9 +21,6 @@ type Doubt struct {
 	Lane string `json:"lane,omitempty"`
 	// Behind has the first few tasks that wait for it.
 	Behind []string `json:"behind"`
-	// Stranded says that a history which the cell has forgotten may have made the call,
-	// under this id or that of a later attempt.
-	Stranded bool `json:"stranded,omitempty"`
 	// Reply, if there is one, is what the system said, perhaps without its long members. It
 	// proves that the call was performed, and a resolution must agree with it.
 	Reply json.RawMessage `json:"reply,omitempty"`
@@ -53,7 +50,7 @@ func (s Service) Doubts(ctx context.Context, grant access.Grant, system string) 
 			}
 			shown, err := record.WithRequest(s.App, Doubt{
 				Call: doubt.Call, System: doubt.System, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
-				Behind: append([]string{}, doubt.Behind...), Stranded: doubt.Stranded, Reply: doubt.Reply, ListedUS: listedUS,
+				Behind: append([]string{}, doubt.Behind...), Reply: doubt.Reply, ListedUS: listedUS,
 			}, task.Tenant, task.Id, task.Request)
 			if err != nil {
 				return err

@@ -73,6 +73,9 @@ type Evidence struct {
 	Call    string            `json:"call"`
 	Replies []json.RawMessage `json:"replies,omitempty"`
 	Void    bool              `json:"void,omitempty"`
+	// Request and AtUS are those of the first performance. They matter if no record explains it.
+	Request json.RawMessage `json:"request,omitempty"`
+	AtUS    int64           `json:"at_us,omitempty"`
 }
 
 // maxEvidenceReplyBytes keeps incidents small: a cell has all of its own in memory.
@@ -91,7 +94,7 @@ func (s Service) SubmitEvidence(ctx context.Context, grant access.Grant, tenant,
 	if len(e.Replies) == 0 && !e.Void || len(e.Replies) > engine.MaxEvidenceReplies || slices.ContainsFunc(e.Replies, unfit) {
 		return s.badField("replies", "must be up to 16 objects of up to 4 KiB, and at least one unless void is given")
 	}
-	evidence := &wire.Evidence{Call: e.Call, Void: e.Void, By: grant.Name}
+	evidence := &wire.Evidence{Call: e.Call, Void: e.Void, Request: e.Request, AtUs: e.AtUS, By: grant.Name}
 	for _, reply := range e.Replies {
 		evidence.Replies = append(evidence.Replies, reply)
 	}

@@ -30,10 +30,10 @@ func (s Service) Standing(ctx context.Context, grant access.Grant, tenant string
 		return nil, err
 	}
 	var encoded []byte
-	err := s.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
+	err := s.ask(ctx, grant, replica.Request{InReplay: true, Read: func(e *engine.Engine, _ uint64) bool {
 		encoded = e.Standing(tenant)
 		return true
-	})
+	}}, DefaultWait)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,8 @@ func (s Service) Page(ctx context.Context, grant access.Grant, tenant string, af
 		return nil, err
 	}
 	var page *wire.Page
-	err := s.scan(ctx, grant, "", func(e *engine.Engine) { page = e.BlankPage(tenant, after, sweptAfter, parkedAfter) }, func(view *engine.View) error {
+	look := func(e *engine.Engine) { page = e.BlankPage(tenant, after, sweptAfter, parkedAfter) }
+	err := s.scanAs(ctx, grant, replica.Request{InReplay: true}, look, func(view *engine.View) error {
 		page = view.Fill(page)
 		return nil
 	})

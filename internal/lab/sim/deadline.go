@@ -39,7 +39,7 @@ func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	call, e := task.Calls[decisive], core.Engine()
 	madeBefore := made(call)
 	outcome := p.Program.Run(task)
-	if !madeBefore && made(call) && !call.Stranded && !task.Committed && e.NowMS() >= task.AdmittedMs+e.Settings().GetDeadlineMs() {
+	if !madeBefore && made(call) && !task.Committed && e.NowMS() >= task.AdmittedMs+e.Settings().GetDeadlineMs() {
 		node.w.fail("task %s made its decisive call after its deadline", task.Id)
 	}
 	return outcome

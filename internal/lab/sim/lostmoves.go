@@ -17,7 +17,7 @@ func (s setup) restoresAmidMoves() bool {
 
 // restoreAmidMoves follows the audit of a run whose tenants move. One cell is backed up, and
 // forgets some moves, whole or interrupted. Once its fence is lifted no tenant may have two
-// owners, each must move again, and only tasks that the cell itself forgot may be missing.
+// owners, each must move again, and only tasks that the cell forgot before they had acted may be missing.
 func (w *world) restoreAmidMoves() {
 	s := w.setup
 	if w.err != nil || !s.restoresAmidMoves() || w.timeWasCorrected() || w.anyCellMayLag() {
@@ -54,25 +54,22 @@ func (w *world) restoreAmidMoves() {
 	kept = append(kept, slices.DeleteFunc(w.acknowledged(w.jobs[first:]), func(j *job) bool { return j.record.Cell == c.name })...)
 
 	c.restoreFrom(backups)
-	fence := &wire.Fence{}
-	w.demandOfMover("", func(m mover.Mover) (err error) {
-		fence, err = mover.RecallHomes(context.Background(), m.Cells, c.name)
-		return err
-	})
 	if w.err != nil {
 		return
 	}
-	w.reached["home recalled after a restore"] += len(fence.Homes)
-	c.demandUnfenced(fence)
-	c.attendToStranded()
+	c.demandUnfenced()
 	for i := range s.traffic.tenants {
 		w.finishMove(w.tenant(i))
 	}
+	before := slices.Clone(w.jobs)
+	w.resendAll()
 	first = len(w.jobs)
 	w.placeSome()
 	w.run(200 * ms)
 	w.demandRest()
 	w.demandMoves()
+	w.checkRemembered(before)
+	w.checkNothingTwice(true)
 	for _, j := range append(kept, w.acknowledged(w.jobs[first:])...) {
 		if owner := w.soleOwner(j.Tenant); owner.furthest().Record(j.Tenant, j.ID) == nil {
 			w.fail("cell %s has no record of %s/%s, which cell %s acknowledged and did not forget", owner.name, j.Tenant, j.ID, j.record.Cell)
@@ -136,7 +133,7 @@ func (w *world) finishMove(tenant string) {
 			return
 		}
 		if standing.Tenant.Awaited != nil {
-			w.reached["tenant awaited after a restore"]++
+			w.fail("cell %s still awaits %s after its replay", c.name, tenant)
 		}
 		if e.Serves(tenant) == engine.Accepted {
 			serving++

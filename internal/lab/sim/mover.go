@@ -16,7 +16,7 @@ import (
 
 var errMoverDied = errors.New("the mover died")
 
-// A moverRun is one run of `unidose move`. The real mover runs as a coroutine, so
+// A moverRun is one run of `unidose move`, or of `unidose unfence`. The real mover runs as a coroutine, so
 // the world still has a single thread.
 type moverRun struct {
 	w *world
@@ -87,6 +87,8 @@ func (m *moverRun) ask(ctx context.Context, name string, template replica.Reques
 		case answer.Refusal == engine.OutOfStep:
 			w.reached["move step refused as out of turn"]++
 			return mover.ErrOutOfStep
+		case answer.Refusal == engine.Declined:
+			return fmt.Errorf("%w: %s", errDeclined, answer.Why)
 		case answer.Refusal != engine.Accepted:
 			w.fail("a step of a move met refusal %d", answer.Refusal)
 			return errMoverDied
@@ -99,7 +101,7 @@ func (m *moverRun) ask(ctx context.Context, name string, template replica.Reques
 // read passes what it read through bytes, as the network would.
 func (m *moverRun) read(ctx context.Context, cell string, into interface{ UnmarshalVT([]byte) error }, read func(*engine.Engine) []byte) error {
 	var encoded []byte
-	err := m.ask(ctx, cell, replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
+	err := m.ask(ctx, cell, replica.Request{InReplay: true, Read: func(e *engine.Engine, _ uint64) bool {
 		encoded = read(e)
 		return true
 	}})
@@ -141,9 +143,7 @@ func (m *moverRun) Tenancies(ctx context.Context, cell string) (*wire.Tenancies,
 func (m *moverRun) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error) {
 	page := &wire.Page{}
 	err := m.read(ctx, cell, page, func(e *engine.Engine) []byte {
-		replicas := m.w.cell(cell).replicas
-		reader := replicas[slices.IndexFunc(replicas, func(r *replicaNode) bool { return r.up && r.core.Engine() == e })]
-		return wire.Marshal(e.View(reader.disk).Fill(e.BlankPage(tenant, after, sweptAfter, parkedAfter)))
+		return wire.Marshal(m.view(cell, e).Fill(e.BlankPage(tenant, after, sweptAfter, parkedAfter)))
 	})
 	if err == nil && page.Move == nil {
 		err = mover.ErrOutOfStep
@@ -151,9 +151,18 @@ func (m *moverRun) Page(ctx context.Context, cell, tenant string, after uint64, 
 	return page, err
 }
 
+// view is of the disk of the replica that has that engine.
+func (m *moverRun) view(cell string, e *engine.Engine) *engine.View {
+	replicas := m.w.cell(cell).replicas
+	return e.View(replicas[slices.IndexFunc(replicas, func(r *replicaNode) bool { return r.up && r.core.Engine() == e })].disk)
+}
+
 // Step implements mover.Cells. Now and then a copy of the step arrives much later.
 func (m *moverRun) Step(ctx context.Context, cell, _ string, step *wire.MoveStep) error {
 	w, request := m.w, replica.Request{Command: &wire.Command{Kind: &wire.Command_Move{Move: step}}}
+	if step.GetCopy().GetAgain() {
+		w.reached["tenant copied again after a restore"]++
+	}
 	err := m.ask(ctx, cell, request)
 	if !m.dead && w.chance(0.2) {
 		w.later(w.spread(10*ms, 5*time.Second), func() {

@@ -17,7 +17,7 @@ import (
 func (w *world) reconcile(c *cell, s *system, restart bool) {
 	var doubts []engine.Doubt
 	list := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
-		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return doubt.System != s.name || doubt.Stranded })
+		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return doubt.System != s.name })
 		return true
 	}}
 	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(answer *replica.Answer) {

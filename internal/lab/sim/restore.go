@@ -8,16 +8,14 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
-	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/workload"
 )
 
 // Some runs end with a fault that no cell survives: three to five of its replicas come
 // back on old or blank disks. At least one shim keeps its memory, so the cell must be
-// fenced. Once the operator has lifted the fence it must serve again, and no call may
-// ever have gone out twice.
+// fenced. Once the operator has replayed the action logs it must serve again, and have every task
+// that acted. All are then resent, and no call may ever have gone out twice.
 
 // drawRestore has its own source of chance, so other runs are not changed by it.
 func (s *setup) drawRestore(seed uint64) {
@@ -57,7 +55,8 @@ func (w *world) restoreWhole() {
 		w.audit(nil, nil)
 	}
 	r.liftFence()
-	r.cell.attendToStranded()
+	before := slices.Clone(w.jobs)
+	w.resendAll()
 	first := len(w.jobs)
 	w.demandService(w.unrest, nil)
 	w.demandAgreement()
@@ -66,7 +65,10 @@ func (w *world) restoreWhole() {
 			w.fail("position %d is used again, though a witness saw %d", probe.record.Position, seen)
 		}
 	}
-	r.checkNothingTwice()
+	if !r.late {
+		w.checkRemembered(before)
+	}
+	w.checkNothingTwice(!r.late)
 }
 
 func (w *world) planRestoration() *restoration {
@@ -238,7 +240,7 @@ func (r *restoration) demandFence() {
 	}
 }
 
-// liftFence follows the runbook: the senders first drop what they had sent.
+// liftFence follows the runbook. The senders wait meanwhile.
 func (r *restoration) liftFence() {
 	c, w := r.cell, r.cell.w
 	for _, j := range w.jobs {
@@ -255,99 +257,37 @@ func (r *restoration) liftFence() {
 	if len(w.forwarded) > forwards {
 		w.fail("%d calls went out for a fenced cell", len(w.forwarded)-forwards)
 	}
-	c.demandUnfenced(&wire.Fence{})
-}
-
-func (c *cell) demandUnfenced(fence *wire.Fence) {
-	w := c.w
-	act := &wire.Act{Id: w.random.Uint64(), By: "operator", Why: "restored", Kind: &wire.Act_Unfence{Unfence: fence}}
-	w.demandNo(func() string {
-		if c.count(func(node *replicaNode) bool { return node.status().Halt != "" }) == 0 {
-			return ""
-		}
-		request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}}
-		w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(*replica.Answer) {})
-		return "the fence is not lifted"
-	})
-	c.restored = false // The same loss must not fence it again.
+	c.demandUnfenced()
 }
 
 // checkNothingTwice goes by the task, whatever id its calls had in either history.
-func (r *restoration) checkNothingTwice() {
-	w := r.cell.w
-	performed, acted := map[string]bool{}, map[string]bool{}
+func (w *world) checkNothingTwice(failuresHold bool) {
+	performedAs, acted := map[string]string{}, map[string]bool{}
 	for _, s := range w.systems {
 		for _, action := range s.log {
 			if call := logicalCall(action.Call); action.Reply != nil && !w.calls()[w.callOf(action.Call)].Harmless {
-				if performed[call] {
+				if id := performedAs[call]; id != "" && !(w.setup.retrying && id == action.Call) { // A proxy may repeat one attempt.
 					w.fail("%s performed %s twice", s, call)
 				}
-				performed[call], acted[path.Dir(call)] = true, true
+				performedAs[call], acted[path.Dir(call)] = action.Call, true
 			}
 		}
 	}
 	for _, attempt := range w.attempts {
-		if task := attempt.Request.Tenant + "/" + attempt.Request.ID; !r.late && attempt.HTTP == http.StatusFailedDependency && acted[task] {
+		if task := attempt.Request.Tenant + "/" + attempt.Request.ID; failuresHold && attempt.HTTP == http.StatusFailedDependency && acted[task] {
 			w.fail("a client was told that %s had failed, and it changed something outside", task)
 		}
 	}
+}
+
+func (w *world) wasToldFailed(tenant, id string) bool {
+	return slices.ContainsFunc(w.attempts, func(a workload.Attempt) bool {
+		return a.HTTP == http.StatusFailedDependency && a.Request.Tenant == tenant && a.Request.ID == id
+	})
 }
 
 // logicalCall is the same for every attempt at a call, in any history: tenant/id/name.
 func logicalCall(attempt string) string {
 	tenant, id, _ := engine.ParseCall(attempt)
 	return tenant + "/" + id + "/" + engine.CallName(attempt)
-}
-
-// attendToStranded looks in the logs, from now on, for any attempt at each stranded call.
-func (c *cell) attendToStranded() {
-	w := c.w
-	var doubts []engine.Doubt
-	list := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
-		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return !doubt.Stranded })
-		return true
-	}}
-	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(*replica.Answer) {
-		for _, doubt := range doubts {
-			w.reached["stranded call resolved"]++
-			w.resolve(c, doubt.Call, w.system(doubt.System).replyToAnyAttempt(logicalCall(doubt.Call)))
-		}
-	})
-	c.closeUnexplained()
-	w.after(100*ms, func() {
-		// The tasks of one lane come into doubt one at a time, so who finds one soon looks again.
-		pause := 900 * ms
-		if len(doubts) > 0 {
-			pause = 0
-		}
-		w.after(pause, c.attendToStranded)
-	})
-}
-
-// closeUnexplained closes the incident of each displaced task whose rules no longer reach a
-// call that was performed. Any other fault comes back, and its task never ends.
-func (c *cell) closeUnexplained() {
-	w, r := c.w, c.leader()
-	if r == nil {
-		return
-	}
-	for _, incident := range r.core.Engine().Incidents() {
-		if incident.Kind != engine.RulesFault || incident.Closed != nil {
-			continue
-		}
-		tenant, id, _ := engine.ParseCall(incident.Call)
-		if w.decodeRecord(r.core.Engine().Record(tenant, id)).OverlooksDisplaced {
-			w.reached["displaced task that the rules can't explain"]++
-			closure := &wire.Command_Closure{Closure: &wire.Closure{Call: incident.Call, By: "operator", Why: "restored"}}
-			w.ask(r, &replica.Request{Command: &wire.Command{Kind: closure}}, time.Second, func(*replica.Answer) {})
-		}
-	}
-}
-
-// replyToAnyAttempt returns nil if the system has never performed the logical call.
-func (s *system) replyToAnyAttempt(call string) []byte {
-	if i := slices.IndexFunc(s.log, func(a outside.Action) bool { return a.Reply != nil && logicalCall(a.Call) == call }); i >= 0 {
-		return s.log[i].Reply
-	}
-	return nil
 }

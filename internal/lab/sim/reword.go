@@ -46,11 +46,11 @@ func (r *replicaNode) tryRewording() {
 // quotedItsID reports whether a task that is still running has changed something outside
 // with a request into which the rules put the task's id.
 func (w *world) quotedItsID(task *wire.Task) bool {
-	if task.Result != "" || task.Fault != "" || task.Stranded || bytes.Contains(task.Request, []byte(task.Id)) {
+	if task.Result != "" || task.Fault != "" || task.Suspended || bytes.Contains(task.Request, []byte(task.Id)) {
 		return false
 	}
 	for i, spec := range w.calls() {
-		if spec.Harmless || !made(task.Calls[i]) {
+		if spec.Harmless || !made(task.Calls[i]) || task.Calls[i].LoggedCell != "" {
 			continue
 		}
 		id := w.attemptID(task, i)

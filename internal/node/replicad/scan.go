@@ -37,7 +37,7 @@ func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Dur
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 
-	barrier := &replica.Request{Reader: request.Reader, EvenHalted: request.EvenHalted, Read: func(*engine.Engine, uint64) bool { return true }}
+	barrier := &replica.Request{Reader: request.Reader, EvenHalted: request.EvenHalted, InReplay: request.InReplay, Read: func(*engine.Engine, uint64) bool { return true }}
 	if passed := n.Do(ctx, barrier, wait); passed.Unavailable || passed.Refusal != engine.Accepted {
 		passed.Request = request
 		return passed

@@ -2,14 +2,15 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
@@ -17,51 +18,61 @@ import (
 )
 
 func (p *Program) newUnfenceCommand() *cobra.Command {
+	var example string
+	for _, system := range p.App.Systems() {
+		example += fmt.Sprintf(" \\\n    --log %s=%[1]s.jsonl", system)
+	}
 	cmd := &cobra.Command{
-		Use:   "unfence DIR CELL --why TEXT",
-		Short: "Let a cell that has forgotten {task}s serve again, without them",
+		Use:   "unfence DIR CELL --why TEXT --log SYSTEM=FILE...",
+		Short: "Give a cell that has forgotten {task}s the action logs, and let it serve again",
 		Long: `A cell is fenced when a witness remembers something that the cell's disks lack, as
-after a restore. "{name} status" shows what each witness saw. Lifting the fence brings
-nothing back. It records that you accept the loss, and this is what you accept:
+after a restore. "{name} status" shows what each witness saw. This replays the outside
+systems' action logs, so that the cell gets back each {task} that changed something
+outside, and then lifts the fence. It is safe to run again if it is interrupted.
 
-  - A {task} that the cell has forgotten IS CARRIED OUT AGAIN if it is sent again while
-    it is new enough to be admitted. Senders resend whatever they have no answer for.
-  - What the forgotten {task}s wrote no longer counts in the rules' decisions.
+You attest that the cell was fenced, then each system was restarted, then its log was
+read, and that the logs reach back as far as records are kept. In any other order, a
+call could be performed twice. A log that shows any sign of not being whole is refused.
+But one that was copied too early looks whole, so check your copy against the original.
+
+  - A {task} in flight that has changed nothing outside fails, with the reason "fenced".
+  - A forgotten {task} that changed nothing outside is new if it is sent again.
   - Whatever else was done in the lost time is undone. Keys and tokens that were revoked
     then may work again.
 
-So first go through the outside systems' logs for the lost time, and have the
-senders drop the {task}s that are in those logs.
-
 The other cells are asked where the {tenant}s are. One that moved away in the lost time
-stays there. One that moved here gets 503 until you run "{name} move" for it again.
-
-{Task}s that were in flight on the restored disks are never sent on. Their calls go into
-doubt, and hold up what waits for them until a person has resolved them.`,
-		Example: `  {name} unfence run a --why "restored from Monday; the systems' logs have been checked"`,
+stays there, and one that moved here is copied again. A cell that has never had a {task}
+is taken for fenced.`,
+		Example: `  {name} unfence run a --why "restored from Monday"` + example,
 		Args:    cobra.ExactArgs(2),
 	}
-	why := requireWhy(cmd)
-	risk := cmd.Flags().Bool("risk-two-owners", false, p.App.Say("go on if a cell can't be asked, though a {tenant} that moved there is then served by both"))
+	why, flags := requireWhy(cmd), cmd.Flags()
+	logs := flags.StringArray("log", nil, "a system's action log, as `SYSTEM=FILE`; give every system's, and each file of a rotated one, oldest first")
+	despite := flags.StringArray("despite", nil, "go on though a log does not look whole at this `CALL`, because you know that it is")
+	risk := flags.Bool("risk-two-owners", false, p.App.Say("go on if a cell can't be asked, though a {tenant} that moved there is then served by both"))
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
-		cell, err := deployment.Cell(cmd.Flags().Arg(1))
+		cell, err := deployment.Cell(flags.Arg(1))
 		if err != nil {
 			return err
 		}
-		fence, err := mover.RecallHomes(ctx, mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}, cell.Name)
-		if err != nil && !(*risk && errors.Is(err, mover.ErrUnasked)) {
+		say := func(format string, args ...any) { fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...) }
+		replay := operator.Replay{
+			App: p.App, Cells: operator.Remote{Remote: mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}}, Cell: cell.Name,
+			Logs: map[string][]io.ReaderAt{}, Despite: *despite, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
+		}
+		for _, log := range *logs {
+			system, path, _ := strings.Cut(log, "=")
+			file, err := os.Open(path)
+			if err != nil {
+				return fmt.Errorf("--log takes SYSTEM=FILE: %w", err)
+			}
+			defer file.Close()
+			replay.Logs[system] = append(replay.Logs[system], file)
+		}
+		if err := replay.Run(ctx); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		act := &wire.Act{Why: *why, Kind: &wire.Act_Unfence{Unfence: fence}}
-		if err := operator.Act(ctx, replicas, cell, act); err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "cell %s is no longer fenced; now look for calls in doubt with \"%s doubts\"\n", cell.Name, p.App.Name)
-		for _, home := range fence.Homes {
-			fmt.Fprintf(cmd.OutOrStdout(), "%s is in cell %s: run \"%s move\" for it, to that cell\n", home.Tenant, home.Cell, p.App.Name)
-		}
+		say(`cell %s is no longer fenced; now look at "%s incidents" and "%[2]s doubts"`, cell.Name, p.App.Name)
 		return nil
 	})
 	return cmd

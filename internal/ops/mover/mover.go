@@ -143,8 +143,12 @@ func (m Mover) follow(ctx context.Context, cell string) (*wire.Standing, error) 
 		}
 		switch home := standing.GetTenant().GetHome(); {
 		case standing.Tenant.GetAwaited() != nil:
-			if err := m.copyAgain(ctx, standing); err != nil {
-				return nil, fmt.Errorf("cell %s has lost the records of %s, and they could not be copied again: %w", cell, m.Tenant, err)
+			err := m.CopyAgain(ctx, cell)
+			if errors.Is(err, ErrOutOfStep) && m.isFenced(ctx, cell) {
+				err = fmt.Errorf("cell %s has lost the records of %s: %w", cell, m.Tenant, ErrNeedsReplay)
+			}
+			if err != nil {
+				return nil, err
 			}
 		case engine.CompareHomes(home, told) < 0:
 			if err := m.step(ctx, cell, learn(told)); err != nil {

@@ -50,11 +50,23 @@ func (r Remote) Page(ctx context.Context, cell, tenant string, after uint64, swe
 
 // Step implements Cells.
 func (r Remote) Step(ctx context.Context, cell, tenant string, step *wire.MoveStep) error {
-	body, err := protojson.Marshal(step)
+	return outOfStep(r.Send(ctx, cell, http.MethodPut, movePath(tenant), step))
+}
+
+// Send gives a cell a message that has no answer.
+func (r Remote) Send(ctx context.Context, cell, method, path string, message proto.Message) error {
+	body, err := protojson.Marshal(message)
 	if err != nil {
 		return err
 	}
-	return r.do(ctx, cell, http.MethodPut, movePath(tenant), json.RawMessage(body), nil)
+	return r.do(ctx, cell, method, path, json.RawMessage(body), nil)
+}
+
+func outOfStep(err error) error {
+	if problem, ok := errors.AsType[*onceclient.Problem](err); ok && problem.Status == http.StatusConflict {
+		return ErrOutOfStep
+	}
+	return err
 }
 
 // Pause implements Cells.
@@ -68,7 +80,7 @@ func movePath(tenant string) string { return "/v1/moves/" + url.PathEscape(tenan
 func (r Remote) get(ctx context.Context, cell, path string, into proto.Message) error {
 	var body json.RawMessage
 	if err := r.do(ctx, cell, http.MethodGet, path, nil, &body); err != nil {
-		return err
+		return outOfStep(err)
 	}
 	return protojson.Unmarshal(body, into)
 }
@@ -81,9 +93,7 @@ func (r Remote) do(ctx context.Context, name, method, path string, in, out any) 
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
 	err = r.Client.DoInCell(ctx, cell.Replicas[0].URL(), method, path, in, out)
-	if problem, ok := errors.AsType[*onceclient.Problem](err); ok && problem.Status == http.StatusConflict {
-		return ErrOutOfStep
-	} else if ok && fieldOf(problem) == "seal" {
+	if problem, ok := errors.AsType[*onceclient.Problem](err); ok && fieldOf(problem) == "seal" {
 		err = fmt.Errorf("%w: %w", ErrBadSeal, err)
 	}
 	if err != nil {

@@ -15,10 +15,13 @@ import (
 // ErrTwoOwners is the word of a cell that serves a tenant which is elsewhere.
 var ErrTwoOwners = errors.New(`it has forgotten a move, so both have been serving: see "A fenced cell" in the runbook`)
 
+// ErrNeedsReplay is why a move can't bring back the records of a tenant that a cell has lost.
+var ErrNeedsReplay = errors.New(`they come back only with the action logs, so the cell is now fenced: see "A fenced cell" in the runbook`)
+
 // ErrUnasked is why a fence should not be lifted.
 var ErrUnasked = errors.New("not every other cell could be asked what has moved")
 
-// RecallHomes returns what the act that lifts a cell's fence must carry: the homes that the
+// RecallHomes returns what a fenced cell's replay must begin with: the homes that the
 // other cells know, and it has forgotten. If some can't be asked, it returns what the
 // rest have said, and ErrUnasked.
 func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, error) {
@@ -80,6 +83,11 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 	return fence, unasked
 }
 
+func (m Mover) isFenced(ctx context.Context, cell string) bool {
+	known, err := m.Cells.Tenancies(ctx, cell)
+	return err == nil && known.Fenced
+}
+
 // homes has the latest of each tenant that any cell has told of.
 type homes map[string]*wire.Home
 
@@ -119,7 +127,20 @@ func (m Mover) compareHomes(ctx context.Context) error {
 	return nil
 }
 
-// copyAgain brings a cell the records of a tenant that it awaits, and then the receipt.
+// CopyAgain brings a cell the records of a tenant that it awaits, and then the receipt. The cell
+// takes them only at the start of a replay. At any other time they fence it, since its lost
+// history's calls for that tenant have yet to be replayed.
+func (m Mover) CopyAgain(ctx context.Context, cell string) error {
+	destination, err := m.Cells.Standing(ctx, cell, m.Tenant)
+	if err == nil && destination.Tenant.Awaited != nil {
+		err = m.copyAgain(ctx, destination)
+	}
+	if err != nil {
+		return fmt.Errorf("cell %s has lost the records of %s, and they could not be copied again: %w", cell, m.Tenant, err)
+	}
+	return nil
+}
+
 func (m Mover) copyAgain(ctx context.Context, destination *wire.Standing) error {
 	home := destination.Tenant.Awaited
 	// The source gives pages only for the home that it knows, and may not have heard of a later move that was undone.

@@ -65,17 +65,35 @@ func (d deployment) restore(backup *et.Cell) {
 	backup.Commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: testimony}})
 }
 
-func (d deployment) unfence(cell string) {
+// unfence takes the steps of the command, with logs that have those traces.
+func (d deployment) unfence(cell string, traces ...*wire.Trace) {
 	d.t.Helper()
 	fence, err := mover.RecallHomes(d.t.Context(), d, cell)
 	if err != nil {
 		d.t.Fatal(err)
 	}
+	d.begin(cell, fence)
+	m := mover.Mover{App: pharmacy.Definition, Cells: d, Tenant: et.Hospital, Say: d.t.Logf, Copied: func(mover.Progress) {}}
+	if err := m.CopyAgain(d.t.Context(), cell); err != nil {
+		d.t.Fatal(err)
+	}
+	if len(traces) > 0 {
+		d.byName[cell].Commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: fence.Replay, Traces: traces}}})
+		fence.Replay.Pages++
+	}
 	d.lift(cell, fence)
+}
+
+func (d deployment) begin(cell string, fence *wire.Fence) {
+	fence.Replay = &wire.Replay{Run: d.byName[cell].ActCount() + 1}
+	d.byName[cell].Commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: fence.Replay, Homes: fence.Homes}}})
 }
 
 func (d deployment) lift(cell string, fence *wire.Fence) {
 	d.t.Helper()
+	if fence.Replay == nil {
+		d.begin(cell, fence)
+	}
 	c := d.byName[cell]
 	act := &wire.Act{Id: c.ActCount() + 1, Kind: &wire.Act_Unfence{Unfence: fence}}
 	if receipt := c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: act}}); receipt.Refusal != engine.Accepted {
@@ -162,7 +180,7 @@ func TestAReceiptFromTheLostTimeMakesNoSecondOwner(t *testing.T) {
 	d.wantServedBy("a")
 }
 
-func TestAHospitalThatArrivedInTheLostTimeWaitsForItsRecords(t *testing.T) {
+func TestAHospitalThatArrivedInTheLostTimeGetsItsRecordsBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		restored string
 		route    []string
@@ -182,10 +200,6 @@ func TestAHospitalThatArrivedInTheLostTimeWaitsForItsRecords(t *testing.T) {
 			}
 			d.restore(backup)
 			d.unfence(owner)
-			if d.wantServedBy(); backup.Serves(et.Hospital) != engine.Moving {
-				t.Fatalf("the restored cell answers with refusal %d", backup.Serves(et.Hospital))
-			}
-			d.move(owner)
 			d.wantDispensed(owner, ids...)
 		})
 	}
@@ -206,15 +220,26 @@ func TestAHospitalIsCopiedAgainFromASourceThatMissedALaterMoveBeingUndone(t *tes
 	d.wantDispensed("b", "o1")
 }
 
-func TestAMoveMendsADestinationThatWasUnfencedWithoutAsking(t *testing.T) {
-	d := deploy(t)
-	d.dispense("a", "o1")
-	backup := d.byName["b"].Backup()
-	d.move("b")
-	d.restore(backup)
-	d.lift("b", &wire.Fence{})
-	d.move("b")
-	d.wantDispensed("b", "o1")
+func TestAHospitalThatWasLeftOutOfAReplayIsServedOnlyAfterAnother(t *testing.T) {
+	for name, copied := range map[string]bool{"with none of its records": false, "with all of them": true} {
+		t.Run(name, func(t *testing.T) {
+			d := deploy(t)
+			d.dispense("a", "o1")
+			if copied {
+				d.moveUntil("b", isHandOver)
+			}
+			backup := d.byName["b"].Backup()
+			d.move("b")
+			d.restore(backup)
+			d.lift("b", &wire.Fence{Unasked: []string{"a"}})
+			if err := d.tryMove("b"); !errors.Is(err, mover.ErrNeedsReplay) {
+				t.Fatalf("the move ended with %v", err)
+			}
+			d.wantServedBy()
+			d.unfence("b")
+			d.wantDispensed("b", "o1")
+		})
+	}
 }
 
 func TestAMoveFencesASourceThatWasUnfencedWithoutAsking(t *testing.T) {
@@ -298,7 +323,7 @@ func TestARestoredSourceDoesNotBillWhatItHandedOverInTheLostTime(t *testing.T) {
 	}
 }
 
-func TestAnOwedCallThatArrivedInTheLostTimeComesAgainStranded(t *testing.T) {
+func TestAnOwedCallThatArrivedAndWasMadeInTheLostTimeIsNotMadeAgain(t *testing.T) {
 	for name, fatal := range map[string]func(*wire.MoveStep) bool{
 		"before the copy": func(step *wire.MoveStep) bool { return step.GetCopy() != nil },
 		"during it":       func(step *wire.MoveStep) bool { return step.GetFreeze() != nil },
@@ -311,13 +336,10 @@ func TestAnOwedCallThatArrivedInTheLostTimeComesAgainStranded(t *testing.T) {
 			backup := d.byName["b"].Backup()
 			d.move("b")
 			d.restore(backup)
-			d.unfence("b")
-			d.move("b")
+			d.unfence("b", &wire.Trace{Attempts: []*wire.Evidence{{Call: "a:1:h1:owed:billing:1", Replies: [][]byte{[]byte(et.Done)}}}})
 			d.tick("b")
 			backup.WantSent("billing")
-			if doubts := backup.Doubts(); len(doubts) != 1 || !doubts[0].Stranded || doubts[0].Call != "a:1:h1:owed:billing:1" {
-				t.Errorf("the doubts are %+v", doubts)
-			}
+			d.wantDispensed("b", "owed")
 		})
 	}
 }

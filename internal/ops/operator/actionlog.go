@@ -3,6 +3,7 @@ package operator
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,19 +13,26 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/once/strictjson"
 )
 
+// An extent is where a line is in its file.
+type extent struct {
+	offset int64
+	length int32
+}
+
 // readActions calls visit with each line of a system's action log. The action's bytes
 // are valid only until visit returns. Absence can lead to a second attempt, so a line
 // that can't be read is an error, unless it is the last and may still be being written.
 // That one is returned as torn.
-func (r Reconciliation) readActions(visit func(*outside.Action) error) (torn []byte, err error) {
-	others := slices.DeleteFunc(r.App.Systems(), func(name string) bool { return name == r.System })
-	reader := bufio.NewReaderSize(r.Log, 1<<20)
+func readActions(a *app.Definition, system string, log io.Reader, visit func(*outside.Action, extent) error) (torn []byte, err error) {
+	others := slices.DeleteFunc(a.Systems(), func(name string) bool { return name == system })
+	reader, at := bufio.NewReaderSize(log, 1<<20), extent{}
 	for number := 1; ; number++ {
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -38,8 +46,8 @@ func (r Reconciliation) readActions(visit func(*outside.Action) error) (torn []b
 			}
 			err = nil
 		}
-		if err == nil && len(bytes.TrimSpace(line)) > 0 {
-			err = takeLine(line, others, visit)
+		if at = (extent{at.offset + int64(at.length), int32(len(line))}); err == nil && len(bytes.TrimSpace(line)) > 0 {
+			err = takeLine(line, others, func(action *outside.Action) error { return visit(action, at) })
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the action log: line %d: %w", number, err)
@@ -78,7 +86,25 @@ func performed(action *outside.Action) bool {
 	return isObject(action.Reply) || action.Reply != nil && !action.Void && !action.Ignored
 }
 
+// timeOf returns zero for a line that has no time. One from before 2020 must be in another unit.
+func timeOf(action *outside.Action) (us int64) {
+	const year2020US = 1_577_836_800_000_000
+	if action.AtUS < year2020US {
+		return 0
+	}
+	return action.AtUS
+}
+
+// isHarmless is false for a call that the application does not make.
+func isHarmless(a *app.Definition, call string) bool {
+	index, known := engine.FindCall(a.Rules, engine.CallName(call))
+	return known && a.Rules.Calls()[index].Harmless
+}
+
 func isObject(value []byte) bool { return bytes.HasPrefix(value, []byte("{")) }
+
+// maxRequestBytes is the longest logged request that a cell is shown.
+const maxRequestBytes = 8 << 10
 
 // findings holds all that a log says of a few calls.
 type findings map[string]*onceclient.Evidence
@@ -98,6 +124,11 @@ func (f findings) add(action *outside.Action, seen map[uint64]bool) error {
 		evidence.Void = true
 		return nil
 	}
+	if len(evidence.Replies) == 0 {
+		if evidence.AtUS = timeOf(action); len(action.Request) <= maxRequestBytes && json.Valid(action.Request) {
+			evidence.Request = bytes.Clone(action.Request)
+		}
+	}
 	line := xxhash.Sum64(fmt.Appendf(nil, "%s %s %d", action.Call, action.Reply, action.AtUS))
 	if !seen[line] && len(evidence.Replies) < engine.MaxEvidenceReplies {
 		seen[line], evidence.Replies = true, append(evidence.Replies, bytes.Clone(action.Reply))
@@ -106,11 +137,29 @@ func (f findings) add(action *outside.Action, seen map[uint64]bool) error {
 }
 
 // A logIndex says which calls a log has. A log can have tens of millions of lines, so it
-// keeps only 8 bytes of each: the hash of the call's id.
+// keeps only 9 bytes of each: the hash of the call's id, and whether a survey has met it.
 type logIndex struct {
 	// performed is sorted, and has a call as often as the log does.
 	performed []uint64
+	met       []meeting
 	voided    map[uint64]bool
+}
+
+// A meeting says how a cell has listed a performed call.
+type meeting uint8
+
+const (
+	unmet meeting = iota
+	metUnanswered
+	metAnswered
+)
+
+func newLogIndex() *logIndex { return &logIndex{voided: map[uint64]bool{}} }
+
+// seal follows the last add.
+func (x *logIndex) seal() {
+	slices.Sort(x.performed)
+	x.met = make([]meeting, len(x.performed))
 }
 
 func (x *logIndex) add(action *outside.Action) {
@@ -121,9 +170,26 @@ func (x *logIndex) add(action *outside.Action) {
 	}
 }
 
-func (x *logIndex) find(hash uint64) (performed, voided bool) {
-	_, performed = slices.BinarySearch(x.performed, hash)
+// meet notes that a cell has listed the call, and returns what the log says of it.
+func (x *logIndex) meet(hash uint64, answered bool) (performed, voided bool) {
+	i, performed := slices.BinarySearch(x.performed, hash)
+	if performed && answered {
+		x.met[i] = metAnswered
+	} else if performed {
+		x.met[i] = max(x.met[i], metUnanswered)
+	}
 	return performed, x.voided[hash]
+}
+
+// lacksMeeting is false for a line that was added to the log after it was indexed.
+func (x *logIndex) lacksMeeting(hash uint64) bool {
+	i, performed := slices.BinarySearch(x.performed, hash)
+	return performed && x.met[i] == unmet
+}
+
+func (x *logIndex) isAnswered(hash uint64) bool {
+	i, performed := slices.BinarySearch(x.performed, hash)
+	return performed && x.met[i] == metAnswered
 }
 
 // selfContradicting returns the calls that were performed twice, or voided and performed.
@@ -139,7 +205,7 @@ func (x *logIndex) selfContradicting() map[uint64]bool {
 
 // A reading is what one pass over a log has found.
 type reading struct {
-	logIndex
+	*logIndex
 	// wanted has what the log says of the calls that were asked for.
 	wanted findings
 	torn   []byte
@@ -147,9 +213,9 @@ type reading struct {
 
 // readLog reads the whole log, and shows each line to watch too.
 func (r Reconciliation) readLog(wanted map[string]bool, watch func(*outside.Action)) (*reading, error) {
-	log, seen := &reading{logIndex: logIndex{voided: map[uint64]bool{}}, wanted: findings{}}, map[uint64]bool{}
+	log, seen := &reading{logIndex: newLogIndex(), wanted: findings{}}, map[uint64]bool{}
 	var err error
-	log.torn, err = r.readActions(func(action *outside.Action) error {
+	log.torn, err = readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
 		log.add(action)
 		watch(action)
 		if !wanted[action.Call] {
@@ -157,21 +223,6 @@ func (r Reconciliation) readLog(wanted map[string]bool, watch func(*outside.Acti
 		}
 		return log.wanted.add(action, seen)
 	})
-	slices.Sort(log.performed)
+	log.seal()
 	return log, err
-}
-
-// rereadLog returns what the log says of the calls with those hashes.
-func (r Reconciliation) rereadLog(hashes map[uint64]bool) (findings, error) {
-	if _, err := r.Log.Seek(0, io.SeekStart); err != nil {
-		return nil, fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
-	}
-	found, seen := findings{}, map[uint64]bool{}
-	_, err := r.readActions(func(action *outside.Action) error {
-		if !hashes[xxhash.Sum64String(action.Call)] {
-			return nil
-		}
-		return found.add(action, seen)
-	})
-	return found, err
 }

@@ -2,11 +2,13 @@ package operator
 
 import (
 	"context"
+	"math"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -14,6 +16,8 @@ const (
 	// A cell's records are read in runs of surveySlots, a few runs at a time.
 	surveySlots = 1 << 13
 	surveyors   = 8
+	// maxLacking is how many of the calls that a log lacks are kept by name.
+	maxLacking = 1000
 )
 
 // A survey holds a log against every attempt that the cells remember.
@@ -29,53 +33,81 @@ type survey struct {
 
 // A cellSurvey has what one cell's attempts show of whether the log is whole.
 type cellSurvey struct {
-	// nowUS is the latest time that the cell has told.
-	nowUS int64
+	// nowUS is the latest time that the cell has told. The next two are as in its first page.
+	nowUS, takenUS, expiredUS int64
 	// endedEpoch is the latest that was over when the survey began.
 	endedEpoch uint64
-	// lastSentUS is when the newest call that the log has was sent.
-	lastSentUS int64
+	// newest is the last to be sent of the calls that the log has.
+	newest onceclient.CallAttempt
 	// attestedEpoch and attestedSentUS are the latest among the attested calls.
 	attestedEpoch  uint64
 	attestedSentUS int64
-	// Of the answered calls that the log lacks, these are the one that was answered first
-	// and the one with the lowest epoch.
+	// lacking has some of the calls that were performed, and that the log lacks. Of those that were
+	// answered, the next two are the one that was answered first and the one with the lowest epoch.
+	lacking                     []string
 	firstLacking, oldestLacking *onceclient.CallAttempt
+	// onWord has the calls that a person said were performed, and that the log lacks.
+	onWord []onceclient.CallAttempt
+	// unfinished has the tasks that have not ended, by hashOfTask. firstInFlight is the lowest
+	// position among those that have not been parked.
+	unfinished    map[uint64]bool
+	firstInFlight uint64
 }
 
-func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex) (*survey, error) {
-	s := &survey{log: log, attested: callsOf(r.VoidAbsent), cells: map[string]*cellSurvey{}, disputed: log.selfContradicting()}
+// A lister reads one page of a cell's attempts.
+type lister func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error)
+
+func listAttempts(ctx context.Context, service Service, replicaURL, system string, after uint64, parked string) (onceclient.CallAttempts, error) {
+	if parked != "" {
+		return service.ParkedAttempts(ctx, replicaURL, system, parked)
+	}
+	return service.CallAttempts(ctx, replicaURL, system, after)
+}
+
+func newSurvey(log *logIndex, attested map[string]bool) *survey {
+	return &survey{log: log, attested: attested, cells: map[string]*cellSurvey{}, disputed: log.selfContradicting()}
+}
+
+// run uses only the caller's goroutine if it is serial.
+func (s *survey) run(ctx context.Context, cells []string, serial bool, list lister) error {
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(surveyors)
-	readPage := func(cell string, after uint64) (page onceclient.CallAttempts, err error) {
-		ctx, cancel := r.patiently(ctx)
-		defer cancel()
-		if page, err = service.CallAttempts(ctx, cell, r.System, after); err == nil {
+	readPage := func(cell string, after uint64, parked string) (page onceclient.CallAttempts, err error) {
+		if page, err = list(ctx, cell, after, parked); err == nil {
 			s.take(page)
 		}
 		return page, err
 	}
-	for _, cell := range r.Cells {
-		// The first page has the tasks in flight, so those that end after it are not needed.
-		first, err := readPage(cell, 0)
+	readSlots := func(cell string, after, through uint64) error {
+		for after < through {
+			page, err := readPage(cell, after, "")
+			if err != nil {
+				return err
+			}
+			after = page.Through
+		}
+		return nil
+	}
+	for _, cell := range cells {
+		// The first page has the tasks in flight. A parked task that is in none of the next has
+		// ended by the last of them, and those that end after that are not needed.
+		first, err := readPage(cell, 0, "")
+		latest := first
+		for err == nil && latest.Parked != "" {
+			latest, err = readPage(cell, 0, latest.Parked)
+		}
+		if err == nil && serial {
+			err = readSlots(cell, first.Through, latest.Last)
+		}
 		if err != nil {
 			reading.Go(func() error { return err })
 			break
 		}
-		for start := first.Through; start < first.Last && ctx.Err() == nil; start += surveySlots {
-			reading.Go(func() error {
-				for after := start; after < min(start+surveySlots, first.Last); {
-					page, err := readPage(cell, after)
-					if err != nil {
-						return err
-					}
-					after = page.Through
-				}
-				return nil
-			})
+		for start := first.Through; !serial && start < latest.Last && ctx.Err() == nil; start += surveySlots {
+			reading.Go(func() error { return readSlots(cell, start, min(start+surveySlots, latest.Last)) })
 		}
 	}
-	return s, reading.Wait()
+	return reading.Wait()
 }
 
 func (s *survey) take(page onceclient.CallAttempts) {
@@ -83,30 +115,43 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	defer s.mutex.Unlock()
 	cell := s.cells[page.Cell]
 	if cell == nil {
-		cell = &cellSurvey{endedEpoch: page.EndedEpoch}
+		cell = &cellSurvey{
+			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, unfinished: map[uint64]bool{}, firstInFlight: math.MaxUint64,
+		}
 		s.cells[page.Cell] = cell
 	}
 	cell.nowUS = max(cell.nowUS, page.NowUS)
+	for _, task := range page.Unfinished {
+		if cell.unfinished[hashOfTask(task.Tenant, task.ID)] = true; !task.Parked && task.Position != 0 {
+			cell.firstInFlight = min(cell.firstInFlight, task.Position)
+		}
+	}
 	for _, attempt := range page.Attempts {
-		if attempt.Why == whyStranded {
-			continue // The log may have its reply under the id of another attempt.
+		s.takeAttempt(cell, attempt)
+	}
+}
+
+func (s *survey) takeAttempt(cell *cellSurvey, attempt onceclient.CallAttempt) {
+	hash, answered := xxhash.Sum64String(attempt.Call), attempt.Stage == onceclient.Answered
+	performed, voided := s.log.meet(hash, answered)
+	// A reply that an earlier reconcile took from the log is the system's own word.
+	onWord := attempt.Why != "" && attempt.Why != whyPerformed
+	if attempt.Stage == onceclient.Void && performed || answered && (voided || onWord && performed) {
+		s.disputed[hash] = true
+	}
+	if s.attested[attempt.Call] {
+		cell.attestedEpoch, cell.attestedSentUS = max(cell.attestedEpoch, attempt.Epoch), max(cell.attestedSentUS, cell.past(attempt.SentUS))
+	}
+	switch {
+	case performed:
+		if cell.past(attempt.SentUS) > cell.newest.SentUS {
+			cell.newest = attempt
 		}
-		hash := xxhash.Sum64String(attempt.Call)
-		performed, voided := s.log.find(hash)
-		answered := attempt.Stage == onceclient.Answered
-		// A reply that an earlier reconcile took from the log is the system's own word.
-		onWord := attempt.Why != "" && attempt.Why != whyPerformed
-		if attempt.Stage == onceclient.Void && performed || answered && (voided || onWord && performed) {
-			s.disputed[hash] = true
-		}
-		if s.attested[attempt.Call] {
-			cell.attestedEpoch, cell.attestedSentUS = max(cell.attestedEpoch, attempt.Epoch), max(cell.attestedSentUS, cell.past(attempt.SentUS))
-		}
-		if performed {
-			cell.lastSentUS = max(cell.lastSentUS, cell.past(attempt.SentUS))
-		} else if answered && !onWord && !voided {
-			cell.lacks(attempt)
-		}
+	case voided:
+	case answered && onWord:
+		cell.onWord = append(cell.onWord, attempt)
+	case answered, attempt.Performed:
+		cell.lacks(attempt)
 	}
 }
 
@@ -118,7 +163,18 @@ func (c *cellSurvey) past(us int64) int64 {
 	return us
 }
 
+// isRecent reports whether a line's task can't have passed its retention.
+func (c *cellSurvey) isRecent(action *outside.Action) bool {
+	return timeOf(action) == 0 || action.AtUS > c.expiredUS
+}
+
 func (c *cellSurvey) lacks(attempt onceclient.CallAttempt) {
+	if len(c.lacking) < maxLacking {
+		c.lacking = append(c.lacking, attempt.Call)
+	}
+	if attempt.Stage != onceclient.Answered {
+		return
+	}
 	if c.firstLacking == nil || attempt.AnsweredUS < c.firstLacking.AnsweredUS {
 		c.firstLacking = &attempt
 	}

@@ -103,11 +103,3 @@ func TestAPersonMayWriteOutTheReplyThatWasLost(t *testing.T) {
 		t.Error("a second, different reply was taken for the first")
 	}
 }
-
-func TestAnyGapInItsLaneTellsAgainstAStrandedCall(t *testing.T) {
-	s := ledgerInDoubt(firstCredit)
-	s.doubts[0].Stranded = true
-	if _, err := reconcileLedger(t, s, ledgerLine(firstDebit, `{"line":2}`)); !errors.Is(err, ErrNotWhole) {
-		t.Errorf("a gap gave %v", err)
-	}
-}

@@ -60,15 +60,14 @@ func (c *laneCounts) follow(action *outside.Action) {
 }
 
 // check ignores a gap from before the absent call's turn, since a lane's calls keep their
-// order. Somebody may have changed the count by hand long ago. But a stranded call may have
-// had another turn in the lost history, so for that one every gap counts.
+// order. Somebody may have changed the count by hand long ago.
 func (c *laneCounts) check(absent []onceclient.Doubt) error {
 	for _, doubt := range absent {
 		lane := c.lanes[laneOf(doubt)]
 		if lane == nil {
 			continue
 		}
-		if cell, _ := engine.ParseOrigin(lane.afterGap); cell == doubt.Cell && (doubt.Stranded || compareTurns(c.rules, lane.afterGap, doubt.Call) > 0) {
+		if cell, _ := engine.ParseOrigin(lane.afterGap); cell == doubt.Cell && compareTurns(c.rules, lane.afterGap, doubt.Call) > 0 {
 			return fmt.Errorf("its lane's count skips just before %s, which is where %s would be", lane.afterGap, doubt.Call)
 		}
 	}

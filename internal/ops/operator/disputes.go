@@ -4,49 +4,95 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
+	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/once/onceclient"
 )
 
 // maxSubmitting is low because each piece of evidence costs its cell a read of the disk.
 const maxSubmitting = 32
 
-// submitDisputed shows the cells all that the log says of the disputed calls. It is the
-// cell that decides whether there has been an incident, as it does for a late reply.
-func (r Reconciliation) submitDisputed(ctx context.Context, service Service, disputed map[uint64]bool) error {
-	if len(disputed) == 0 {
+// submitDisputed shows the cells all that the log says of the disputed calls, and each performed
+// call that none of them has listed. It is the cell that decides whether there has been an incident,
+// as it does for a late reply. The survey can't: it misses the tasks that were moving meanwhile.
+func (r Reconciliation) submitDisputed(ctx context.Context, service Service, s *survey) error {
+	unlisted := slices.Contains(s.log.met, unmet) && slices.ContainsFunc(r.App.Rules.Calls(), func(spec engine.CallSpec) bool {
+		return engine.SystemOf(spec.Name) == r.System && !spec.Harmless
+	})
+	if len(s.disputed) == 0 && !unlisted {
 		return nil
 	}
-	found, err := r.rereadLog(disputed)
-	if err != nil {
-		return err
+	if _, err := r.Log.Seek(0, io.SeekStart); err != nil {
+		return fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
 	}
-	var submitting errgroup.Group // One tenant's full share must not stop the evidence of the others.
-	submitting.SetLimit(maxSubmitting)
-	for call, evidence := range found {
-		tenant, id, system := engine.ParseCall(call)
-		if system != r.System || app.CheckName("tenant", tenant) != nil || app.CheckName("id", id) != nil {
-			continue // The system has other callers too.
+	submitting, disputed, seen := r.newSubmitter(service), findings{}, map[uint64]bool{}
+	_, err := readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
+		hash := xxhash.Sum64String(action.Call)
+		if s.disputed[hash] {
+			return disputed.add(action, seen)
 		}
-		for i, reply := range evidence.Replies {
-			evidence.Replies[i] = asEvidence(r.App, call, reply)
+		origin, _ := engine.ParseOrigin(action.Call)
+		if cell := s.cells[origin]; cell != nil && performed(action) && s.log.lacksMeeting(hash) && cell.isRecent(action) && !isHarmless(r.App, action.Call) {
+			alone := findings{}
+			_ = alone.add(action, map[uint64]bool{}) // It refuses only a line that was not performed.
+			submitting.submit(ctx, alone[action.Call])
 		}
-		submitting.Go(func() error {
-			ctx, cancel := r.patiently(ctx)
-			defer cancel()
-			err := service.SubmitEvidence(ctx, tenant, id, *evidence)
-			if problem, ok := errors.AsType[*onceclient.Problem](err); err == nil || ok && problem.Status == http.StatusForbidden {
-				return nil // Like doubts, the calls of tenants that the token lacks are left out.
-			}
-			return fmt.Errorf("%s: %w", call, err)
-		})
+		return nil
+	})
+	for _, evidence := range disputed {
+		if err == nil {
+			submitting.submit(ctx, evidence)
+		}
 	}
-	return submitting.Wait()
+	return errors.Join(err, submitting.Wait())
+}
+
+// A submitter goes on after an error, since one tenant's full share must not stop the evidence of the others.
+type submitter struct {
+	Reconciliation
+	errgroup.Group
+	service Service
+	// refused has the tenants whose evidence is not taken, for now or with this token.
+	refused sync.Map
+}
+
+func (r Reconciliation) newSubmitter(service Service) *submitter {
+	s := &submitter{Reconciliation: r, service: service}
+	s.SetLimit(maxSubmitting)
+	return s
+}
+
+func (s *submitter) submit(ctx context.Context, evidence *onceclient.Evidence) {
+	call := evidence.Call
+	tenant, id, system := engine.ParseCall(call)
+	if _, refused := s.refused.Load(tenant); refused || system != s.System || app.CheckName("tenant", tenant) != nil || app.CheckName("id", id) != nil {
+		return // The system has other callers too.
+	}
+	for i, reply := range evidence.Replies {
+		evidence.Replies[i] = asEvidence(s.App, call, reply)
+	}
+	s.Go(func() error {
+		ctx, cancel := s.patiently(ctx)
+		defer cancel()
+		err := s.service.SubmitEvidence(ctx, tenant, id, *evidence)
+		if err == nil {
+			return nil
+		}
+		s.refused.Store(tenant, true)
+		if problem, ok := errors.AsType[*onceclient.Problem](err); ok && problem.Status == http.StatusForbidden {
+			return nil // Like doubts, the calls of tenants that the token lacks are left out.
+		}
+		return fmt.Errorf("%s: %w", call, err)
+	})
 }
 
 func (r Reconciliation) countIncidents(ctx context.Context, service Service) (count int, err error) {

@@ -17,7 +17,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -28,7 +27,6 @@ const maxResolving = 1024
 // The reasons that reconcile gives for its resolutions.
 const (
 	whyPerformed = "reconcile: the action log shows it performed"
-	whyStranded  = "reconcile: the action log shows that a forgotten history performed it"
 	whyVoid      = "reconcile: the action log shows it void"
 	whyAbsent    = "reconcile: absent from the action log after a restart"
 )
@@ -39,6 +37,7 @@ type Service interface {
 	Resolve(ctx context.Context, tenant, id string, resolution onceclient.Resolution) error
 	Record(ctx context.Context, tenant, id string) (onceclient.Record, error)
 	CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (onceclient.CallAttempts, error)
+	ParkedAttempts(ctx context.Context, replicaURL, system, parked string) (onceclient.CallAttempts, error)
 	SubmitEvidence(ctx context.Context, tenant, id string, evidence onceclient.Evidence) error
 	Incidents(ctx context.Context, closedToo bool) ([]onceclient.Incident, error)
 }
@@ -58,8 +57,6 @@ type Reconciliation struct {
 	Total bool
 	// OneConnection says that all of an epoch's calls share one connection.
 	OneConnection bool
-	// Retention is how long a task's id stays taken.
-	Retention time.Duration
 	// Patience, unless zero, is how long each request is tried for.
 	Patience time.Duration
 }
@@ -67,7 +64,7 @@ type Reconciliation struct {
 // NewReconciliation returns one for that system of the deployment.
 func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
-		App: deployment.App, System: system.Name, Log: log, Retention: deployment.Tasks.Retention.Duration,
+		App: deployment.App, System: system.Name, Log: log,
 		Total: deployment.Ordering == config.OrderingTotal, OneConnection: system.Protocol != config.ProtocolHTTP,
 	}
 	for _, cell := range deployment.CellsOf(system) {
@@ -118,17 +115,13 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, 
 		return tally, err
 	}
 	counts := r.countLanes(doubts)
-	stranded := strandedAmong(doubts, r.Retention)
-	log, err := r.readLog(callsOf(doubts), func(action *outside.Action) {
-		counts.follow(action)
-		stranded.follow(action)
-	})
+	log, err := r.readLog(callsOf(doubts), counts.follow)
 	if err != nil {
 		return tally, err
 	}
-	performed, void, absent := r.judge(stranded.addTo(log.wanted, doubts), log.wanted)
+	performed, void, absent := r.judge(doubts, log.wanted)
 	// The survey reads every record, so it holds up the performed calls only if it must.
-	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, &log.logIndex) })
+	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, log.logIndex) })
 	if len(absent) > 0 {
 		s, err := surveyed()
 		if err == nil {
@@ -145,7 +138,7 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, 
 	if err != nil {
 		return tally, err
 	}
-	if err := r.submitDisputed(ctx, service, s.disputed); err != nil {
+	if err := r.submitDisputed(ctx, service, s); err != nil {
 		return tally, err
 	}
 	if tally.Void, err = r.apply(ctx, service, r.newestFirst(void)); err != nil {
@@ -155,6 +148,15 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, 
 	tally.Meanwhile = len(doubts) - tally.Left - tally.Performed - tally.Void
 	tally.Incidents, err = r.countIncidents(ctx, service)
 	return tally, err
+}
+
+func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex) (*survey, error) {
+	s := newSurvey(log, callsOf(r.VoidAbsent))
+	return s, s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
+		ctx, cancel := r.patiently(ctx)
+		defer cancel()
+		return listAttempts(ctx, service, cell, r.System, after, parked)
+	})
 }
 
 func (r Reconciliation) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -178,16 +180,12 @@ func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (perfo
 	for _, doubt := range doubts {
 		switch evidence := logged[doubt.Call]; {
 		case evidence != nil && len(evidence.Replies) > 0:
-			why := whyPerformed
-			if doubt.Stranded {
-				why = whyStranded
-			}
 			reply := evidence.Replies[0]
 			if len(evidence.Replies) > 1 && doubt.Reply != nil {
 				reply = doubt.Reply // The cell takes no other. The rest become incidents.
 			}
 			if reply := usableReply(r.App, doubt.Call, reply); reply != nil {
-				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Why: why}})
+				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Why: whyPerformed}})
 			}
 		case evidence != nil:
 			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})

@@ -72,6 +72,10 @@ func (s *fakeService) CallAttempts(_ context.Context, _, _ string, after uint64)
 	return onceclient.CallAttempts{Cell: "a", Attempts: s.attempts[after:through], Through: through, Last: last, NowUS: 1e9, EndedEpoch: s.endedEpoch}, nil
 }
 
+func (s *fakeService) ParkedAttempts(context.Context, string, string, string) (onceclient.CallAttempts, error) {
+	return onceclient.CallAttempts{}, errors.New("no order is parked")
+}
+
 func (s *fakeService) SubmitEvidence(_ context.Context, _, orderID string, e onceclient.Evidence) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -70,7 +70,7 @@ func (r Reconciliation) checkAnswered(s *survey) error {
 // It was read after the list was taken, and after each call that it has was sent.
 func (r Reconciliation) readAfterUS(s *survey, name string) (us int64) {
 	for other, cell := range s.cells {
-		latest := max(r.listedUS(other, cell), cell.lastSentUS)
+		latest := max(r.listedUS(other, cell), cell.newest.SentUS)
 		if other != name {
 			latest -= cellClockSkew.Microseconds()
 		}
@@ -97,7 +97,7 @@ func (r Reconciliation) listedUS(name string, cell *cellSurvey) int64 {
 // loggedSinceList reports whether the log has a call that was sent after the list was taken.
 func (r Reconciliation) loggedSinceList(s *survey) bool {
 	for name, cell := range s.cells {
-		if listed := r.listedUS(name, cell); listed > 0 && cell.lastSentUS > listed {
+		if listed := r.listedUS(name, cell); listed > 0 && cell.newest.SentUS > listed {
 			return true
 		}
 	}
@@ -106,14 +106,19 @@ func (r Reconciliation) loggedSinceList(s *survey) bool {
 
 var tornCall = regexp.MustCompile(`"call"\s*:\s*"([^"]*)("?)`)
 
+// callOfTorn returns as much of its call's id as a torn line has, and whether that is all of it.
+func callOfTorn(torn []byte) (start string, whole bool) {
+	if match := tornCall.FindSubmatch(torn); match != nil {
+		return string(match[1]), len(match[2]) > 0
+	}
+	return "", false
+}
+
 // checkTorn fails if a torn last line is, or may be, that of an absent call. A log that
 // is copied while tasks flow can be torn anywhere, so a line that is too short to say
 // whose it is counts only if the log has nothing from after the list.
 func checkTorn(torn []byte, absent []onceclient.Doubt, loggedSinceList bool) error {
-	start, whole := "", false
-	if match := tornCall.FindSubmatch(torn); match != nil {
-		start, whole = string(match[1]), len(match[2]) > 0
-	}
+	start, whole := callOfTorn(torn)
 	for _, doubt := range absent {
 		if whole && doubt.Call == start || len(torn) > 0 && !whole && !loggedSinceList && strings.HasPrefix(doubt.Call, start) {
 			return fmt.Errorf("it ends in a torn line that may be that of %s", doubt.Call)

@@ -111,15 +111,6 @@ func TestALogCutCleanlyAfterTheLastAnsweredCallCannotBeToldFromAWholeOne(t *test
 	}
 }
 
-func TestAStrandedCallThatAnotherAttemptAnsweredIsNeitherLackingNorContradicted(t *testing.T) {
-	d := newDay()
-	d.attempts[0].Why, d.attempts[1].Why = whyStranded, whyStranded
-	log := fmt.Sprintf(`{"call":%q,"void":true}`+"\n", callAt(1)) + d.log(3, 4, 5, 6, 8)
-	if _, err := d.reconcile(t, log, true); err != nil || len(d.submitted) > 0 {
-		t.Errorf("submitted %q, with error %v", d.submitted, err)
-	}
-}
-
 func TestARegisterEntryThatIsSkippedShowsAHole(t *testing.T) {
 	service := inDoubt(2)
 	for i := range service.doubts {

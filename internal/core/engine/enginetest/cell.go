@@ -60,6 +60,8 @@ type Cell struct {
 	MonotonicError time.Duration
 	// Machines are in the order of the replicas' ids.
 	Machines [5]Machine
+	// Stamps has each entry carry Now as the leader's clock.
+	Stamps bool
 
 	t     testing.TB
 	name  string
@@ -163,6 +165,9 @@ func (c *Cell) TimeOut() {
 
 func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 	c.t.Helper()
+	if c.Stamps {
+		entry.StampUs = c.Now.UnixMicro()
+	}
 	restarted := c.restore()
 	receipt, otherReceipt := c.apply(c.Engine, entry), c.apply(restarted, entry)
 	saved, writes := c.Save()

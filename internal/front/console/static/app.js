@@ -9,7 +9,7 @@ import { callName, sentence } from './words.js';
 const common = [names.tenant, names.id, 'cell', 'admission', 'position'];
 const libraryFields = {
   record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'resolutions'],
-  doubt: [...common, 'call', 'system', 'lane', 'behind', 'stranded', 'reply', 'listed_us'],
+  doubt: [...common, 'call', 'system', 'lane', 'behind', 'reply', 'listed_us'],
   incident: [...common, names.amended, 'id', 'kind', 'call', 'system', 'at', 'believed', 'truth', 'fault', 'taken', 'resolved', 'shim', 'reporter', 'closed'],
 };
 

@@ -12,6 +12,7 @@ const titles = {
   voided_but_performed: 'performed a call that was said never to have happened',
   performed_but_void: 'never performed a call that was said to be done',
   different_reply: 'gave another reply than the one that was recorded',
+  unexplained: 'performed a call that no record explains',
   performed_twice: 'performed one call more than once',
   repeated_voids: 'is said to have missed one call again and again',
 };

@@ -1,0 +1,143 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A fenced cell gets back what it has forgotten from the outside systems' action logs, and
+// only then serves. The operator's command takes these steps, each through the log. It may die
+// at any point and be run again.
+//
+//  1. Begin. The cell learns which tenants moved in the lost time (see lostmove.go), and
+//     suspends each task that has changed nothing outside.
+//  2. Pages of traces. Each task takes its logged replies, and its rules run as far as those
+//     take them: see trace.go. No call is bound meanwhile.
+//  3. Lift the fence. A task that is still suspended fails, and the others make the calls that
+//     the logs lack: see fence.go.
+//
+// The operator attests that the systems were restarted after the cell was fenced, and before
+// their logs were read. Only the last step relies on that.
+
+// maxIncidentsInReplay is a bound on memory, which has every incident.
+const maxIncidentsInReplay = 4 * maxReportedIncidents
+
+var errReplaced = errors.New("the replay was replaced by another, or the cell was restored again; run it again")
+
+// Replaying reports whether a replay has begun, and no other halt holds it up. One for too many
+// incidents does not, since the replay may be what raises them.
+func (e *Engine) Replaying() bool { return e.state.Replay != nil && e.otherHalt() == "" }
+
+func (e *Engine) otherHalt() string {
+	if i := slices.IndexFunc(e.state.Halts, func(why string) bool { return why != Fenced && why != haltIncidents }); i >= 0 {
+		return e.state.Halts[i]
+	}
+	return ""
+}
+
+func (e *Engine) replayStep(step *wire.ReplayStep) Receipt {
+	var err error
+	if len(step.Traces) == 0 {
+		err = e.beginReplay(step)
+	} else {
+		err = e.replayPage(step)
+	}
+	if err != nil {
+		return Receipt{Refusal: Declined, Why: err.Error()}
+	}
+	return Receipt{}
+}
+
+// mayReplay waits for the cell's time to be right, or the records would be dated by the backup's.
+func (e *Engine) mayReplay() error {
+	switch halt := e.otherHalt(); {
+	case halt == CallingRoll:
+		return errors.New("the cell is still hearing its witnesses; try again in a few seconds")
+	case halt == HaltClock:
+		return errors.New("the cell can't tell the time; mend the clocks or confirm the time first")
+	case halt != "":
+		return errors.New("the cell is halted (" + halt + "); deal with that first")
+	case !e.isFencedOrBlank():
+		return errors.New("the cell is not fenced")
+	}
+	return nil
+}
+
+// checkReplay fails unless the run stands just there.
+func (e *Engine) checkReplay(at *wire.Replay) error {
+	if err := e.mayReplay(); err != nil {
+		return err
+	}
+	if at == nil || !e.state.Replay.EqualVT(at) {
+		return errReplaced
+	}
+	return nil
+}
+
+// isFencedOrBlank takes a cell that has never had a task for fenced. It may have lost its
+// witnesses with its disks, and can have made no call since the logs were read.
+func (e *Engine) isFencedOrBlank() bool {
+	return e.state.Fence != nil || e.state.LastAdmission+e.state.LastSlot+e.state.Parking.Pushed == 0
+}
+
+func (e *Engine) beginReplay(step *wire.ReplayStep) error {
+	run := step.GetAfter().GetRun()
+	if err := e.mayReplay(); err != nil || e.state.Replay != nil && e.state.Replay.Run == run {
+		return err
+	}
+	if e.state.Fence == nil {
+		e.raiseFence(&wire.Testimony{Witness: "all that the action logs have", Point: &wire.Point{Cell: e.cell}})
+	}
+	e.state.Replay = &wire.Replay{Run: run}
+	for _, home := range step.Homes {
+		e.recallHome(home)
+	}
+	for task := range e.tasks.all() {
+		if task.Result == "" && !task.hasActed() && !task.hasPerformed() {
+			task.abandonCalls()
+			task.Suspended = true
+		}
+	}
+	e.endDecided()
+	e.wakeAll()
+	return nil
+}
+
+// hasPerformed reports whether a call has changed something outside, though it lacks a reply.
+func (t *Task) hasPerformed() bool {
+	for i := range t.calls {
+		if call := &t.calls[i]; !call.spec.Harmless && call.Binding.GetPerformed() {
+			return true
+		}
+	}
+	return false
+}
+
+// abandonCalls lets go of all that the task holds, even of calls that are out. What became of
+// those is for the action logs to say.
+func (t *Task) abandonCalls() { t.letGo(func(c *call) { c.finish(wire.Call_DROPPED) }) }
+
+func (e *Engine) replayPage(step *wire.ReplayStep) error {
+	if at := e.state.Replay; at != nil && at.Run == step.GetAfter().GetRun() && at.Pages > step.GetAfter().GetPages() {
+		return nil // It is a resend.
+	}
+	if err := e.checkReplay(step.After); err != nil {
+		return err
+	}
+	for _, trace := range step.Traces {
+		if len(e.state.Incidents) >= maxIncidentsInReplay {
+			return errors.New("the logs have too many calls that no record explains, or can be rebuilt for")
+		}
+		for _, attempt := range trace.Attempts {
+			attempt.By = step.By
+		}
+		if err := e.takeTrace(trace.Attempts); err != nil {
+			return err
+		}
+		e.runWoken()
+	}
+	e.state.Replay.Pages++
+	return nil
+}

@@ -1,0 +1,244 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A trace is all that the action logs show of one task. What the cell does with it depends on
+// what it holds under that id.
+//
+//   - A final record never changes. What it does not explain is an incident.
+//   - A task that had acted, in flight or parked, takes the replies that it lacks.
+//   - A suspended or a forgotten task starts from the top with all the logged replies, even
+//     those of harmless calls, which might be answered otherwise by now.
+//
+// Traces come in the order of their positions, so each task finds the state that it found then.
+
+func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
+	if err := e.checkTrace(attempts); err != nil {
+		return err
+	}
+	tenant, id, _ := ParseCall(attempts[0].Call)
+	first := slices.IndexFunc(attempts, func(attempt *wire.Evidence) bool { return !e.specOf(attempt).Harmless })
+	if e.Owner(tenant) != e.cell || first < 0 {
+		return nil
+	}
+	held, task := e.held(tenant, id), e.named(indexKey(tenant, id))
+	var lastMS int64
+	for _, attempt := range attempts {
+		lastMS = max(lastMS, e.timeOf(attempt))
+	}
+	switch {
+	case held == nil && lastMS <= e.expiredMS(), held != nil && e.precedes(lastMS, held):
+		return nil // Its record has expired.
+	case held == nil, held.Suspended:
+		return e.restart(task, attempts, attempts[first])
+	case held.Parked:
+		task = e.unpark(held)
+		e.trimQueue(e.queueOf(tenant))
+	}
+	for _, attempt := range attempts {
+		if task == nil || e.holdsBelief(attempt.Call) || !task.takeLogged(attempt) {
+			e.weighEvidence(attempt)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) checkTrace(attempts []*wire.Evidence) error {
+	if len(attempts) == 0 {
+		return errors.New("a trace is empty")
+	}
+	tenant, id, _ := ParseCall(attempts[0].Call)
+	for _, attempt := range attempts {
+		if t, i, _ := ParseCall(attempt.Call); t != tenant || i != id || !IsCallID(e.rules, attempt.Call) || len(attempt.Replies) == 0 || !isSound(attempt) {
+			return fmt.Errorf("%.200q is not a performed call of its trace's task", attempt.Call)
+		}
+	}
+	return nil
+}
+
+// IsCallID reports whether a cell with these rules can have given an attempt that id.
+func IsCallID(rules Rules, id string) bool {
+	parts := splitCall(id)
+	cell, number := ParseOrigin(id)
+	_, declared := FindCall(rules, parts[4])
+	task := &wire.Task{Cell: cell, Position: number, Tenant: parts[2], Id: parts[3]}
+	return declared && !slices.Contains(parts[:], "") && 0 < number && number < maxSeenPosition && attemptNumber(id) > 0 &&
+		id == AttemptID(task, parts[4], attemptNumber(id))
+}
+
+// specOf is for an attempt whose id has been checked.
+func (e *Engine) specOf(attempt *wire.Evidence) *declaredCall {
+	index, _ := FindCall(e.rules, CallName(attempt.Call))
+	return &e.calls[index]
+}
+
+// timeOf takes a line with no time, or one still to come, as of now. Once a request that was
+// dated far ahead had expired, every new one would be refused as too old.
+func (e *Engine) timeOf(attempt *wire.Evidence) (ms int64) {
+	return min(cmp.Or(attempt.AtUs/1000, math.MaxInt64), e.state.NowMs)
+}
+
+// held returns the task under that id, in flight, parked or ended. It returns nil for a record
+// that has passed its retention, whose id may have been used again.
+func (e *Engine) held(tenant, id string) *wire.Task {
+	key := indexKey(tenant, id)
+	if task := e.named(key); task != nil {
+		return &task.Task
+	}
+	if encoded := e.currentRecord(tenant, key); encoded != nil {
+		if record, _ := e.decodeRecord(encoded); record.Parked || record.EndedMs > e.expiredMS() {
+			return record
+		}
+	}
+	return nil
+}
+
+// holdsBelief reports whether the cell has made up its mind about that very attempt.
+func (e *Engine) holdsBelief(id string) (held bool) {
+	if a, made := e.findAttempt(id); made {
+		_, held = a.believed()
+	}
+	return held
+}
+
+// restart puts a task in flight in place of a suspended one, or of none. acted is its first
+// attempt that changed something outside, and so has its position in its id.
+func (e *Engine) restart(suspended *Task, attempts []*wire.Evidence, acted *wire.Evidence) error {
+	task := e.blankTask()
+	task.Tenant, task.Id, _ = ParseCall(acted.Call)
+	// Each system has its own clock. The later time is the safer, since entries count from it.
+	task.AdmittedMs = max(e.timeOf(attempts[0]), e.timeOf(acted))
+	task.Cell, task.StampUs, task.HoldsClaims, task.key = e.cell, task.AdmittedMs*1000, true, indexKey(task.Tenant, task.Id)
+	for i := 0; i < len(attempts) && task.Request == nil; i++ {
+		task.Request = e.rules.Rebuild(e.specOf(attempts[i]).index, attempts[i].Request, task.AdmittedMs)
+	}
+	program, err := e.rules.Start(task.Request)
+	rebuilt := err == nil && task.Request != nil
+	switch {
+	case suspended != nil && (!rebuilt || program.Same(suspended.program)):
+		task.takeOver(suspended)
+		if program, err = e.rules.Start(task.Request); err != nil {
+			return err
+		}
+	case !rebuilt:
+		for _, attempt := range attempts {
+			e.weighEvidence(attempt)
+		}
+		return nil
+	default:
+		e.state.LastAdmission++
+		task.Admission = e.state.LastAdmission
+	}
+	if suspended != nil {
+		e.remove(suspended)
+	}
+	e.supersede(task.key, math.MaxInt64)
+	e.table.set(task.key, nil)
+	task.placeAsLogged(acted.Call)
+	for i := range task.calls {
+		task.calls[i].Stage = wire.Call_PLANNED
+	}
+	e.enter(task, program)
+	task.joinLanes()
+	for _, attempt := range attempts {
+		if !task.takeLogged(attempt) {
+			e.weighEvidence(attempt)
+		}
+	}
+	return nil
+}
+
+// takeOver keeps what a client may have seen of a suspended task, and the logs lack.
+func (t *Task) takeOver(suspended *Task) {
+	t.Request, t.PlacedBy, t.Door = suspended.Request, suspended.PlacedBy, suspended.Door
+	t.Admission, t.AdmittedMs, t.StampUs = suspended.Admission, suspended.AdmittedMs, suspended.StampUs
+	t.Position, t.Moves = suspended.Position, suspended.Moves
+}
+
+// placeAsLogged gives the task the position in its call's id. That may be another cell's, or
+// have been given out again by a cell that served before it was fenced. It then gets the next.
+func (t *Task) placeAsLogged(call string) {
+	if t.Position != 0 {
+		return
+	}
+	e := t.engine
+	e.state.LastPosition++
+	if cell, position := ParseOrigin(call); cell == e.cell {
+		e.state.LastPosition = max(e.state.LastPosition, position)
+	}
+	t.Position, t.Moves = e.state.LastPosition, e.Moves(t.Tenant)
+}
+
+// takeLogged makes a logged attempt the task's own, id and all. It reports false if the task has
+// finished with that call, or knows of another attempt that was performed.
+func (t *Task) takeLogged(attempt *wire.Evidence) bool {
+	e := t.engine
+	call, reply := &t.calls[e.specOf(attempt).index], attempt.Replies[0]
+	if !call.unfinished() || call.Binding.GetPerformed() && call.attemptID() != attempt.Call {
+		return false
+	}
+	call.change(func() { call.Stage, call.Binding = wire.Call_NEEDED, nil })
+	call.LoggedCell, call.LoggedNumber = ParseOrigin(attempt.Call)
+	call.LoggedRequest, call.Voids, call.RequestMark = attempt.Request, attemptNumber(attempt.Call)-1, 0
+	t.ending, t.mayDiffer = pending, true
+	if t.program.Understands(call.spec.index, reply) {
+		call.answer(reply)
+	} else if !call.spec.Harmless {
+		call.doubtUnsent() // A person must say how it ended.
+		call.Binding.Performed = true
+	} else {
+		call.Voids++
+		return true
+	}
+	call.BoundAfterUs = max(0, e.timeOf(attempt)*1000-t.StampUs)
+	call.AnsweredAfterUs = call.BoundAfterUs
+	for _, incident := range e.incidentsUnder(attempt.Call + "/") {
+		if incident.Kind == VoidedButPerformed || incident.Kind == Unexplained {
+			incident.Taken = true
+			e.amend(incident) // The task's own record will show it now.
+		}
+	}
+	e.weighEvidence(attempt) // It may have been performed more than once.
+	return true
+}
+
+func (c *call) isReplayed() bool { return c.LoggedCell != "" && c.Stage == wire.Call_ANSWERED }
+
+// Logged returns the request that an action log has for a call which was replayed. The program
+// must not change the bytes.
+func (t *Task) Logged(index int) (request []byte, replayed bool) {
+	call := &t.calls[index]
+	return call.LoggedRequest, call.LoggedCell != "" && call.made()
+}
+
+// allowForUnreached follows a pass that ran to its end. Each logged call that it left out is an
+// incident, which amends the histories at once. A task that has acted only so is not rejected.
+func (t *Task) allowForUnreached(outcome Outcome) Outcome {
+	reached, unreached := false, false
+	for i := range t.calls {
+		switch call := &t.calls[i]; {
+		case call.spec.Harmless:
+		case t.hasMade(i):
+			reached = true
+		case call.isReplayed():
+			id := call.attemptID()
+			unreached = true
+			t.engine.raise(&wire.Incident{
+				Id: id + "/" + Unexplained, Kind: Unexplained, Call: id, Request: t.Request, AdmittedMs: t.AdmittedMs, Truth: bytes.Clone(call.Reply),
+			})
+		}
+	}
+	if unreached && !reached && outcome.Result == Rejected {
+		return Outcome{Unexplained, outcome.Reason}
+	}
+	return outcome
+}

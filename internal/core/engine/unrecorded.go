@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Every call that an action log shows as performed must be explained by a record, unless that
+// may have expired. One that is not was made by a history which the cell has forgotten, and
+// which was replayed from logs that were not whole, or that it went on without.
+//
+// It is the cell that decides this, in its log. Whoever reads the action log can't see every
+// task at one moment, and a mistake would add to a history what never happened.
+
+// maxSkewMS is how far an outside system's clock is taken to be from the cell's time at most.
+const maxSkewMS = 3_600_000
+
+// skewMS stays within what the retention has to spare, so no line that still counts is overlooked.
+func (e *Engine) skewMS() int64 {
+	s := e.state.Settings
+	return min(maxSkewMS, (s.GetRetentionMs()-s.GetWindowMs()-s.GetAheadMs())/2)
+}
+
+// Horizon returns how long a task's id stays taken at least, and the latest time at which a
+// task can have ended and be past its retention. Both are by an outside system's clock.
+func (e *Engine) Horizon() (takenMS, expiredMS int64) {
+	return e.state.Settings.GetRetentionMs() - e.skewMS(), e.expiredMS()
+}
+
+// precedes reports whether a line of that time is of an earlier task under the same id.
+func (e *Engine) precedes(atMS int64, task *wire.Task) bool {
+	takenMS, _ := e.Horizon()
+	return atMS <= task.AdmittedMs-takenMS
+}
+
+// mayHaveExpired reports whether the record that explained a line may be gone.
+func (e *Engine) mayHaveExpired(tenant string, attempt *wire.Evidence) bool {
+	atMS, settings := attempt.AtUs/1000, e.state.Settings
+	if atMS == 0 || atMS > e.state.NowMs+maxSkewMS {
+		return e.forgottenMS(tenant) != 0
+	}
+	goneMS := e.state.GoneMs
+	if dateMS := e.tenancy(tenant).GetForgottenMs(); dateMS != 0 { // Its last cell may have had a shorter retention.
+		goneMS = max(goneMS, min(dateMS+settings.GetWindowMs(), e.WindowStartMS(e.state.NowMs)))
+	}
+	return atMS <= goneMS+e.skewMS()
+}
+
+// weighUnrecorded takes evidence of an attempt that no task here is known to have made. It
+// returns the request of the task that it is about, if that is known.
+func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
+	tenant, id, _ := ParseCall(evidence.Call)
+	if !IsCallID(e.rules, evidence.Call) || e.specOf(evidence).Harmless {
+		return nil
+	}
+	// A task that has not ended keeps its id, however long ago its calls were made.
+	held, atMS := e.held(tenant, id), e.timeOf(evidence)
+	if held != nil && e.precedes(atMS, held) || (held == nil || held.EndedMs != 0) && e.mayHaveExpired(tenant, evidence) {
+		return nil
+	}
+	if request = e.rules.Rebuild(e.specOf(evidence).index, evidence.Request, atMS); request == nil {
+		request = bytes.Clone(held.GetRequest())
+	}
+	kind, call := Unexplained, (*wire.Call)(nil)
+	if held != nil {
+		kind, call = VoidedButPerformed, callNamed(held, CallName(evidence.Call))
+		if call.GetStage() == wire.Call_ANSWERED {
+			kind = PerformedTwice
+		}
+	}
+	for i, reply := range evidence.Replies {
+		hasReply := func(incident *wire.Incident) bool { return bytes.Equal(incident.Truth, reply) }
+		earlier := e.incidentsUnder(evidence.Call + "/")
+		if bytes.Equal(call.GetReply(), reply) || i < len(earlier) || slices.ContainsFunc(earlier, hasReply) {
+			continue
+		}
+		incident := &wire.Incident{
+			Id: evidence.Call + "/" + kind, Kind: kind, Call: evidence.Call, Request: request, AdmittedMs: max(atMS, held.GetAdmittedMs()),
+			Truth: bytes.Clone(reply), Reporter: evidence.By,
+		}
+		if i > 0 {
+			incident.Id, incident.Kind = evidence.Call+"/"+PerformedTwice+"/"+strconv.Itoa(i), PerformedTwice
+		}
+		e.raise(incident)
+	}
+	if task := e.named(indexKey(tenant, id)); task != nil {
+		task.calls[e.specOf(evidence).index].takeProof()
+	}
+	return request
+}
+
+// actedUnrecorded reports whether a task that has no record is known to have acted under that
+// id. To admit a resend would make its calls again.
+func (e *Engine) actedUnrecorded(tenant, id string) bool {
+	return slices.ContainsFunc(e.state.Incidents, func(incident *wire.Incident) bool {
+		if incident.Kind != Unexplained || incident.AdmittedMs <= e.expiredMS() {
+			return false
+		}
+		t, i, _ := ParseCall(incident.Call)
+		return t == tenant && i == id
+	})
+}

@@ -1,0 +1,93 @@
+package record
+
+import (
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+)
+
+// maxParkedListed keeps a page's turn short. A cell may have millions of parked tasks.
+const maxParkedListed = 1024
+
+// Listing is one page of the attempts that a cell has made at one system's calls.
+//
+// The first page has the tasks in flight. The pages of parked tasks come next, and then those of
+// the records up to the last of their Lasts. A task may be resumed, parked again or end between two
+// pages, so each page of parked tasks also has those that are back in flight at that moment.
+type Listing struct {
+	Cell     string    `json:"cell"`
+	Attempts []Attempt `json:"attempts"`
+	// Unfinished has those of the page's tasks that have not ended.
+	Unfinished []Unfinished `json:"unfinished,omitempty"`
+	// These are slots, as in an Export.
+	Through uint64 `json:"through"`
+	Last    uint64 `json:"last"`
+	// Parked asks for the next page of parked tasks, and is empty if there is none.
+	Parked string `json:"parked,omitempty"`
+	// EndedEpoch is the latest of the system's epochs that is over.
+	EndedEpoch uint64 `json:"ended_epoch"`
+	// NowUS is the leader's clock.
+	NowUS int64 `json:"now_us"`
+	// A task's id stays taken for TakenUS, and no record is kept of one that ended by ExpiredUS.
+	TakenUS   int64 `json:"taken_us"`
+	ExpiredUS int64 `json:"expired_us"`
+
+	// Running counts the attempts of the unfinished tasks, which come first.
+	Running int `json:"-"`
+
+	system, from string
+	after        uint64
+	tasks        [][]byte
+}
+
+// Unfinished names a task that is in flight or parked.
+type Unfinished struct {
+	Tenant   string `json:"tenant"`
+	ID       string `json:"id"`
+	Position uint64 `json:"position,omitempty"`
+	Parked   bool   `json:"parked,omitempty"`
+}
+
+// BeginListing takes what the engine has only in memory. A view of this same moment must Fill the
+// page. It is the one after that slot or, if parked is an earlier page's Parked, of parked tasks.
+func BeginListing(e *engine.Engine, system string, after uint64, parked string) *Listing {
+	l := &Listing{Cell: e.Cell(), Attempts: []Attempt{}, NowUS: e.StampUS(), Last: e.LastSlot(), system: system, from: parked, after: after}
+	epoch := e.Epoch(system)
+	if l.EndedEpoch = epoch.GetNumber(); epoch.GetOpen() {
+		l.EndedEpoch--
+	}
+	takenMS, expiredMS := e.Horizon()
+	l.TakenUS, l.ExpiredUS = takenMS*1000, expiredMS*1000
+	if parked != "" {
+		l.tasks = e.ResumedTasks()
+	} else if after == 0 {
+		if l.tasks = e.Tasks(); e.Parked() > 0 {
+			l.Parked = engine.FirstParked
+		}
+	}
+	return l
+}
+
+// Fill adds the attempts of the tenants that are covered.
+func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers func(tenant string) bool) error {
+	var stored [][]byte
+	if l.from != "" {
+		stored, l.Parked = view.ParkedFrom(l.from, maxParkedListed)
+	} else {
+		ended := view.Export(l.after)
+		stored, l.Through = ended.Records, ended.Through
+	}
+	for _, encoded := range append(l.tasks, stored...) {
+		task, err := Decode(definition, encoded)
+		if err != nil {
+			return err
+		}
+		if !covers(task.Tenant) {
+			continue
+		}
+		if l.Attempts = append(l.Attempts, task.Attempts(l.system)...); task.EndedMs == 0 {
+			l.Unfinished = append(l.Unfinished, Unfinished{task.Tenant, task.Id, task.Position, task.Parked || task.Resumed != 0})
+			l.Running = len(l.Attempts)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	listing "larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/once/onceclient"
+)
+
+var errDeclined = errors.New("the cell declined")
+
+// demandUnfenced follows the runbook with the real command: it restarts the systems, reads their
+// logs and replays them. The command may die at any step, and is then run again.
+func (c *cell) demandUnfenced() {
+	w := c.w
+	logs := map[string][]io.ReaderAt{}
+	for _, s := range w.systems {
+		s.crash()
+		s.start()
+		logs[s.name] = s.rotatedLog()
+	}
+	pending, running := "the fence is not lifted", false
+	w.demandNo(func() string {
+		if !running && pending != "" {
+			running = true
+			run := &moverRun{}
+			if w.chance(0.3) {
+				w.after(w.spread(ms, 500*ms), func() { run.dead = true })
+			}
+			w.runMover(run, "", func(mover.Mover) error {
+				return operator.Replay{
+					App: w.load.App, Cells: run, Cell: c.name, Logs: logs, Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
+				}.Run(context.Background())
+			}, func(err error) {
+				if err != nil && !errors.Is(err, errMoverDied) && !errors.Is(err, errDeclined) && c.furthest().Fence() != nil {
+					w.fail("the replay was refused: %v", err)
+				}
+				w.after(time.Second, func() { // A last step of one that died has taken effect by then, or never will.
+					if running, pending = false, fmt.Sprint("the fence is not lifted: ", err); c.count(isFenced) == 0 {
+						pending = ""
+					}
+				})
+			})
+		}
+		return pending
+	})
+	w.reached["action logs replayed"]++
+	c.restored = false // The same loss must not fence it again.
+}
+
+func isFenced(r *replicaNode) bool { return !r.up || r.status().Fence != nil }
+
+// rotatedLog returns the system's action log, as two files.
+func (s *system) rotatedLog() []io.ReaderAt {
+	var files [2]bytes.Buffer
+	rotated := s.w.random.IntN(len(s.log) + 1)
+	for i, action := range s.log {
+		file := &files[min(1, i/max(1, rotated))]
+		encoder := json.NewEncoder(file)
+		if encoder.SetEscapeHTML(false); encoder.Encode(action) != nil {
+			s.w.fail("%s can't write the line of %s", s, action.Call)
+		}
+	}
+	return []io.ReaderAt{bytes.NewReader(files[0].Bytes()), bytes.NewReader(files[1].Bytes())}
+}
+
+// Attempts implements operator.ReplayCells.
+func (m *moverRun) Attempts(ctx context.Context, cell, system string, after uint64, parked string) (page onceclient.CallAttempts, err error) {
+	var encoded []byte
+	err = m.ask(ctx, cell, replica.Request{InReplay: true, Read: func(e *engine.Engine, _ uint64) bool {
+		listed := listing.BeginListing(e, system, after, parked)
+		if err := listed.Fill(m.w.load.App, m.view(cell, e), func(string) bool { return true }); err != nil {
+			m.w.fail("listing attempts: %v", err)
+		}
+		encoded, _ = json.Marshal(listed) // An error shows below.
+		return true
+	}})
+	if err == nil {
+		err = json.Unmarshal(encoded, &page)
+	}
+	return page, err
+}
+
+// Replay implements operator.ReplayCells.
+func (m *moverRun) Replay(ctx context.Context, cell string, step *wire.ReplayStep) error {
+	m.w.reached["task replayed"] += len(step.Traces)
+	return m.ask(ctx, cell, replica.Request{Command: &wire.Command{Kind: &wire.Command_Replay{Replay: step}}})
+}
+
+// Act implements operator.ReplayCells.
+func (m *moverRun) Act(ctx context.Context, cell string, act *wire.Act) error {
+	return m.ask(ctx, cell, replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}})
+}
+
+// resendAll has the senders send every task again, but for those that they were told had failed.
+// Nothing remembers such a one if it was forgotten, so it would be new.
+func (w *world) resendAll() {
+	for _, j := range slices.Clone(w.jobs) {
+		if !w.wasToldFailed(j.Tenant, j.ID) {
+			again := &job{Request: j.Request, program: j.program, cell: j.cell, sentAt: j.sentAt}
+			w.jobs = append(w.jobs, again)
+			w.after(w.between(0, 2*time.Second), func() { w.place(again) })
+		}
+	}
+}
+
+// checkRemembered follows a replay. Each task that a client saw succeed has its record as it was,
+// or an incident if the application can't rebuild it, and counts once in its history.
+func (w *world) checkRemembered(jobs []*job) {
+	for _, j := range jobs {
+		was := j.record
+		if w.err != nil || was == nil || !was.succeeded() || w.canFail(was.Task) || w.clock().Sub(j.sentAt) > w.setup.window/2 {
+			continue
+		}
+		e := w.soleOwner(j.Tenant).furthest()
+		if slices.ContainsFunc(e.Incidents(), func(incident *wire.Incident) bool {
+			tenant, id, _ := engine.ParseCall(incident.Call)
+			return tenant == j.Tenant && id == j.ID
+		}) {
+			if w.load.App.Recovery.Rebuilds && !w.setup.guessing && !w.setup.retrying {
+				w.fail("the replay of whole logs raised an incident for %s/%s", j.Tenant, j.ID)
+			}
+			continue
+		}
+		now := w.decodeRecord(e.Record(j.Tenant, j.ID))
+		sameReply := func(a, b *wire.Call) bool { return bytes.Equal(a.Reply, b.Reply) }
+		if w.load.App.Recovery.Rebuilds && (now.State != was.State || !bytes.Equal(now.Notes, was.Notes) || len(w.cells) == 1 && now.Position != was.Position ||
+			len(was.Resolutions) == 0 && !slices.EqualFunc(now.Calls, was.Calls, sameReply)) || now.Id == "" {
+			w.fail("%s/%s was %s, and after the replay is %s", j.Tenant, j.ID, was, now)
+		}
+		if guessing := w.load.Guessing; guessing != nil && w.load.App.Recovery.Rebuilds {
+			if entries, err := guessing.Entries(e, j.Request); err != nil || entries != 1 {
+				w.fail("after the replay %s/%s counts %d times (%v)", j.Tenant, j.ID, entries, err)
+			}
+		}
+		w.reached["task remembered after a restore"]++
+	}
+}

@@ -1,0 +1,205 @@
+package operator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Lines are grouped by tenant and id, and never by position or attempt: the lost history may have
+// run a task at another position, or in another cell. But an id may be used again once its record
+// has expired, so its lines may be those of several lives.
+
+// A place is where one line of a task is.
+type place struct {
+	task uint64
+	extent
+	// file is an index of the search's files.
+	file int32
+}
+
+// A lifeAt names one life, and says when its turn comes.
+type lifeAt struct {
+	task, position uint64
+	// foreign says that another cell gave it that position. It then comes after this cell's own,
+	// which so keep theirs.
+	foreign bool
+	life    int32
+}
+
+func (s *search) findLives() error {
+	if len(s.wanted) == 0 {
+		return nil
+	}
+	for _, system := range s.App.Systems() {
+		_, err := s.read(system, func(action *outside.Action, file io.ReaderAt, at extent) {
+			if task := taskOf(action.Call); s.wanted[task] && performed(action) && engine.IsCallID(s.App.Rules, action.Call) {
+				if len(s.files) == 0 || s.files[len(s.files)-1] != file {
+					s.files = append(s.files, file)
+				}
+				s.places = append(s.places, place{task, at, int32(len(s.files) - 1)})
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(s.places, func(a, b place) int {
+		return cmp.Or(cmp.Compare(a.task, b.task), cmp.Compare(a.file, b.file), cmp.Compare(a.offset, b.offset))
+	})
+	for _, task := range slices.Sorted(maps.Keys(s.wanted)) {
+		lives, err := s.livesOf(task)
+		if err != nil {
+			return err
+		}
+		for i, lines := range lives {
+			acted := slices.IndexFunc(lines, func(line outside.Action) bool { return !isHarmless(s.App, line.Call) })
+			recent := s.cell.isRecent(&lines[len(lines)-1])
+			if acted < 0 || !recent && !s.unfinished[task] || (recent || i == len(lives)-1) && !s.checkLife(task, lines) {
+				continue
+			}
+			cell, position := engine.ParseOrigin(lines[acted].Call)
+			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, int32(i)})
+		}
+	}
+	turn := func(life lifeAt) uint64 {
+		if life.foreign {
+			return life.position + math.MaxInt64
+		}
+		return life.position
+	}
+	slices.SortStableFunc(s.lives, func(a, b lifeAt) int { return cmp.Compare(turn(a), turn(b)) })
+	return nil
+}
+
+// livesOf returns each life's lines in the order of their times. A life begins where a call is made
+// again after its id can have been given up. A deferred call may come as late, but comes only once.
+func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
+	var lines []outside.Action
+	first, _ := slices.BinarySearchFunc(s.places, task, func(p place, task uint64) int { return cmp.Compare(p.task, task) })
+	for i := first; i < len(s.places) && s.places[i].task == task; i++ {
+		text := make([]byte, s.places[i].length)
+		if n, err := s.files[s.places[i].file].ReadAt(text, s.places[i].offset); n < len(text) {
+			return nil, fmt.Errorf("reading an action log again: %w", err)
+		}
+		line, err := readAction(text)
+		if err != nil || taskOf(line.Call) != task {
+			return nil, errors.New("an action log has changed since it was first read: give copies of the files")
+		}
+		line.AtUS = cmp.Or(timeOf(&line), math.MaxInt64) // The cell takes that for now.
+		lines = append(lines, line)
+	}
+	slices.SortStableFunc(lines, func(a, b outside.Action) int { return cmp.Compare(a.AtUS, b.AtUS) })
+	start := 0
+	for i := 1; i < len(lines); i++ {
+		madeBefore := func(line outside.Action) bool { return hasCall(lines[start:i], engine.CallName(line.Call)) }
+		if lines[i].AtUS-lines[i-1].AtUS >= s.cell.takenUS && slices.ContainsFunc(lines[i:], madeBefore) {
+			lives, start = append(lives, lines[start:i]), i
+		}
+	}
+	if len(lines) > 0 {
+		lives = append(lives, lines[start:])
+	}
+	return lives, nil
+}
+
+func hasCall(lines []outside.Action, name string) bool {
+	return slices.ContainsFunc(lines, func(line outside.Action) bool { return engine.CallName(line.Call) == name })
+}
+
+// checkLife looks for a call that must have come before one that the logs have. It reports false
+// if the life must not be replayed, since its task would then make that call and change something.
+func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
+	sound = true
+	for _, line := range lines {
+		before, follows := s.App.Recovery.Follows[engine.CallName(line.Call)]
+		if follows && !hasCall(lines, before) && !s.onWord[task] {
+			s.suspect(line.Call, "the log of %s lacks the call that came before it", engine.SystemOf(before))
+			index, _ := engine.FindCall(s.App.Rules, before)
+			sound = sound && s.App.Rules.Calls()[index].Harmless
+		}
+	}
+	rebuilds := func(line outside.Action) bool {
+		index, _ := engine.FindCall(s.App.Rules, engine.CallName(line.Call))
+		return s.App.Rules.Rebuild(index, line.Request, 0) != nil
+	}
+	if last := lines[len(lines)-1]; sound && s.App.Recovery.Rebuilds && !s.unfinished[task] && !s.onWord[task] && !slices.ContainsFunc(lines, rebuilds) {
+		s.suspect(last.Call, "%s", s.App.Say("no line of its {task} has a request from which that can be rebuilt"))
+	}
+	return sound
+}
+
+// trace lists a life's attempts in the order of the application's calls.
+func (s *search) trace(at lifeAt) (*wire.Trace, error) {
+	lives, err := s.livesOf(at.task)
+	if err != nil {
+		return nil, err
+	}
+	trace, all := &wire.Trace{}, lives[at.life]
+	acted := all[slices.IndexFunc(all, func(line outside.Action) bool { return !isHarmless(s.App, line.Call) })]
+	for _, spec := range s.App.Rules.Calls() {
+		lines := slices.DeleteFunc(slices.Clone(all), func(line outside.Action) bool { return engine.CallName(line.Call) != spec.Name })
+		if len(lines) == 0 {
+			continue
+		}
+		own := ownLine(lines, spec, acted)
+		if spec.Harmless {
+			lines = nil // How often it was performed matters to nobody.
+		}
+		trace.Attempts = append(trace.Attempts, s.attemptsOf(append([]outside.Action{own}, lines...))...)
+	}
+	return trace, nil
+}
+
+// ownLine picks the line that the task went by. Of a harmless call, that is the last before the task
+// acted. Of any other it is the last attempt of the first history that performed it.
+func ownLine(lines []outside.Action, spec engine.CallSpec, acted outside.Action) outside.Action {
+	own := lines[0]
+	history := own.Call[:strings.LastIndexByte(own.Call, ':')+1]
+	for _, line := range lines {
+		if line.Call != own.Call && (spec.Harmless && line.AtUS <= acted.AtUS || !spec.Harmless && strings.HasPrefix(line.Call, history)) {
+			own = line
+		}
+	}
+	return own
+}
+
+// attemptsOf joins the lines of each attempt, and takes one that is there twice only once.
+func (s *search) attemptsOf(lines []outside.Action) (attempts []*wire.Evidence) {
+	found, seen := findings{}, map[uint64]bool{}
+	for _, line := range lines {
+		if found[line.Call] == nil {
+			attempts = append(attempts, &wire.Evidence{Call: line.Call})
+		}
+		_ = found.add(&line, seen) // It refuses only a line that was not performed.
+	}
+	for _, attempt := range attempts {
+		logged := found[attempt.Call]
+		attempt.Request, attempt.AtUs = logged.Request, logged.AtUS
+		for i, reply := range logged.Replies {
+			attempt.Replies = append(attempt.Replies, s.fit(attempt.Call, reply, i == 0 && attempt == attempts[0]))
+		}
+	}
+	return attempts
+}
+
+// fit makes a logged reply short enough to be sent. One that the task is to take as its own must
+// be plain, or the rules would take a field that was dropped for one that the system left out.
+func (s *search) fit(call string, logged []byte, own bool) []byte {
+	if !own {
+		return asEvidence(s.App, call, logged)
+	}
+	if reply := usableReply(s.App, call, logged); reply != nil {
+		return reply
+	}
+	return []byte(engine.Unreadable)
+}

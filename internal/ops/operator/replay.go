@@ -1,0 +1,132 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/once/onceclient"
+)
+
+// ReplayCells reaches each cell by name. Every method resends until it has an answer.
+type ReplayCells interface {
+	mover.Cells
+	Attempts(ctx context.Context, cell, system string, after uint64, parked string) (onceclient.CallAttempts, error)
+	Replay(ctx context.Context, cell string, step *wire.ReplayStep) error
+	Act(ctx context.Context, cell string, act *wire.Act) error
+}
+
+// Replay shows a fenced cell what the action logs have and it lacks, and then lifts its fence. It
+// keeps no state, and it is the cell that decides what a line means: see package engine. So it may
+// die at any point and be run again.
+//
+// Whoever starts it attests that the cell was fenced, then each system was restarted, and then its
+// log was read. So a call that the logs lack never happened.
+type Replay struct {
+	App   *app.Definition
+	Cells ReplayCells
+	Cell  string
+	// Logs has the files of each system's action log, oldest first.
+	Logs map[string][]io.ReaderAt
+	// Despite has the calls at which a log does not look whole, though the operator knows that it is.
+	Despite []string
+	// RiskTwoOwners goes on without the cells that can't be reached.
+	RiskTwoOwners bool
+	Why           string
+
+	// Say is told of each stage, and Random gives the ids of the run and the act.
+	Say    func(format string, args ...any)
+	Random func() uint64
+	// Serial says that Cells may be used only by the goroutine that calls Run.
+	Serial bool
+}
+
+// maxPageBytes keeps the entry of a page to some tens of milliseconds.
+const maxPageBytes = 128 << 10
+
+// Run returns nil once the cell is no longer fenced. It replays nothing if there is any sign that
+// a log is not whole.
+func (r Replay) Run(ctx context.Context) error {
+	if err := r.checkLogsAreGiven(); err != nil {
+		return err
+	}
+	lift, err := r.begin(ctx)
+	if err != nil {
+		return err
+	}
+	r.Say("holding the logs against cell %s", r.Cell)
+	found, err := r.search(ctx)
+	if err != nil {
+		return err
+	}
+	r.Say(r.App.Say("replaying %d {task}s; the logs reach position %d"), len(found.lives), found.highest)
+	page, bytes := []*wire.Trace{}, 0
+	for i, life := range found.lives {
+		trace, err := found.trace(life)
+		if err != nil {
+			return err
+		}
+		if page, bytes = append(page, trace), bytes+trace.SizeVT(); bytes < maxPageBytes && i < len(found.lives)-1 {
+			continue
+		}
+		if err := r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: lift.Replay, Traces: page}); err != nil {
+			return err
+		}
+		page, bytes, lift.Replay = nil, 0, &wire.Replay{Run: lift.Replay.Run, Pages: lift.Replay.Pages + 1}
+	}
+	lift.LoggedPosition, lift.Despite = found.highest, r.Despite
+	return r.Cells.Act(ctx, r.Cell, &wire.Act{Id: r.Random() | 1, Why: r.Why, Kind: &wire.Act_Unfence{Unfence: lift}})
+}
+
+func (r Replay) checkLogsAreGiven() error {
+	systems := r.App.Systems()
+	for _, system := range slices.Sorted(maps.Keys(r.Logs)) {
+		if !slices.Contains(systems, system) {
+			return fmt.Errorf("there is no system %q, only %q", system, systems)
+		}
+	}
+	for _, system := range systems {
+		if len(r.Logs[system]) == 0 {
+			return fmt.Errorf("the action log of %s is missing: give it with --log %[1]s=FILE", system)
+		}
+	}
+	return nil
+}
+
+// begin starts the run, and puts each tenant that moved in the lost time where it belongs. It
+// returns what the act that lifts the fence must carry so far.
+func (r Replay) begin(ctx context.Context) (*wire.Fence, error) {
+	lift, err := mover.RecallHomes(ctx, r.Cells, r.Cell)
+	if err != nil && !(r.RiskTwoOwners && errors.Is(err, mover.ErrUnasked)) {
+		return nil, err
+	}
+	lift.Replay = &wire.Replay{Run: r.Random()}
+	if err := r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: lift.Replay, Homes: lift.Homes}); err != nil {
+		return nil, err
+	}
+	for _, home := range lift.Homes {
+		r.Say("%s is in cell %s", home.Tenant, home.Cell)
+	}
+	known, err := r.Cells.Tenancies(ctx, r.Cell)
+	if err != nil {
+		return nil, err
+	}
+	for _, tenant := range known.List {
+		if tenant.Awaited == nil {
+			continue
+		}
+		m := mover.Mover{App: r.App, Cells: r.Cells, Tenant: tenant.Home.Tenant, Say: r.Say, Copied: func(mover.Progress) {}}
+		if err := m.CopyAgain(ctx, r.Cell); err != nil && !r.RiskTwoOwners {
+			return nil, fmt.Errorf("%w. If cell %s is fenced too, run this for that cell, and then again for this one", err, tenant.Awaited.From)
+		} else if err != nil {
+			r.Say("%v. It gets 503 until it has been moved here again", err)
+		}
+	}
+	return lift, nil
+}

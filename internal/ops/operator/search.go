@@ -1,0 +1,218 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/once/onceclient"
+	"larchfield.example/unidose/once/strictjson"
+)
+
+// A replay reads each log three times, and keeps no line in memory. The first reading is held
+// against the cell's attempts. The second finds the tasks that have a line which the cell lacks,
+// and the third where all of those tasks' lines are.
+//
+// A fenced cell makes no call, so unlike reconcile a replay can demand every call that it knows
+// to have been performed.
+
+const (
+	// maxSigns is how many signs that a log is not whole are told at once.
+	maxSigns = 20
+	// maxClockLag leaves room for a clock in the wrong time zone.
+	maxClockLag = 24 * time.Hour
+)
+
+// A search finds what a fenced cell must be shown.
+type search struct {
+	Replay
+	// cell has the cell's times, and owned says which of the logs' tenants are its own.
+	cell  *cellSurvey
+	owned map[string]bool
+	// highest is the highest position, or admission number, in the id of one of its calls.
+	highest uint64
+	// These are sets of tasks, by hashOfTask. A person has said that a task of onWord made a call
+	// which the log lacks.
+	unfinished, onWord, wanted map[uint64]bool
+	// signs are those that a log is not whole.
+	signs []error
+
+	files  []io.ReaderAt
+	places []place
+	// lives are in the order in which they are to be shown.
+	lives []lifeAt
+}
+
+func hashOfTask(tenant, id string) uint64 { return xxhash.Sum64String(tenant + "/" + id) }
+
+func taskOf(call string) uint64 {
+	tenant, id, _ := engine.ParseCall(call)
+	return hashOfTask(tenant, id)
+}
+
+func (r Replay) search(ctx context.Context) (*search, error) {
+	s := &search{Replay: r, owned: map[string]bool{}, unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}}
+	for _, system := range r.App.Systems() {
+		if err := s.searchLog(ctx, system); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.findLives(); err != nil {
+		return nil, err
+	}
+	if len(s.signs) > 0 {
+		return nil, fmt.Errorf("%w. Fetch all the files of each log again, and give them oldest first, or see --despite:\n%w", ErrNotWhole, errors.Join(s.signs...))
+	}
+	return s, nil
+}
+
+// suspect notes a sign that a log is not whole, unless the operator has gone on despite it.
+func (s *search) suspect(call, format string, args ...any) {
+	if len(s.signs) < maxSigns && !slices.Contains(s.Despite, call) {
+		s.signs = append(s.signs, fmt.Errorf("%.300s: %s", call, fmt.Sprintf(format, args...)))
+	}
+}
+
+// read shows visit each line of a system's log, and returns its files' torn last lines.
+func (s *search) read(system string, visit func(*outside.Action, io.ReaderAt, extent)) (torn [][]byte, err error) {
+	for i, file := range s.Logs[system] {
+		last, err := readActions(s.App, system, io.NewSectionReader(file, 0, math.MaxInt64), func(action *outside.Action, at extent) error {
+			visit(action, file, at)
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s, file %d: %w", system, i+1, err)
+		}
+		if len(last) > 0 {
+			torn = append(torn, last)
+		}
+	}
+	return torn, nil
+}
+
+func (s *search) searchLog(ctx context.Context, system string) error {
+	index, tenants := newLogIndex(), map[string]bool{}
+	torn, err := s.read(system, func(action *outside.Action, _ io.ReaderAt, _ extent) {
+		index.add(action)
+		if tenant, _, _ := engine.ParseCall(action.Call); !tenants[tenant] && app.CheckName("tenant", tenant) == nil {
+			tenants[strings.Clone(tenant)] = true
+		}
+		if cell, number := engine.ParseOrigin(action.Call); cell == s.Cell && engine.IsCallID(s.App.Rules, action.Call) {
+			s.highest = max(s.highest, number)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	index.seal()
+	if err := s.askWhoseTenants(ctx, tenants); err != nil {
+		return err
+	}
+	surveyed := newSurvey(index, nil)
+	err = surveyed.run(ctx, []string{s.Cell}, s.Serial, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
+		return s.Cells.Attempts(ctx, cell, system, after, parked)
+	})
+	if err != nil {
+		return err
+	}
+	s.cell = surveyed.cells[s.Cell]
+	maps.Copy(s.unfinished, s.cell.unfinished)
+	for _, attempt := range s.cell.onWord {
+		s.onWord[taskOf(attempt.Call)] = true
+	}
+	for _, call := range s.cell.lacking {
+		s.suspect(call, "the cell knows that it was performed, and the log of %s lacks it", system)
+	}
+	for _, line := range torn {
+		// While other cells go on, a copy may end in the middle of one of their lines.
+		call, whole := callOfTorn(line)
+		if tenant, _, _ := engine.ParseCall(call); !whole || s.owned[tenant] || strings.HasPrefix(call, s.Cell+":") {
+			s.suspect(cmp.Or(call, system), "a file of the log of %s ends in the middle of this line", system)
+		}
+	}
+	return s.findWanted(system, surveyed)
+}
+
+func (s *search) askWhoseTenants(ctx context.Context, tenants map[string]bool) error {
+	for _, tenant := range slices.Sorted(maps.Keys(tenants)) {
+		if _, asked := s.owned[tenant]; asked {
+			continue
+		}
+		standing, err := s.Cells.Standing(ctx, s.Cell, tenant)
+		if err != nil {
+			return err
+		}
+		// The cell passes over the lines of one that it still awaits, unless that has just come.
+		s.owned[tenant] = standing.Tenant.Home.Cell == s.Cell || standing.Tenant.Awaited != nil || standing.Tenant.Move.GetTo() == s.Cell
+	}
+	return nil
+}
+
+func (s *search) findWanted(system string, surveyed *survey) error {
+	skipped, cells := s.followCounts(system), s.Cells.Names()
+	_, err := s.read(system, func(action *outside.Action, _ io.ReaderAt, _ extent) {
+		hash := xxhash.Sum64String(action.Call)
+		tenant, _, _ := engine.ParseCall(action.Call)
+		cell, position := engine.ParseOrigin(action.Call)
+		known := surveyed.log.isAnswered(hash)
+		switch wellFormed, ours := engine.IsCallID(s.App.Rules, action.Call), slices.Contains(cells, cell); {
+		case !performed(action) && (action.Void || action.Ignored):
+			return
+		case wellFormed && !ours && s.cell.isRecent(action) && !s.RiskTwoOwners:
+			s.suspect(action.Call, "the configuration lacks its cell, so nobody has asked what moved there: use the latest, or see --risk-two-owners")
+			return
+		case !s.owned[tenant]:
+			return
+		case !wellFormed || !performed(action):
+			if ours && s.cell.isRecent(action) {
+				s.suspect(action.Call, "its line can't be understood, and to pass over it might forget a call")
+			}
+			return
+		}
+		if sent := s.cell.newest; action.Call == sent.Call && timeOf(action) != 0 && sent.SentUS-action.AtUS > maxClockLag.Microseconds() {
+			s.suspect(action.Call, "its line is dated over a day before it was sent, so what is recent would be passed over: correct the times in your copy")
+		}
+		// Somebody may have changed a count by hand long ago. Only a gap where a forgotten call would be matters.
+		if skipped(action, known) && (!known && s.cell.isRecent(action) || cell == s.Cell && position > s.cell.firstInFlight) {
+			s.suspect(action.Call, "its lane's count skips just before it")
+		}
+		if task := taskOf(action.Call); (!known || surveyed.disputed[hash]) && !isHarmless(s.App, action.Call) && (s.cell.isRecent(action) || s.unfinished[task]) {
+			s.wanted[task] = true
+		}
+	})
+	return err
+}
+
+// followCounts returns what reports whether a lane's count skips just before a line. In a log that
+// reaches back to before the lost time, a lane's first line may have any count.
+func (s *search) followCounts(system string) func(action *outside.Action, known bool) bool {
+	count, counted := s.App.Recovery.Counts[system]
+	lanes, reachesBack := map[tenantLane]func(request, reply json.RawMessage) bool{}, false
+	return func(action *outside.Action, known bool) bool {
+		if !counted || strictjson.Check(action.Reply) != nil {
+			return false
+		}
+		reachesBack = reachesBack || known || !s.cell.isRecent(action)
+		tenant, _, _ := engine.ParseCall(action.Call)
+		lane := tenantLane{strings.Clone(tenant), count.Lane(action.Request)}
+		skipped, followed := lanes[lane]
+		if !followed {
+			skipped = count.Follow()
+			lanes[lane] = skipped
+		}
+		return lane.lane != "" && skipped(action.Request, action.Reply) && (followed || !reachesBack)
+	}
+}

@@ -1,0 +1,33 @@
+# R1. After `unfence`, a forgotten order was dispensed again, and forgotten doses did not count
+
+**Showed.** `forgotten-order-is-dispensed-again.py` and `restore-under-load.py`. A resend was released a second time, and a patient got 16 against a limit of 8.
+
+**Cause.** The fence was lifted with no knowledge of what had been released. People were left to stop every sender's resends.
+
+**Fix.** `unfence` now needs the four action logs, and replays them through the rules before the cell serves (`engine/replay.go`, `engine/trace.go`,
+`operator/replay.go`). No call is stranded any more, so `stranded.go` and `displaced.go` are gone. These were the choices:
+
+- **An order in flight that has not acted is suspended at the start, and fails only at the end.** It leaves its lanes meanwhile, so nothing piles up behind
+  it, and a run that dies has failed nobody. Failing it once the pages had passed its position would have been wrong if the log had it at another.
+- **An order takes its logged position, or the next if that is taken.** A call keeps its logged id either way.
+- **Lines are grouped by hospital and order id**, and split only where an id was used again after retention. Lines from another cell count too, if the hospital is ours.
+- **The logs must have every call that the cell knows to have been performed**, and each call that `Recovery.Follows` says came before another. A false sign
+  would keep every ward waiting, so `--despite` passes over one that the operator names.
+- **A hospital that moved here is copied again at the start of the replay.** A copy at any other time fences the cell, so it is never served without its lines.
+- **A cell that has never had an order counts as fenced.** That is how disks of an earlier format, or a loss of every witness, are recovered.
+
+**Can the resend of an order that was answered `failed` be prevented?** Not without a greater harm, so it is only said. An order can fail before any system has
+heard of it, so no log can tell it from one that was first sent during the outage. The cell could fail every unknown order that is dated before the fence. That would
+fail all the orders that the wards sent while it was down, and still miss one that was dated ahead. A sender has no reason to resend after 424, which is final.
+The same goes for a rejected order, which is checked afresh against charts that are whole again.
+
+**Test.** `operator/replay_test.go` runs the real command against a real engine, and `TestACellThatIsRestoredWholeIsFencedUntilAnOperatorLiftsIt` against real processes.
+The simulator now runs the command after each restore, kills it at random, and resends every order. It catches the planted bug "a lifted fence brings no
+forgotten order back", which is the old behaviour.
+
+**Cost.** `unfence` needs `--log` for each system, and a restart of each, and the cell stays fenced while the logs are read. `doubts` has lost `stranded`. There is a route `/v1/replay`.
+A rebuilt record has the cabinet's time for `ordered_at` and `admitted_at`, and no `placed_by`. The formats of the log and the state have changed.
+
+**Tests replaced.** The tests of stranded and displaced orders, in `engine`, `once` and `operator`, asserted a mechanism that is gone, and one asserted that a released order ends as
+rejected. `fence_test.go`, both `replay_test.go` and `mover/restored_test.go` hold the same cases to the replay. `TestAMoveMendsADestinationThatWasUnfencedWithoutAsking` had a hospital
+served with its lost orders missing. The simulator's senders dropped their orders after a restore, which hid this bug. Four planted bugs of the old mechanism have become four of the new.
