@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"time"
@@ -83,7 +84,8 @@ type Export struct {
 }
 
 // Doubts lists a system's calls in doubt, or with "" every system's, cell by
-// cell and oldest first. It respects real time, and so waits for every cell.
+// cell and oldest first. It respects real time. If only some cells answer, it returns their
+// doubts with the error.
 func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {
 	return withOrders[Doubt](c.generic.Doubts(ctx, system))
 }
@@ -95,15 +97,15 @@ func (c *Client) Incidents(ctx context.Context, closedToo bool) ([]Incident, err
 }
 
 // withOrders decodes a generic list again, this time with the order of each entry.
-func withOrders[Ours any, Generic json.Marshaler](list []Generic, err error) (ours []Ours, _ error) {
-	if err != nil {
-		return nil, translate(err)
+func withOrders[Ours any, Generic json.Marshaler](list []Generic, unlisted error) (ours []Ours, _ error) {
+	if len(list) == 0 && unlisted != nil {
+		return nil, translate(unlisted)
 	}
 	encoded, err := json.Marshal(list)
 	if err == nil {
 		err = json.Unmarshal(encoded, &ours)
 	}
-	return ours, err
+	return ours, cmp.Or(err, translate(unlisted))
 }
 
 // Resolve settles a call of that order in the name of the client's token. It is

@@ -62,6 +62,7 @@ var rules = map[string]rule{
 	"GET /v1/settings":                 {everyHospital, access.Admin, false},
 	"GET /v1/acts":                     {everyHospital, access.Admin, false},
 	"GET /v1/keys":                     {everyHospital, access.Admin, false},
+	"POST /v1/replay":                  {everyHospital, access.Admin, false},
 	"POST /v1/acts":                    {everyHospital, access.Admin, false},
 	"GET /v1/tokens":                   {everyHospital, access.Admin, false},
 	"GET /v1/trail":                    {thatHospital, access.Admin, true},

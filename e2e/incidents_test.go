@@ -188,3 +188,27 @@ func TestVoidAbsentRefusesALogThatWasCutShortAndTakesAWholeOneUnderTraffic(t *te
 	c.audit()
 	c.awaitIncidents()
 }
+
+func TestADoubtIsListedAndReconciledWhileAnotherCellIsDown(t *testing.T) {
+	c := startCell(t, loseCabinetReplies)
+	b := c.grow()
+	for _, node := range b.Nodes() {
+		must(t, b.Kill(node.Name))
+	}
+	order := newOrder("o", "ann", "d0007", 1)
+	c.placeUntilState("a1", order, client.InDoubt)
+	call := c.cabinetCall(order)
+	eventually(t, func() error {
+		if output, err := c.outputOf("doubts", "--patience", "2s"); err == nil || !strings.Contains(output, call) || !strings.Contains(output, "cell b is left out") {
+			return fmt.Errorf("doubts gave %q (%v)", output, err)
+		}
+		return nil
+	})
+	eventually(t, func() error {
+		output, err := c.outputOf("reconcile", "--system", "cabinet", "--log", c.cabinetLog(), "--patience", "2s")
+		if got := c.caller.put("a1", order, "Prefer", "wait=1"); err == nil || got.status != http.StatusOK {
+			return fmt.Errorf("reconcile gave %q (%v), and the order %v", output, err, got)
+		}
+		return nil
+	})
+}

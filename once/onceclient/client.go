@@ -34,6 +34,9 @@ type Options struct {
 	// above twice the round trip. A replica that keeps falling silent, but still
 	// takes new connections at once, is given up to 16 times as long.
 	Silence time.Duration
+	// Stragglers, unless zero, is how long a list of every cell's doubts or incidents waits for
+	// the other cells once one has answered.
+	Stragglers time.Duration
 	// Words are needed only if the application has words of its own.
 	Words Words
 }

@@ -45,12 +45,10 @@ type Signature struct {
 }
 
 // Incidents lists the open incidents of every cell, oldest first, and if asked the
-// closed ones too. One that two cells hold, after a move, is listed once.
+// closed ones too. One that two cells hold, after a move, is listed once. If only some
+// cells answer, it returns their incidents and an *UnreachedError.
 func (c *Client) Incidents(ctx context.Context, closedToo bool) ([]Incident, error) {
 	all, err := gather[Incident](ctx, c, fmt.Sprint("/v1/incidents?closed=", closedToo))
-	if err != nil {
-		return nil, err
-	}
 	slices.SortStableFunc(all, func(a, b Incident) int { return a.At.Compare(b.At) })
 	var incidents []Incident
 	places := map[string]int{}
@@ -61,7 +59,7 @@ func (c *Client) Incidents(ctx context.Context, closedToo bool) ([]Incident, err
 			incidents[i] = incident
 		}
 	}
-	return incidents, nil
+	return incidents, err
 }
 
 // ErrNoIncident means that no cell has an incident of that call.

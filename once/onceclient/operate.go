@@ -6,11 +6,8 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // Doubt is a call that may or may not have been performed.
@@ -63,28 +60,11 @@ type Resolved struct {
 // earlier copy of it had already taken effect.
 var ErrNotInDoubt = errors.New("that call is not in doubt")
 
-// Doubts lists a system's calls in doubt, or with "" every system's, cell by
-// cell and oldest first. It respects real time, and so waits for every cell.
+// Doubts lists a system's calls in doubt, or with "" every system's, cell by cell and
+// oldest first. It respects real time. If only some cells answer, it returns their
+// doubts and an *UnreachedError.
 func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {
 	return gather[Doubt](ctx, c, "/v1/doubts?system="+url.QueryEscape(system))
-}
-
-// gather asks every cell for a list, and joins their answers.
-func gather[T any](ctx context.Context, c *Client, path string) ([]T, error) {
-	r, err := c.newRequest(http.MethodGet, path, nil)
-	if err != nil {
-		return nil, err
-	}
-	cells := c.directory.Load().cells
-	byCell := make([][]T, len(cells))
-	asking, ctx := errgroup.WithContext(ctx)
-	for i, cell := range cells {
-		asking.Go(func() error { return c.resend(ctx, request{message: r, repeatable: true, cell: cell}, &byCell[i]) })
-	}
-	if err := asking.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.Concat(byCell...), nil
 }
 
 // Resolve settles a call of that task in the name of the client's token. It is

@@ -55,7 +55,7 @@ func (e *Engine) probeIsDue(s *system) bool {
 // committed, and all that remains is to send calls that can be deferred. Such a task has no answered
 // call to take it past its point of no return, and would otherwise fail for want of their systems.
 func (t *Task) mayCommitUnsent() (unsent bool) {
-	if !t.engine.pass.commitAsked || !t.canFail() || t.Stranded {
+	if !t.engine.pass.commitAsked || !t.canFail() {
 		return false
 	}
 	for i := range t.calls {

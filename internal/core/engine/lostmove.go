@@ -50,7 +50,7 @@ func MoveInto(home *wire.Home) *wire.Move {
 // takesInReplay reports whether a fenced cell takes the step. It must own the same tenants at
 // every page.
 func (e *Engine) takesInReplay(step *wire.MoveStep) bool {
-	return e.Replaying() && e.state.Replay.Pages == 0 && (step.GetCopy().GetAgain() || step.GetLearn() != nil)
+	return e.Replaying() && e.state.Replay.Pages == 0 && (step.GetCopy().GetAgain() || step.GetLearn() != nil || step.GetUndo() != nil)
 }
 
 // holdBackArrivals follows a replay that left out the tenants which this cell has all the records

@@ -58,7 +58,7 @@ func (h *hospital) placeRead(read *answer) func(*order) certainty {
 			return yes
 		case o.record != nil && h.moved && (o.ranked() || o.record.Moves > read.record.Moves):
 			return no
-		case o.endedUS < read.StartUS:
+		case min(o.endedUS, h.placedByUS(o)) < read.StartUS:
 			return yes
 		case read.EndUS < o.sentUS:
 			return no

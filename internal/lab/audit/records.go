@@ -88,21 +88,19 @@ func (o *order) inferFields() {
 // checkRecords checks that all answers about an order tell one story, which
 // only moves forward.
 func (h *hospital) checkRecords(o *order) {
-	if o.record == nil {
-		return
-	}
 	if o.seenUS < o.sentUS {
 		h.found.add(NoGuess, "record_of_nothing", "a record came back for an order that had not been sent, or only refused", o)
 	}
-	repliedUS := o.repliedUS()
+	repliedUS, admittedUS := o.repliedUS(), h.admittedByUS(o)
 	for _, a := range o.answers {
 		if a.record != nil {
 			h.checkRecord(o, a, repliedUS)
 			continue
 		}
-		denied := a.notFound() || a.Op == opOrder && a.HTTP == http.StatusUnprocessableEntity && sameOrder(a.Request, o.fields)
-		if denied && a.StartUS > o.seenUS && !h.mayHaveExpired(o, a.EndUS) {
-			h.found.add(Durable, "record_lost", fmt.Sprintf("%s answered %d at %d, after the record was seen at %d", a.Op, a.HTTP, a.EndUS, o.seenUS), o)
+		// With no record, the order that has the id may be a rival that the logs can't tell from this one.
+		denied := a.notFound() || o.record != nil && a.Op == opOrder && a.HTTP == http.StatusUnprocessableEntity && sameOrder(a.Request, o.fields)
+		if denied && a.StartUS > admittedUS && !h.mayHaveExpired(o, a.EndUS) {
+			h.found.add(Durable, "record_lost", fmt.Sprintf("%s answered %d at %d, though the order was admitted by %d", a.Op, a.HTTP, a.EndUS, admittedUS), o)
 		}
 	}
 }
@@ -118,6 +116,17 @@ func (o *order) repliedUS() [systems]int64 {
 		}
 	}
 	return firstUS
+}
+
+// admittedByUS is when a client or any log first showed that the order had been admitted.
+func (h *hospital) admittedByUS(o *order) int64 {
+	us := o.seenUS
+	for _, called := range o.actions {
+		if called != nil && called.atUS != 0 {
+			us = min(us, called.atUS+h.ClockSlack.Microseconds())
+		}
+	}
+	return us
 }
 
 // placedByUS is when a client or the cabinet's log first showed that the order had a position.

@@ -45,6 +45,11 @@ func TestRepeatedAndMissingCallsAreCaught(t *testing.T) {
 func TestLostRecordsAreCaught(t *testing.T) {
 	expectCaught(t, audit.Durable, []planted{
 		{"not found", "record_lost", "first", func(r *run) { r.again("get", "first", 404, nil) }},
+		{"not found, though only the logs knew of it", "record_lost", "first", func(r *run) {
+			r.tell("first", 0, nil)
+			r.wait(time.Minute)
+			r.again("get", "first", 404, nil)
+		}},
 		{"expired early", "record_lost", "first", func(r *run) { r.wait(6 * 24 * time.Hour); r.again("order", "first", 422, nil) }},
 		{"pending again", "record_regressed", "first", func(r *run) { r.again("order", "first", 202, object{"state": "pending"}) }},
 		{"admitted again", "position_changed", "first", func(r *run) { r.again("order", "first", 200, object{"position": 99}) }},
@@ -117,6 +122,17 @@ func TestGuessesAreCaught(t *testing.T) {
 		{"a different order acknowledged", "wrong_order", "first", func(r *run) { r.again("order", "first", 200, nil); r.first("first").Request.Quantity++ }},
 		{"a record before its order", "record_of_nothing", "second", func(r *run) { r.first("second").StartUS, r.first("second").EndUS = r.nowUS, r.nowUS }},
 		{"a pharmacist contradicted", "wrong_attestation", "empty", func(r *run) { r.tellReply("empty", "cabinet", object{"ref": "manual:pat", "released": true}) }},
+	})
+}
+
+func TestAReadThatLacksADoseWhoseAnswerWasLostIsCaught(t *testing.T) {
+	expectCaught(t, audit.Serial, []planted{
+		{"a minute after the cabinet's line", "wrong_doses", "untold", func(r *run) {
+			r.place("untold", "dee", "free", 1)
+			r.tell("untold", 0, nil)
+			r.wait(time.Minute)
+			r.read("dee", "untold")
+		}},
 	})
 }
 

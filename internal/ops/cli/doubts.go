@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -27,15 +28,22 @@ func (p *Program) newDoubtsCommand() *cobra.Command {
 			return err
 		}
 		doubts, err := replicas.Doubts(ctx, *system)
-		if err != nil {
+		if hasNothingToPrint(len(doubts), err, *asJSON) {
 			return err
 		}
 		if !*asJSON {
-			return printDoubts(cmd.OutOrStdout(), doubts, p.App.Recovery.DoubtColumns)
+			return errors.Join(err, printDoubts(cmd.OutOrStdout(), doubts, p.App.Recovery.DoubtColumns))
 		}
-		return printIndented(cmd.OutOrStdout(), append([]onceclient.Doubt{}, doubts...))
+		return errors.Join(err, printIndented(cmd.OutOrStdout(), append([]onceclient.Doubt{}, doubts...)))
 	})
 	return cmd
+}
+
+// hasNothingToPrint is false for a list that only some cells gave. But a table must not say that
+// there is nothing, while a cell is silent.
+func hasNothingToPrint(listed int, err error, asJSON bool) bool {
+	_, partial := errors.AsType[*onceclient.UnreachedError](err)
+	return err != nil && (!partial || listed == 0 && !asJSON)
 }
 
 func printDoubts(w io.Writer, doubts []onceclient.Doubt, members []string) error {

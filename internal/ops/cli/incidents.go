@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -39,13 +40,13 @@ name of your token. Whatever the incident added goes on counting.`,
 			return replicas.CloseIncidents(ctx, *call, *why)
 		}
 		incidents, err := replicas.Incidents(ctx, *closedToo)
-		if err != nil {
+		if hasNothingToPrint(len(incidents), err, *asJSON) {
 			return err
 		}
 		if *asJSON {
-			return printIndented(cmd.OutOrStdout(), append([]onceclient.Incident{}, incidents...))
+			return errors.Join(err, printIndented(cmd.OutOrStdout(), append([]onceclient.Incident{}, incidents...)))
 		}
-		return printIncidents(cmd.OutOrStdout(), incidents, p.App.Recovery.IncidentColumns)
+		return errors.Join(err, printIncidents(cmd.OutOrStdout(), incidents, p.App.Recovery.IncidentColumns))
 	})
 	return cmd
 }

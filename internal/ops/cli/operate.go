@@ -17,6 +17,9 @@ import (
 	"larchfield.example/unidose/once/onceclient"
 )
 
+// minStraggling is how long a list waits for the other cells once one has answered. It outlasts an election.
+const minStraggling = 10 * time.Second
+
 // An operation is a command's work on the deployment named by its first argument.
 type operation func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error
 
@@ -50,12 +53,12 @@ func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, 
 		if err != nil {
 			return err
 		}
-		replicas, err := operator.Connect(deployment, token, 1)
+		replicas, err := operator.ConnectWith(deployment, onceclient.Options{Token: token, Connections: 1, Stragglers: max(minStraggling, *patience/6)})
 		if err != nil {
 			return err
 		}
 		defer replicas.Close()
-		return run(cmd.Context(), deployment, replicas, *patience)
+		return operator.NameUnreached(deployment, run(cmd.Context(), deployment, replicas, *patience))
 	}
 }
 

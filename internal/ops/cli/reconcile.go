@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -27,7 +28,10 @@ as never performed, and are then made again. You attest that the list was taken,
 then the system was restarted, then the log was read. In any other order, a call
 could still arrive and be performed twice. A log that lacks calls which were answered
 before it was read is refused. But one that was cut after the last such call looks
-whole, so check your copy against the original.`,
+whole, so check your copy against the original. A call that a person resolved as performed,
+and that such a log lacks, raises an incident.
+
+If a cell is out of reach, the others are reconciled, and the command names it and exits 1.`,
 		Example: `  {name} reconcile run --system {system} --log {system}.jsonl
 
   {name} doubts run --system {system} --json > doubts.json
@@ -58,15 +62,18 @@ whole, so check your copy against the original.`,
 		defer log.Close()
 		reconciliation := operator.NewReconciliation(deployment, logged, log, voidAbsent)
 		reconciliation.Patience = patience
-		tally, err := reconciliation.Run(ctx, replicas)
-		if err != nil {
-			return err
+		reconciliation.Unconfirmed = func(call string) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s was resolved as performed, and the log lacks it: see --void-absent\n", call)
+		}
+		tally, unreached := reconciliation.Run(ctx, replicas)
+		if _, partial := errors.AsType[*onceclient.UnreachedError](unreached); unreached != nil && !partial {
+			return unreached
 		}
 		if *asJSON {
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(tally)
+			return errors.Join(unreached, json.NewEncoder(cmd.OutOrStdout()).Encode(tally))
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %v\n", *system, tally)
-		return err
+		return errors.Join(unreached, err)
 	})
 	return cmd
 }
@@ -82,5 +89,5 @@ func readDoubts(file string) (doubts []onceclient.Doubt, err error) {
 	if err := json.Unmarshal(text, &doubts); err != nil {
 		return nil, fmt.Errorf("%s is not the output of doubts --json: %w", file, err)
 	}
-	return doubts, nil
+	return append([]onceclient.Doubt{}, doubts...), nil // Even an empty list attests to a restart.
 }

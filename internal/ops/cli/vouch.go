@@ -22,7 +22,8 @@ since they last ran. Vouching for an old disk can lose acknowledged {task}s.
 A replica refuses if it knows better: its disk was set aside as damaged, was blank,
 or is older than its marker, and it has not caught up since.
 
-A running replica is told at once. For a stopped one, run this on its machine.`,
+A running replica is told at once. For a stopped one, run this on its machine, as the
+user that owns its data folder.`,
 		Example: "  {name} vouch run a1 a2 a3",
 		Args:    cobra.MinimumNArgs(2),
 	}

@@ -1,6 +1,9 @@
 package operator
 
 import (
+	"errors"
+	"fmt"
+
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/once/onceclient"
@@ -24,4 +27,15 @@ func ConnectWith(deployment *config.Deployment, options onceclient.Options) (_ *
 		options.Cells = append(options.Cells, cell.URLs())
 	}
 	return onceclient.New(options)
+}
+
+// NameUnreached adds to an error the names of the cells that a list lacks, if that is what it says.
+func NameUnreached(deployment *config.Deployment, err error) error {
+	unreached, _ := errors.AsType[*onceclient.UnreachedError](err)
+	for _, cell := range deployment.Cells {
+		if unreached.Lacks(cell.Replicas[0].URL()) {
+			err = fmt.Errorf("cell %s is left out: %w", cell.Name, err)
+		}
+	}
+	return err
 }

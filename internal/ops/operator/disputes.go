@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -56,6 +57,34 @@ func (r Reconciliation) submitDisputed(ctx context.Context, service Service, s *
 	return errors.Join(err, submitting.Wait())
 }
 
+// submitNeverPerformed holds a log's silence against the people who resolved a call as performed.
+// That is proof only if the log is whole, and the call was sent before the attested restart.
+func (r Reconciliation) submitNeverPerformed(ctx context.Context, service Service, log *reading, counts *laneCounts, s *survey) error {
+	var never []onceclient.Doubt
+	for _, name := range slices.Sorted(maps.Keys(s.cells)) {
+		for _, attempt := range s.cells[name].onWord {
+			switch {
+			case isHarmless(r.App, attempt.Call):
+			case r.VoidAbsent != nil && attempt.SentUS < r.restartedAfterUS(s, name):
+				never = append(never, onceclient.Doubt{Call: attempt.Call})
+			case r.Unconfirmed != nil:
+				r.Unconfirmed(attempt.Call)
+			}
+		}
+	}
+	if len(never) == 0 {
+		return nil
+	}
+	if err := r.checkWhole(never, log, counts, s); err != nil {
+		return err
+	}
+	submitting := r.newSubmitter(service)
+	for _, doubt := range never {
+		submitting.submit(ctx, &onceclient.Evidence{Call: doubt.Call, Void: true})
+	}
+	return submitting.Wait()
+}
+
 // A submitter goes on after an error, since one tenant's full share must not stop the evidence of the others.
 type submitter struct {
 	Reconciliation
@@ -103,6 +132,9 @@ func (r Reconciliation) countIncidents(ctx context.Context, service Service) (co
 		if incident.System == r.System {
 			count++
 		}
+	}
+	if _, partial := errors.AsType[*onceclient.UnreachedError](err); partial {
+		return count, nil // The list of doubts has shown which cells are missed.
 	}
 	return count, err
 }

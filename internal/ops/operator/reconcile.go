@@ -50,7 +50,11 @@ type Reconciliation struct {
 	Log    io.ReadSeeker
 	// VoidAbsent was listed before the system's last restart, and Log is read
 	// after it. So a call that is here and not in Log can no longer arrive.
+	// It is nil if nothing is attested, and empty if nothing was in doubt.
 	VoidAbsent []onceclient.Doubt
+	// Unconfirmed, if set, is told of each call that a person resolved as performed and that Log
+	// lacks, unless that is proof against the person.
+	Unconfirmed func(call string)
 	// Cells has the URL of a replica of each cell that the system serves.
 	Cells []string
 	// Total says that the deployment has one lane a system.
@@ -107,13 +111,27 @@ type verdict struct {
 // A void call is made again, and must not pass a later one of its lane unnoticed.
 // So the performed calls go first, and then each lane's voids from the newest back.
 // The contradictions go between: one may show that a call must not be made again.
-func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, err error) {
+//
+// If some cells don't answer, it reconciles the others, and returns an *onceclient.UnreachedError.
+func (r Reconciliation) Run(ctx context.Context, service Service) (Tally, error) {
 	listing, cancel := r.patiently(ctx)
 	defer cancel()
 	doubts, err := service.Doubts(listing, r.System)
-	if err != nil {
-		return tally, err
+	unreached, partial := errors.AsType[*onceclient.UnreachedError](err)
+	if err != nil && !partial {
+		return Tally{}, err
 	}
+	// A cell that this system does not serve is not missed.
+	missed := slices.ContainsFunc(r.Cells, unreached.Lacks)
+	r.Cells = slices.DeleteFunc(slices.Clone(r.Cells), unreached.Lacks)
+	tally, err := r.settle(ctx, service, doubts)
+	if err == nil && missed {
+		err = unreached
+	}
+	return tally, err
+}
+
+func (r Reconciliation) settle(ctx context.Context, service Service, doubts []onceclient.Doubt) (tally Tally, err error) {
 	counts := r.countLanes(doubts)
 	log, err := r.readLog(callsOf(doubts), counts.follow)
 	if err != nil {
@@ -139,6 +157,9 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (tally Tally, 
 		return tally, err
 	}
 	if err := r.submitDisputed(ctx, service, s); err != nil {
+		return tally, err
+	}
+	if err := r.submitNeverPerformed(ctx, service, log, counts, s); err != nil {
 		return tally, err
 	}
 	if tally.Void, err = r.apply(ctx, service, r.newestFirst(void)); err != nil {

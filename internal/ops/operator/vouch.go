@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/user"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -48,6 +50,9 @@ func vouchForDisk(deployment *config.Deployment, member config.Replica) error {
 	if files, _ := os.ReadDir(member.Data); len(files) == 0 {
 		return fmt.Errorf("it is not running, and %s holds no disk on this machine", member.Data)
 	}
+	if err := checkOwner(member.Data, os.Geteuid()); err != nil {
+		return err
+	}
 	// After a failure in the background, the store may never return.
 	result := make(chan error, 1)
 	finish := func(err error) {
@@ -58,4 +63,22 @@ func vouchForDisk(deployment *config.Deployment, member config.Replica) error {
 	}
 	go func() { finish(store.Vouch(replicad.StoreOptions(deployment, member, finish))) }()
 	return <-result
+}
+
+// checkOwner refuses any user but the replica's own, even root. The replica could read neither the
+// marker nor any other file that such a user made, and would start untrusted or not at all.
+func checkOwner(data string, uid int) error {
+	info, err := os.Stat(data)
+	if err != nil {
+		return err
+	}
+	stat, known := info.Sys().(*syscall.Stat_t)
+	if !known || int(stat.Uid) == uid {
+		return nil
+	}
+	owner := strconv.Itoa(int(stat.Uid))
+	if named, err := user.LookupId(owner); err == nil {
+		owner = named.Username
+	}
+	return fmt.Errorf("it is not running, and %s belongs to the user %s: run this as that user, or start the replica first", data, owner)
 }

@@ -21,7 +21,7 @@ import (
 // reading, and is not in the log, tells against it.
 
 // ErrNotWhole is why no call is settled as never performed.
-var ErrNotWhole = errors.New("the action log is not whole, so nothing was settled")
+var ErrNotWhole = errors.New("the action log is not whole, so nothing was taken for never performed")
 
 // cellClockSkew is how far apart two cells' leaders' clocks are taken to be at most.
 const cellClockSkew = time.Second
@@ -69,8 +69,23 @@ func (r Reconciliation) checkAnswered(s *survey) error {
 // readAfterUS returns a time, by that cell's clock, before which the log was not read.
 // It was read after the list was taken, and after each call that it has was sent.
 func (r Reconciliation) readAfterUS(s *survey, name string) (us int64) {
+	return s.latestUS(name, func(other string, cell *cellSurvey) int64 { return max(r.listedUS(other, cell), cell.newest.SentUS) })
+}
+
+// restartedAfterUS returns a time, by that cell's clock, such that the log has every call that was
+// sent before it and ever performed. A list with no time must not pass for one of just now, which
+// would deny a call that was performed after the log was read. The log's newest call stands in.
+func (r Reconciliation) restartedAfterUS(s *survey, name string) int64 {
+	if !r.listIsDated() {
+		return r.readAfterUS(s, name)
+	}
+	return s.latestUS(name, r.listedUS)
+}
+
+// latestUS returns the latest of a time that each cell tells, as far as the named one's clock is sure of it.
+func (s *survey) latestUS(name string, tell func(name string, cell *cellSurvey) int64) (us int64) {
 	for other, cell := range s.cells {
-		latest := max(r.listedUS(other, cell), cell.newest.SentUS)
+		latest := tell(other, cell)
 		if other != name {
 			latest -= cellClockSkew.Microseconds()
 		}

@@ -201,3 +201,34 @@ func TestALoggedReplyThatIsNoObjectHoldsUpOnlyItsOwnCall(t *testing.T) {
 		}
 	}
 }
+
+// Call 7 never arrived, and call 10 was sent after the list. A person has resolved both as performed.
+func TestAWholeLogIsProofAgainstAResolutionOnlyIfTheCallWasSentBeforeTheRestart(t *testing.T) {
+	whole := []int{1, 2, 3, 4, 5, 6, 8, 9}
+	for name, c := range map[string]struct {
+		list        []onceclient.Doubt
+		lines       []int
+		submitted   []string
+		unconfirmed []string
+		err         error
+	}{
+		"with a list":        {list: newDay().doubts[:2], lines: whole, submitted: []string{"o7 [] true"}, unconfirmed: []string{callAt(10)}},
+		"with an empty list": {list: []onceclient.Doubt{}, lines: whole, submitted: []string{"o7 [] true"}, unconfirmed: []string{callAt(10)}},
+		"with none":          {lines: whole, unconfirmed: []string{callAt(7), callAt(10)}},
+		"with a hole":        {list: []onceclient.Doubt{}, lines: []int{1, 3, 4, 5, 6, 8, 9}, unconfirmed: []string{callAt(10)}, err: ErrNotWhole},
+	} {
+		d := newDay()
+		d.doubts = nil
+		for _, n := range []int{7, 10} {
+			d.attempts[n-1].Stage, d.attempts[n-1].Why = "answered", "the drawer looked used"
+		}
+		var unconfirmed []string
+		_, err := Reconciliation{
+			App: Pharmacy, System: "cabinet", Log: strings.NewReader(d.log(c.lines...)), VoidAbsent: c.list, Cells: []string{"a"},
+			Unconfirmed: func(call string) { unconfirmed = append(unconfirmed, call) },
+		}.Run(t.Context(), d)
+		if !errors.Is(err, c.err) || !slices.Equal(d.submitted, c.submitted) || !slices.Equal(unconfirmed, c.unconfirmed) {
+			t.Errorf("%s: submitted %q and named %q, with error %v", name, d.submitted, unconfirmed, err)
+		}
+	}
+}
