@@ -21,7 +21,12 @@ func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.
 		c.awaitStatus("shim-cabinet saw entry")
 	}
 	unfence := func() {
-		eventually(t, func() error { _, err := c.unfence(); return err })
+		eventually(t, func() error {
+			if output, err := c.unfence(); err != nil {
+				return fmt.Errorf("%s%w", output, err)
+			}
+			return nil
+		})
 	}
 	wantRemembered := func(cell, id string) {
 		if resent := c.caller.place("a2", first); string(resent.body) != string(acknowledged.body) {

@@ -252,6 +252,8 @@ type Status struct {
 	Role string
 	// Serving says whether it would take a request now.
 	Serving bool
+	// Replaying says that it would, but for a fence whose replay has begun.
+	Replaying bool
 	// Halt, unless empty, says why the whole cell serves nobody.
 	Halt string
 	// AwaitedBuild is the build that HaltBuild waits for.
@@ -284,6 +286,7 @@ func (r *Replica) Status() Status {
 		status.Halt = HaltBuild
 	}
 	status.Serving = r.serving() && status.Halt == ""
+	status.Replaying = r.serving() && r.engine.Replaying()
 	if !r.trust.trusted || r.behind() || r.engine.InRollCall() {
 		status.Role = Recovering
 	} else if r.leading() {

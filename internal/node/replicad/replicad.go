@@ -213,7 +213,7 @@ func (n *Node) flush() (more bool, err error) {
 		n.links.Send(out.To, out.Message)
 	}
 	status := n.core.Status()
-	n.publish(status.Serving) // Whoever gets an answer may look.
+	n.publish(status.Serving || status.Replaying) // Whoever gets an answer may look.
 	n.publishStanding(status)
 	n.quota.update(effects.Dequeued, n.core.QueueLimit())
 	for _, answer := range effects.Answers {

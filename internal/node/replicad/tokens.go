@@ -21,13 +21,13 @@ const (
 )
 
 // publish puts what authentication needs where it can be read without the loop.
-func (n *Node) publish(serving bool) {
+func (n *Node) publish(current bool) {
 	e := n.core.Engine()
 	if tokens := e.Tokens(); tokens != n.tokens.Load() {
 		n.tokens.Store(tokens)
 	}
 	var nowMS int64
-	if serving {
+	if current {
 		nowMS = e.NowMS()
 	}
 	if nowMS != n.nowMS.Load() {
@@ -38,7 +38,7 @@ func (n *Node) publish(serving bool) {
 // Tokens returns the cell's tokens, as far as this replica has applied its log.
 func (n *Node) Tokens() *wire.Tokens { return n.tokens.Load() }
 
-// NowMS returns the cell's time, or zero while this replica is not serving.
+// NowMS returns the cell's time, or zero while this replica is neither serving nor in a replay.
 func (n *Node) NowMS() int64 { return n.nowMS.Load() }
 
 // CatchUp reports whether Tokens now has every change that was made before the call.
