@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -144,5 +145,23 @@ func TestAnOrderWhoseSystemIsAwayFailsWith424ForGood(t *testing.T) {
 		if counts := c.audit(); counts.Failed != 1 || counts.Actions != 0 {
 			t.Errorf("want one failed order and no action, got %+v", counts)
 		}
+	})
+}
+
+func TestStatusIsCalmUntilOrdersFailAndThenSaysWhy(t *testing.T) {
+	c := startCell(t, func(d *config.Deployment) { d.Tasks.Deadline.Duration = time.Second })
+	eventually(t, func() error {
+		_, err := c.command("status")
+		return err
+	})
+	must(t, c.Stop("shim-formulary"))
+	orders := 0
+	eventually(t, func() error {
+		orders++
+		c.caller.place("a1", newOrder(fmt.Sprint("o", orders), "p1", "d0003", 2))
+		if output, err := c.outputOf("status"); err == nil || !strings.Contains(output, "have failed, the latest as formulary_unavailable") {
+			return fmt.Errorf("status says %q", output)
+		}
+		return nil
 	})
 }

@@ -429,7 +429,7 @@ reproduced with real processes, except those marked *, which were found by readi
 
 | What happened | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| A cabinet that took 1.5 s a call, and could void a call that was still in its queue, dispensed 8 orders of 600. The rest stayed in doubt, most as `repeated_voids`. | Every attempt was settled after 1 s of silence, just before its turn. | From the third attempt on, each is left alone for twice as long as the last, starting at `timing.call`. All 600 are dispensed. | `TestACallThatSettleKeepsVoidingIsGivenEverLonger` |
+| A cabinet that took 1.5 s a call, and could void a call that was still in its queue, dispensed 8 orders of 600. The rest stayed in doubt, most as `repeated_voids`. | Every attempt was settled after 1 s of silence, just before its turn. | From the third attempt on, each is left alone for twice as long as the last, starting at `timing.call`. All 600 are dispensed. | `TestACallThatSettleKeepsVoidingIsGivenLongerUpToFourTimesACallsTime`, since [C1](bugs/C1-voided-call-stops-every-dose.md) changed the waits and removed `repeated_voids` |
 | In a quiet cell, two replies of `Internal error` in a row held up every order. | They named no call, so the first looked like silence and the second like a lost probe. | Such a line is blamed on the calls that were out when it came and that stay unanswered. The log names them. Blank lines are skipped. | `TestGarbageThatNamesNoCallIsBlamedOnTheCallThatStaysUnanswered`, `TestABlankLineIsNoReply` |
 | In a quiet cell, one drug's replies were all too long. After 16 of them, no order for any drug was dispensed. | They counted as silence, and the probe was one more of them. | A reply whose only fault is its length shows that its system is at work. | `TestRepliesThatAreOnlyTooLongNeverMeanThatASystemIsBroken` |
 | A gateway answered with an error for a hung register, and all 200 waiting controlled doses left with no entry. | A bad reply ended the probation. | It lets only the next dose probe, 16 times at most. | `TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut` |

@@ -49,7 +49,7 @@ That was before T7, since which a hang is found one to three ticks later.
 | --- | --- | --- |
 | A reply to a call that was made on probation, or one through the open epoch | Yes | The system is at work. |
 | A reply from an older epoch | No | It may have lain in a shim's journal since before the hang. |
-| A void | No | A system may settle calls and perform none. The call is made again, and its reply counts. |
+| A void | No | A system may settle calls and perform none. The call is made again, and its reply counts. At a system whose calls are all read-only it does end it ([C2](bugs/C2-one-drug-halts-the-cell.md)). |
 | A bad reply | No | A gateway may send one for a hung system. But one more dose may probe, 16 times in a row at most. |
 | A person resolves the probe's call | No | But one more dose may probe. |
 | A new epoch, or the probe's going into doubt | No | Neither says anything about the system. |
@@ -58,7 +58,8 @@ Billing has since been taken out of this: by default its calls are [deferred](de
 
 **The price.** Without `settle`, a probe whose reply is lost holds back every dose that needs its system, until a person reconciles.
 In the second run above nobody did, and 336 orders failed at their deadline. A new probe every few seconds would need no person, but
-each would be one more controlled dose with no entry.
+each would be one more controlled dose with no entry. A probe now gives up its turn on evidence that it can't get its answer: see
+[C6](bugs/C6-stuck-probe-stops-controlled-doses.md) and [A6](bugs/A6-restarted-register-is-never-asked.md).
 
 **One exception.** A cabinet without `settle` gets a new probe each time that the last is in doubt. A cabinet that is away releases
 nothing, each such call is on record as a doubt, and one lost call would otherwise stop every dose in every hospital.

@@ -9,6 +9,9 @@
 was out. If both replies come only after a person has resolved the call by hand, the cell has no ref to hold them against, and `reconcile` finds the
 repeat in the log.
 
+Nor is the ref of any other resolution taken for the system's, since a person may have made it up. The simulator found that, as a false incident at seed
+34375145616451.
+
 **Test.** `TestADoubleChargeIsAnIncident` and `TestRepliesThatDifferOnlyInTheirRefsAreTwoPerformances`.
 
 **Cost.** A system's `settle` must give the `ref` that its reply gave, or the cell raises `performed_twice`.

@@ -27,16 +27,28 @@ type Status struct {
 	Slow string `json:"slow,omitempty"`
 	// Holdups has the worst causes for which tasks have been waiting for longer than a call may take.
 	Holdups []Holdup `json:"holdups,omitempty"`
+	// Failing is nil unless most of the tasks that ended in the last few seconds failed.
+	Failing *Failing `json:"failing,omitempty"`
 }
 
-// Holdup is a system that is away, or one of its calls that has no answer.
+// Failing counts the tasks that have ended lately, with the reason of the latest that failed.
+type Failing struct {
+	Failed int    `json:"failed"`
+	Ended  int    `json:"ended"`
+	Reason string `json:"reason"`
+}
+
+// Holdup is a system that is away or slow, or one of its calls that has no answer.
 type Holdup struct {
+	// System is empty if the tasks wait for none, as behind a fault of the rules.
 	System string `json:"system"`
 	// Waiting counts the tasks that it holds up.
 	Waiting int  `json:"waiting"`
 	OneCall bool `json:"one_call"`
 	// Call is empty unless the token may know of that call.
 	Call string `json:"call,omitempty"`
+	// Slow says that the system is in reach, and only busy or slow to answer.
+	Slow bool `json:"slow,omitempty"`
 }
 
 // Fence is the evidence that a cell has forgotten something.

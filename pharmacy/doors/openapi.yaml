@@ -710,7 +710,7 @@ components:
       required: [id, kind, call, system, hospital, order_id, cell, at, extra_dose, taken]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, unexplained, repeated_voids]}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, unexplained]}
         call: {type: string}
         system: {$ref: "#/components/schemas/System"}
         hospital: {$ref: "#/components/schemas/ID"}
@@ -830,10 +830,19 @@ components:
             type: object
             required: [system, waiting, one_call]
             properties:
-              system: {type: string}
+              system: {type: string, description: "Empty if they wait for no system, as behind a fault of the rules."}
+              slow: {type: boolean, description: "The system is in reach, and only busy or slow to answer."}
               waiting: {type: integer, description: The orders that it holds up.}
               one_call: {type: boolean, description: "They wait behind one unanswered call, and not for the system as a whole."}
               call: {type: string, description: "That call, if the token may know of it."}
+        failing:
+          type: object
+          description: Present while most of the orders that ended in the last five seconds failed.
+          required: [failed, ended, reason]
+          properties:
+            failed: {type: integer}
+            ended: {type: integer}
+            reason: {type: string, description: That of the latest failure.}
         stalls:
           type: array
           description: The replica's latest delays of 25 ms or more, within the past minute.

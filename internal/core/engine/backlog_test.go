@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,23 +72,14 @@ func newBacklog(t *testing.T) *backlog {
 	return b
 }
 
-func TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach(t *testing.T) {
+func TestABacklogFailsNoOrderBeforeItsDeadlineHoweverLongItsSystemHasBeenAway(t *testing.T) {
 	b := newBacklog(t)
-	b.tick(100)
-	for range 18 {
-		if record := b.order(); record.State != pharmacy.Pending {
-			t.Fatalf("with billing merely busy, order %d is %s: %s", b.orders, record.State, record.Reason)
-		}
-	}
 	b.apply(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "billing", Number: 1, Nonce: 1}}})
-	// That is half of the deadline, the time for a call, and three seconds for a new epoch.
-	b.tick(hourMS/2/100 + 9 + 29)
-	if record := b.order(); record.State != pharmacy.Pending {
-		t.Errorf("with billing closed for little over half the deadline, the next order is %s: %s", record.State, record.Reason)
-	}
-	b.tick(1)
-	if record := b.order(); record.Reason != "billing_unavailable" {
-		t.Errorf("with billing closed for longer, the next order is %s: %s", record.State, record.Reason)
+	b.tick(hourMS / 100)
+	for range 20 {
+		if record := b.order(); record.State != pharmacy.Pending {
+			t.Fatalf("order %d is %s: %s", b.orders, record.State, record.Reason)
+		}
 	}
 }
 
@@ -108,5 +100,39 @@ func (b *backlog) tick(times int) {
 	for range times {
 		b.Begin(&wire.Entry{TickMs: 1})
 		b.End()
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It can't fail for this process.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// To look through the one lane for each order takes some thirty times as long as to admit them.
+func TestALateBacklogInTotalOrderingFailsAboutAsFastAsItCame(t *testing.T) {
+	b := newBacklog(t)
+	b.Engine, _ = engine.Restore("a", pharmacytest.Rules, b, nil)
+	b.Begin(&wire.Entry{
+		TickMs:   backlogStart.UnixMilli(),
+		Settings: &wire.Settings{Total: true, MaxInFlight: 32768, WindowMs: hourMS, DeadlineMs: 30_000, RetentionMs: 9 * hourMS, CallTicks: 9},
+	})
+	b.End()
+	for _, system := range []string{"formulary", "cabinet"} {
+		b.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})
+	}
+	began := processorTime()
+	b.order() // It waits for billing, and all the others for it.
+	for n := range 20_000 {
+		id := strconv.Itoa(n)
+		admit, _ := pharmacytest.Admit(pharmacy.Order{Hospital: "h" + strconv.Itoa(n%140), OrderID: id, Patient: id, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"})
+		b.apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+		b.answer("formulary", `{"listed":true,"max_daily":4,"interacts":[],"controlled":false,"price_cents":0}`)
+	}
+	admitted := processorTime()
+	b.Begin(&wire.Entry{TickMs: backlogStart.UnixMilli() + 30_000})
+	b.End()
+	if toAdmit, toFail := admitted-began, processorTime()-admitted; b.InFlight() > 0 || toFail > 5*toAdmit {
+		t.Errorf("it took %v to admit the orders, and %v to fail all but %d", toAdmit, toFail, b.InFlight())
 	}
 }

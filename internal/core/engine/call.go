@@ -151,7 +151,9 @@ func (c *call) bind(request []byte) {
 		c.Binding = &c.binding
 	})
 	e.expectReply(c.system)
-	e.noteProbe(c.system)
+	if c.state() == probing {
+		e.noteProbe(c.system)
+	}
 	e.vote(c, request)
 	e.wakeBehind(&c.claim)
 }
@@ -203,6 +205,7 @@ func (c *call) void() {
 // drop gives up a call that is not needed, or a harmless one that is still out.
 func (c *call) drop() {
 	c.task.engine.assert(!c.changesOutside(), "a call that may have changed something outside is never dropped")
+	c.system.forgetCall(c)
 	c.finish(wire.Call_DROPPED)
 }
 

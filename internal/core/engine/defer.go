@@ -38,17 +38,23 @@ func (e *Engine) defers(s *system) bool {
 	return !e.hasRoom(s) && (e.takesCalls(s) || e.state.Fence != nil || e.state.Ticks >= max(h.LostTick, h.ProbeTick)+reconnectTicks)
 }
 
-// noteProbe follows the sending of any call.
+// noteProbe follows the sending of a probe. One that skipped its gap does not double the next.
 func (e *Engine) noteProbe(s *system) {
-	if h := s.Health; h.Probation && e.mayDefer(s) {
-		h.Probes, h.ProbeTick = h.Probes+1, e.state.Ticks
+	if !e.mayDefer(s) {
+		return
 	}
+	if e.probeGapIsOver(s) {
+		s.Health.Probes++
+	}
+	s.Health.ProbeTick = e.state.Ticks
 }
 
 // probeIsDue is true at once if no call is in doubt, as after a person has reconciled.
-func (e *Engine) probeIsDue(s *system) bool {
+func (e *Engine) probeIsDue(s *system) bool { return s.inDoubt == 0 || e.probeGapIsOver(s) }
+
+func (e *Engine) probeGapIsOver(s *system) bool {
 	h := s.Health
-	return h.Probes == 0 || s.inDoubt == 0 || e.state.Ticks >= h.ProbeTick+probeGapTicks<<min(h.Probes-1, maxProbeDoublings)
+	return h.Probes == 0 || e.state.Ticks >= h.ProbeTick+probeGapTicks<<min(h.Probes-1, maxProbeDoublings)
 }
 
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -34,16 +35,27 @@ func (e *Engine) trySettle(call *call) {
 	e.vote(call, nil)
 }
 
+// From backedOffVoids on, a call's attempts are made at their slowest pace.
+const backedOffVoids = 3
+
 // graceTicks is how long an attempt is left alone before it is settled.
 //
 // A system may void a call that is merely waiting in its queue. If it is slow, every
-// attempt would then be voided just before its turn. So once that may have happened
-// twice, each attempt gets twice as long as the last.
+// attempt would then be voided just before its turn. So once that may have happened, the
+// attempts get one, two and then always four times a call's time.
+//
+// A shim that lies could have a call performed once for each void. So if the task can still
+// fail, the unit is at least a tenth of its deadline, which then comes before a sixth attempt.
 func (c *call) graceTicks() uint64 {
-	if c.SettledVoids < 2 {
+	if c.SettledVoids == 0 {
 		return 0
 	}
-	return uint64(c.task.engine.state.Settings.CallTicks) << (c.SettledVoids - 2)
+	settings := c.task.engine.state.Settings
+	unit := uint64(settings.CallTicks)
+	if !c.spec.Harmless && c.task.canFailBut(c) {
+		unit = max(unit, uint64(settings.DeadlineMs/10/tickMS))
+	}
+	return unit << (min(c.SettledVoids, backedOffVoids) - 1)
 }
 
 // canBeOvertaken reports whether a later call of the lane may still arrive.
@@ -94,8 +106,26 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 // the true reply, should that arrive after all.
 func (e *Engine) settle(call *call, body []byte) {
 	settled := &wire.Settled{Call: call.attemptID(), Reply: body, Shim: call.Binding.Shim, Settlers: call.Binding.Settlers, Heard: call.Binding.Heard}
+	if call.SettledVoids > backedOffVoids {
+		call.task.foldVoid(settled)
+	}
 	call.task.Settled = append(call.task.Settled, settled)
 	e.conclude(call, body)
+}
+
+// foldVoid lets a void stand for the call's last one too, if the same shims speak for both.
+// A call may be void without end, and its task must not grow.
+func (t *Task) foldVoid(void *wire.Settled) {
+	for i, last := range slices.Backward(t.Settled) {
+		if CallName(last.Call) != CallName(void.Call) {
+			continue
+		}
+		if len(last.Reply)+len(void.Reply) == 0 && last.Shim == void.Shim && slices.Equal(last.Settlers, void.Settlers) {
+			void.VoidFrom = cmp.Or(last.VoidFrom, attemptNumber(last.Call))
+			t.Settled = slices.Delete(t.Settled, i, i+1)
+		}
+		return
+	}
 }
 
 func (t *Task) inDoubt() bool { return t.firstDoubt() != nil }
@@ -109,15 +139,19 @@ func (t *Task) firstDoubt() *call {
 	return nil
 }
 
-// blocked reports whether the task's latest run waited behind a call in doubt, or a fault.
-func (t *Task) blocked() bool {
-	if t.waitsInLane == nil {
-		return false
-	}
-	for claim := range t.waitsInLane.lane.all() {
-		if claim.task.inDoubt() || claim.task.Fault != "" {
-			return true
+// blockedLanes remembers, while a tick looks for failures, which lanes have a task with a call in
+// doubt or a fault. In total ordering one lane has every task, and many of them may be late at once.
+type blockedLanes map[*lane]bool
+
+func (known blockedLanes) has(l *lane) bool {
+	blocked, looked := known[l]
+	if !looked {
+		for claim := range l.all() {
+			if blocked = claim.task.inDoubt() || claim.task.Fault != ""; blocked {
+				break
+			}
 		}
+		known[l] = blocked
 	}
-	return false
+	return blocked
 }

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -131,7 +132,7 @@ func TestAFormularyCallThatStaysInDoubtFailsItsOrder(t *testing.T) {
 	c.WantSent("formulary", "o1")
 	c.TimeOut()
 	c.Want("o1", "in_doubt")
-	c.TimeOut() // A late reply gets as long again, and the next tick gives up.
+	tick(c, int(et.Deadline/2/(100*time.Millisecond))) // An outage of half the deadline must fail no order.
 	c.Want("o1", "in_doubt")
 	c.Tick(0)
 	c.Want("o1", "failed formulary_unavailable")

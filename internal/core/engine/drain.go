@@ -13,8 +13,8 @@ const (
 	// A reply is slow after this share of a call's time. The window may have doubled by then.
 	slowReplyShare = 3
 	// A resumed task with a fault leaves the window, and is an incident. The tenants share
-	// maxStuck of those, so that a backlog which all faults can't halt the cell.
-	maxStuck = maxOpenIncidents / 4
+	// maxStuck of those, so that a backlog which all faults stays on the disk.
+	maxStuck = 512
 )
 
 // drainWindow is how many calls of resumed tasks the system may have at once.

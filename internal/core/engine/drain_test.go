@@ -17,6 +17,8 @@ type queuedBilling struct {
 	*backlog
 	queue     []string
 	performed map[string]bool
+	// Unless empty, drops is in the ids of the calls that never reach the queue.
+	drops string
 }
 
 // owing returns a cell with the default limits, whose billing has just come back to that many orders.
@@ -55,6 +57,9 @@ func (q *queuedBilling) work(calls int) {
 	votes := epoch.Stream
 	q.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "billing", Nonce: 2, Through: epoch.Forwarded + uint64(len(votes))}}})
 	for _, vote := range votes {
+		if len(vote.Request) > 0 && q.drops != "" && strings.Contains(vote.Call, q.drops) {
+			continue
+		}
 		if len(vote.Request) > 0 {
 			q.queue = append(q.queue, vote.Call)
 		} else if !q.performed[vote.Call] {
@@ -113,18 +118,31 @@ func TestADrainSlowsDownWhenBillingSuddenlyDoes(t *testing.T) {
 	}
 }
 
-// Its front answers settle, and the worker behind that is hung. A call that is void five
-// times needs a person, so probes must not spend the attempts of one order after another.
+// Its front answers settle, and the worker behind that is hung. Each probe stays in memory until it is billed.
 func TestBillingThatSettlesButPerformsNothingIsSeldomProbed(t *testing.T) {
 	q := owing(t, 1000, true)
 	for range 6000 {
 		q.work(0)
 	}
+	if q.InFlight() > 40 {
+		t.Errorf("in ten minutes of that, %d orders were made to probe it", q.InFlight())
+	}
 	for range 700 {
 		q.work(1000)
 	}
-	if q.unbilled() > 3 {
-		t.Errorf("after ten minutes of that, %d orders need a person, as %s", q.unbilled(), engine.RepeatedVoids)
+	if q.unbilled() > 0 || q.OpenIncidents() > 0 {
+		t.Errorf("once it works again, %d orders stay unbilled, with %d incidents", q.unbilled(), q.OpenIncidents())
+	}
+}
+
+func TestCallsThatBillingAlwaysDropsDoNotStopTheDrain(t *testing.T) {
+	q := owing(t, 1000, true)
+	q.drops = ":h1"
+	for range 3000 {
+		q.work(1000)
+	}
+	if q.unbilled() != 112 {
+		t.Errorf("billing drops the calls of 112 orders, and %d are unbilled", q.unbilled())
 	}
 }
 

@@ -59,6 +59,7 @@ type Engine struct {
 	}
 	oldestEvent *wire.Event
 	ended       []Ended
+	recentEnds  recentEnds
 
 	// pass is that of the task that is running.
 	pass pass

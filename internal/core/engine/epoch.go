@@ -62,6 +62,9 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 		Number: open.Number, Nonce: open.Nonce, Shim: open.Shim, Open: true,
 		Ordered: open.Ordered, Settle: open.Settle, Window: open.Window, Health: system.Health,
 	}
+	if open.Restarted {
+		e.noteRestart(system)
+	}
 	for call := range e.callsTo(system) {
 		e.trySettle(call)
 		if call.unfinished() {

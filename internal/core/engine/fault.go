@@ -56,7 +56,7 @@ func (t *Task) setFault(why string) {
 // retryAfterFault follows the closing of an incident.
 func (e *Engine) retryAfterFault(incident *wire.Incident) {
 	tenant, id, _ := ParseCall(incident.Call)
-	if task := e.named(indexKey(tenant, id)); task != nil && incident.Kind == RulesFault && task.AdmittedMs == incident.AdmittedMs {
+	if task := e.named(indexKey(tenant, id)); task != nil && task.Result == "" && incident.Kind == RulesFault && task.AdmittedMs == incident.AdmittedMs {
 		task.setFault("")
 		e.wake(task)
 	}

@@ -1,14 +1,20 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A Holdup is one cause for which tasks have been waiting for longer than a call may take,
 // or have been parked.
 type Holdup struct {
-	// System is the one that is away, or that has the call.
+	// System is the one that they wait for. It is empty if they wait for none, as behind a fault.
 	System string
 	// Call is the unanswered call that they wait behind. It is empty if they wait for the system itself.
-	Call  string
+	Call string
+	// Slow says that the system is in reach, and only busy or slow to answer.
+	Slow  bool
 	Tasks int
 }
 
@@ -17,12 +23,8 @@ const maxHoldups = 8
 
 // Holdups lists the worst causes first. It changes nothing, and is only this replica's view.
 func (e *Engine) Holdups() (holdups []Holdup) {
-	places, lanes := map[Holdup]int{}, map[*lane]*call{}
-	count := func(s *system, behind *call, tasks int) {
-		cause := Holdup{System: s.Name}
-		if behind != nil {
-			cause.Call = behind.attemptID()
-		}
+	places, lanes := map[Holdup]int{}, map[*lane]Holdup{}
+	count := func(cause Holdup, tasks int) {
 		if _, known := places[cause]; !known {
 			places[cause], holdups = len(holdups), append(holdups, cause)
 		}
@@ -32,37 +34,61 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 		if e.state.NowMs < task.AdmittedMs+tickMS*int64(e.state.Settings.GetCallTicks()) {
 			break
 		}
-		if s := task.waitsForSystem; s != nil && e.outOfReach(s) {
-			count(s, e.probeCall(s), 1)
-		} else if ahead := task.waitsInLane; ahead != nil && ahead.lane != nil {
-			doubt, looked := lanes[ahead.lane]
-			if !looked {
-				doubt = ahead.lane.firstDoubt()
-				lanes[ahead.lane] = doubt
-			}
-			if doubt != nil && doubt.task != task {
-				count(doubt.system, doubt, 1)
-			}
-		} else if task.Result != "" && e.tasks.first().inDoubt() { // Only total ordering keeps a task that is decided.
-			doubt := e.tasks.first().firstDoubt()
-			count(doubt.system, doubt, 1)
+		// A resumed task is old, though the backlog that it came from may be draining well.
+		if cause := e.holdupOf(task, lanes); task.Resumed == 0 || !cause.Slow {
+			count(cause, 1)
 		}
 	}
 	for _, queue := range e.state.Parking.Queues {
 		if i := slices.IndexFunc(e.systems, func(s *system) bool { return slices.Contains(queue.Systems, s.Name) && e.outOfReach(s) }); i >= 0 && owed(queue) > 0 {
-			count(e.systems[i], nil, owed(queue))
+			count(Holdup{System: e.systems[i].Name}, owed(queue))
 		}
 	}
 	slices.SortStableFunc(holdups, func(a, b Holdup) int { return b.Tasks - a.Tasks })
 	return holdups[:min(len(holdups), maxHoldups)]
 }
 
-// firstDoubt returns a call in doubt of the first task in the lane that has one, or nil.
-func (l *lane) firstDoubt() *call {
-	for claim := range l.all() {
-		if doubt := claim.task.firstDoubt(); doubt != nil {
-			return doubt
+// holdupOf follows the task's wait to its cause. Each lane's is found once, and kept in lanes.
+func (e *Engine) holdupOf(task *Task, lanes map[*lane]Holdup) Holdup {
+	if first := e.tasks.first(); task.Result != "" && task != first { // Only total ordering keeps a task that is decided.
+		task = first
+	}
+	if doubt := task.firstDoubt(); doubt != nil {
+		return doubt.holdup()
+	}
+	if s := task.waitsForSystem; s != nil {
+		if probe := e.probeCall(s); probe != nil {
+			return probe.holdup()
+		}
+		return Holdup{System: s.Name, Slow: !e.outOfReach(s)}
+	}
+	if ahead := task.waitsInLane; ahead != nil && ahead.lane != nil {
+		return e.holdupIn(ahead.lane, lanes)
+	}
+	for i := range task.calls {
+		if call := &task.calls[i]; call.Stage == wire.Call_BOUND {
+			return Holdup{System: call.system.Name, Slow: !e.outOfReach(call.system)}
 		}
 	}
-	return nil
+	return Holdup{}
 }
+
+// holdupIn returns the lane's first call in doubt, or else what its first task waits for.
+func (e *Engine) holdupIn(l *lane, lanes map[*lane]Holdup) Holdup {
+	if cause, looked := lanes[l]; looked {
+		return cause
+	}
+	lanes[l] = Holdup{} // Its first task may wait in this very lane.
+	for claim := range l.all() {
+		if doubt := claim.task.firstDoubt(); doubt != nil {
+			lanes[l] = doubt.holdup()
+			return lanes[l]
+		}
+	}
+	if l.first != nil {
+		lanes[l] = e.holdupOf(l.first.task, lanes)
+	}
+	return lanes[l]
+}
+
+func (c *call) holdup() Holdup { return Holdup{System: c.system.Name, Call: c.attemptID()} }

@@ -25,15 +25,13 @@ const (
 	DifferentReply = "different_reply"
 	// PerformedTwice: the action log has the attempt more than once, or it got two replies.
 	PerformedTwice = "performed_twice"
-	// RepeatedVoids: shims have called too many attempts at one call void.
-	RepeatedVoids = "repeated_voids"
 	// RulesFault: the rules went wrong after the attempt was made. See fault.go.
 	RulesFault = "rules_fault"
 )
 
 const (
-	// The cell halts at maxOpenIncidents. No proof is dropped even then, but a halted cell
-	// makes no calls, so few more can arise.
+	// The cell halts at maxOpenIncidents that are proof against a system. None is dropped even
+	// then, but a halted cell makes no calls, so few more can arise.
 	maxOpenIncidents = 2048
 	haltIncidents    = "incidents"
 	// maxReportedIncidents bounds those that are kept, open or closed, on a person's evidence.
@@ -86,7 +84,7 @@ func (e *Engine) incidentsChanged(tenant string) {
 		// The destination may already have the last page, which lacks this change.
 		e.endMove(e.tenancy(tenant), e.cell)
 	}
-	e.setHalt(haltIncidents, e.OpenIncidents() >= maxOpenIncidents)
+	e.haltForIncidents()
 }
 
 func (e *Engine) closeIncidents(closure *wire.Closure) Receipt {
@@ -116,14 +114,26 @@ func (e *Engine) isOpen(incident *wire.Incident) bool {
 	return incident.Closed == nil && e.answersFor(incident)
 }
 
+// isOpenProof leaves out the faults of the rules. Each of those holds up only its own task,
+// and its tenant's share of the tasks in flight bounds them.
+func (e *Engine) isOpenProof(incident *wire.Incident) bool {
+	return incident.Kind != RulesFault && e.isOpen(incident)
+}
+
+func (e *Engine) haltForIncidents() {
+	e.setHalt(haltIncidents, e.countIncidents(e.isOpenProof) >= maxOpenIncidents)
+}
+
 // OpenIncidents counts those that wait for a person.
-func (e *Engine) OpenIncidents() (open int) {
+func (e *Engine) OpenIncidents() int { return e.countIncidents(e.isOpen) }
+
+func (e *Engine) countIncidents(counts func(*wire.Incident) bool) (count int) {
 	for _, incident := range e.state.Incidents {
-		if e.isOpen(incident) {
-			open++
+		if counts(incident) {
+			count++
 		}
 	}
-	return open
+	return count
 }
 
 // roomForEvidence keeps a tenant's people within its share of the incidents. An action log
@@ -132,7 +142,7 @@ func (e *Engine) OpenIncidents() (open int) {
 func (e *Engine) roomForEvidence(tenant string) error {
 	var open, reported fair.Share
 	for _, incident := range e.state.Incidents {
-		if e.isOpen(incident) {
+		if e.isOpenProof(incident) {
 			open.Take(tenantOf(incident))
 		}
 		if incident.Reporter != "" {
@@ -154,7 +164,7 @@ func (e *Engine) expireIncidents() {
 	if e.state.Ticks%incidentSweepTicks != 0 || len(e.state.Incidents) == 0 {
 		return
 	}
-	e.setHalt(haltIncidents, e.OpenIncidents() >= maxOpenIncidents) // A move may have changed the count.
+	e.haltForIncidents() // A move may have changed the count.
 	e.state.Incidents = slices.DeleteFunc(e.state.Incidents, func(incident *wire.Incident) bool {
 		return !e.isOpen(incident) && e.stage(tenantOf(incident)) != wire.Move_COPIED && e.outlasted(incident)
 	})

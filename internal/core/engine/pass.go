@@ -95,15 +95,21 @@ func (t *Task) resume() {
 
 func (t *Task) run() {
 	e := t.engine
+	// What a task waits for is not saved, so nothing may be left of an earlier run.
+	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
 	switch {
-	case t.Result != "" || t.Fault != "":
+	case t.Result != "":
+		return
+	case t.Fault != "":
+		if t.canFail() { // The calls that it had made have all proved void.
+			t.decide(Outcome{Failed, ReasonFault})
+		}
 		return
 	case t.ending != pending && t.endWithoutPass():
 		return
 	case t.StaleReads && t.canFail():
 		t.forgetReads()
 	}
-	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
 	p := &e.pass
 	*p = pass{changes: p.changes[:0], notes: p.notes[:0], noteLengths: p.noteLengths[:0]}
 	outcome := t.program.Run(t)

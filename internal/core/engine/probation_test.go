@@ -178,19 +178,27 @@ func TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut(t *testing.T) {
 	c.WantSent("cabinet", "third")
 }
 
-// This is a limit that docs/promises.md states. The probe's call may have been performed, and
-// nothing has shown that billing is back.
-func TestAProbeThatIsInDoubtAtAnotherSystemHoldsBackTheRestUntilItIsResolved(t *testing.T) {
+func TestACallThatWasDroppedAtItsDeadlineIsNoSignOfSilence(t *testing.T) {
 	c := et.New(t)
-	c.Open("cabinet", et.Neither)
-	c.Close("billing")
-	c.Open("billing", et.Ordered)
-	controlled(c, "probe", "second")
-	c.WantSent("cabinet", "probe")
-	badReply(c, "cabinet", "probe", &wire.BadReply{Performed: true})
-	c.TimeOut()
-	c.WantSent("cabinet")
-	resolveAs(t, c, c.Call("cabinet", "probe", 1), et.Released)
-	c.Reply("billing", "probe", et.Done)
-	c.WantSent("cabinet", "second")
+	c.Offer(c.Order("late", "ann", "aspirin"))
+	c.Tick(et.Deadline)
+	c.Want("late", "failed deadline")
+	c.Reply("formulary", "late", et.Free)
+	if c.TimeOut(); c.Epoch("formulary").Health.Probation {
+		t.Error("a formulary that has answered every call is on probation")
+	}
+}
+
+func TestProbesThatSkippedTheirGapDoNotLengthenTheNext(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"formulary"}, 1000 })
+	c.Close("formulary")
+	c.Open("formulary", et.Neither)
+	for i := range 7 {
+		c.WantSent("formulary", offerMany(c, fmt.Sprint("dropped", i), 1)...)
+		c.Tick(et.Deadline)
+	}
+	c.WantSent("formulary", offerMany(c, "lost", 1)...)
+	next := offerMany(c, "next", 1)
+	tick(c, 10)
+	c.WantSent("formulary", next...)
 }

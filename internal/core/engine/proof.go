@@ -63,7 +63,8 @@ func (a attempt) call() *wire.Call { return callNamed(a.task, a.spec.Name) }
 // settled returns nil unless the attempt ended on somebody's word.
 func (a attempt) settled() *wire.Settled {
 	for _, settled := range a.task.GetSettled() {
-		if settled.Call == a.id {
+		folded := settled.VoidFrom != 0 && settled.VoidFrom <= a.number && a.number < attemptNumber(settled.Call)
+		if settled.Call == a.id || folded && CallName(settled.Call) == a.spec.Name {
 			return settled
 		}
 	}

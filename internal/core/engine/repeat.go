@@ -89,14 +89,15 @@ func (a attempt) isAmong(repeats []*wire.Incident, reply []byte) bool {
 
 // samePerformance goes by the refs too, since two receipts may differ in nothing else.
 func (a attempt) samePerformance(earlier, reply []byte) bool {
-	one, other := systemsRef(earlier), systemsRef(reply)
+	one, other := a.systemsRef(earlier), a.systemsRef(reply)
 	return (one == "" || other == "" || one == other) && a.program.Agree(a.spec.index, earlier, reply)
 }
 
 // systemsRef returns the system's own name for what it did, or "" if the reply has none.
-func systemsRef(reply []byte) string {
-	ref := gjson.GetBytes(reply, "ref").String()
-	if strings.HasPrefix(ref, wire.ManualRef) {
+// A person may have written any ref in a resolution, so that one is not taken for the system's.
+func (a attempt) systemsRef(reply []byte) string {
+	ref, settled := gjson.GetBytes(reply, "ref").String(), a.settled()
+	if strings.HasPrefix(ref, wire.ManualRef) || len(settled.GetHeard()) == 0 && bytes.Equal(reply, settled.GetReply()) {
 		return gjson.GetBytes(reply, "logged_ref").String()
 	}
 	return ref

@@ -185,6 +185,7 @@ func TestRepliesThatDifferOnlyInTheirRefsAreTwoPerformances(t *testing.T) {
 		"one ref, spelt in another way": {answer: one, unasked: []string{releasedAs(`"ref": "\u006fne"`), abridgedOne}},
 		"one ref, abridged at first":    {tooLong: abridgedOne, answer: one, unasked: []string{one}},
 		"a person's ref":                {resolved: byHand, answer: one, unasked: []string{one}},
+		"a ref that a person made up":   {resolved: two, answer: one, unasked: []string{one}},
 		"no ref":                        {answer: one, unasked: []string{et.Released}},
 	} {
 		t.Run(name, func(t *testing.T) {

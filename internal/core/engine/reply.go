@@ -7,11 +7,6 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// maxSettledVoids is how many times a shim is believed when it says that settle found
-// one call void. An honest void takes a crash or a broken connection in the moment
-// between the attempt's votes and its arrival, so it is rarely repeated.
-const maxSettledVoids = 4
-
 // reply takes a shim's report of what a system said.
 func (e *Engine) reply(reply *wire.Reply) Refusal {
 	if reply.RelayedBy != "" {
@@ -30,12 +25,9 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 		// The system contradicts itself, and a second attempt could perform the call twice.
 		call.takeBadReply(&wire.BadReply{})
 	case void:
-		// This ends no probation: a system may settle calls and yet perform none. But it is
-		// worth a probe if settle has only now come back.
-		if e.timeIsUp(max(call.Binding.DoubtTick, call.Binding.Tick+call.graceTicks())) {
-			call.system.Health.Probes = 0
-		}
-		e.settleAsVoid(call, reply.Shim)
+		e.hearVoid(call)
+		call.SettledVoids++
+		e.settle(call, nil)
 	case call.contradicts(reply.Body):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case call.task.program.Understands(call.spec.index, reply.Body):
@@ -63,21 +55,6 @@ type heardBy interface {
 // asked to settle the attempt can have heard that it is void.
 func entitled(shim string, void bool, attempt heardBy) bool {
 	return !void && shim == attempt.GetShim() || slices.Contains(attempt.GetSettlers(), shim)
-}
-
-// settleAsVoid believes a shim, but not for ever. Each void leads to another attempt,
-// so a shim that lies could have one call performed again and again. Past the limit
-// the call stays in doubt, until its reply comes or a person resolves it.
-func (e *Engine) settleAsVoid(call *call, shim string) {
-	if call.SettledVoids < maxSettledVoids {
-		call.SettledVoids++
-		e.settle(call, nil)
-		return
-	}
-	call.Binding.Stopped = true
-	if stopped, made := e.findAttempt(call.attemptID()); made {
-		e.raise(stopped.incident(RepeatedVoids, nil, informant{shim: shim}))
-	}
 }
 
 // lateReply takes a reply to an attempt that is over. Nearly all are copies.

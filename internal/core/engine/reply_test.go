@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -73,27 +74,51 @@ func TestADoubtWaitsForAPersonIfItsSystemIgnoresSettle(t *testing.T) {
 	c.Want("o1", "dispensed")
 }
 
-func TestRepeatedVoidsStopACallUntilAPersonResolvesIt(t *testing.T) {
-	c := et.New(t)
-	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
-	attempts := 0
-	for c.OpenIncidents() == 0 && attempts < 10 {
-		attempts++
-		c.WantSent("cabinet", "o1")
+// voidAttempts has settle void that many attempts at the cabinet's call, in no time at all.
+func voidAttempts(c *et.Cell, id string, attempts int) {
+	for attempt := range attempts {
 		awaitSettle(c)
-		c.WantSent("cabinet", "settle o1")
-		c.ReplyTo(c.Call("cabinet", "o1", attempts), et.Void)
+		c.ReplyTo(c.Call("cabinet", id, attempt+1), et.Void)
 	}
-	c.Open("cabinet", et.Settle)
-	c.TimeOut()
-	c.WantSent("cabinet")
-	c.Want("o1", "in_doubt")
-	resolveAs(t, c, c.Call("cabinet", "o1", attempts), et.Released)
-	c.Want("o1", "dispensed")
-	wantIncidents(t, c, 1, engine.RepeatedVoids)
 }
 
-func TestCallsThatTheirOwnShimNeverForwardedAreNotRepeatedVoids(t *testing.T) {
+func TestACallIsMadeAgainHoweverOftenItIsVoidAndProofOfAnyAttemptStillCounts(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.DeadlineMs = 1000 })
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	voidAttempts(c, "o1", 20)
+	c.WantSent("cabinet", "settle o1", "o1")
+	c.ReplyTo(c.Call("cabinet", "o1", 21), et.Released)
+	wantIncidents(t, c, 1)
+	if record := new(wire.Task); record.UnmarshalVT(c.Record(et.Hospital, "o1")) != nil || len(record.Settled) > 5 {
+		t.Errorf("the record has grown by %d entries", len(record.Settled))
+	}
+	c.ReplyTo(c.Call("cabinet", "o1", 12), releasedAgain)
+	wantIncidents(t, c, 2, engine.VoidedButPerformed)
+}
+
+func tickUntilAsked(c *et.Cell, system string) {
+	for ticks := 0; len(c.Epoch(system).Stream) == 0 && ticks < 100; ticks++ {
+		tick(c, 1)
+	}
+}
+
+func TestAThiefWithAShimsKeyGetsFourVoidsOfADoseBeforeItsDeadline(t *testing.T) {
+	for _, deadline := range []time.Duration{3 * time.Second, 10 * time.Second} {
+		c := et.New(t, func(s *wire.Settings) { s.DeadlineMs = deadline.Milliseconds() })
+		c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+		attempts := 0
+		for ; c.InFlight() > 0 && attempts < 10; attempts++ {
+			c.Open("cabinet", et.Settle)
+			tickUntilAsked(c, "cabinet")
+			c.ReplyTo(c.Call("cabinet", "o1", attempts+1), et.Void)
+		}
+		if c.Want("o1", "failed deadline"); attempts != 5 {
+			t.Errorf("a deadline of %v allowed %d attempts", deadline, attempts)
+		}
+	}
+}
+
+func TestCallsThatTheirOwnShimNeverForwardedAreMadeAgainAtOnce(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
 	for range 20 {
@@ -114,10 +139,10 @@ func awaitSettle(c *et.Cell) (ticks int) {
 	return ticks
 }
 
-func TestACallThatSettleKeepsVoidingIsGivenEverLonger(t *testing.T) {
-	c := et.New(t)
+func TestACallThatSettleKeepsVoidingIsGivenLongerUpToFourTimesACallsTime(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.DeadlineMs = 1000 })
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
-	for i, callTimes := range []int{0, 0, 1, 2, 4} {
+	for i, callTimes := range []int{0, 1, 2, 4, 4, 4, 4} {
 		if ticks := awaitSettle(c); ticks != callTimes*int(c.Settings().CallTicks) {
 			t.Fatalf("attempt %d was given %d ticks, want %d times a call's", i+1, ticks, callTimes)
 		}

@@ -14,7 +14,8 @@ const (
 	needed
 	// awaited: it is out in the open epoch, and its reply is not yet late.
 	awaited
-	// probing: it is awaited, and was made while its system was on probation.
+	// probing: it is awaited, and was made while its system was on probation. An attempt that
+	// follows a settled void is not, or a call that the system always drops would take every turn.
 	probing
 	// draining: it is out in an epoch that has closed, whose shim may still report its reply.
 	draining
@@ -34,7 +35,7 @@ func (c *call) state() state {
 		return doubted
 	case !c.system.Open || c.Epoch != c.system.Number:
 		return draining
-	case c.Binding.OnProbation:
+	case c.Binding.OnProbation && c.SettledVoids == 0:
 		return probing
 	}
 	return awaited
@@ -47,6 +48,7 @@ type standing struct {
 	state
 	// unsure says that it holds its whole lane, and resumed that it is needed or awaited
 	// by a task that was parked. If that task has a fault, a needed call is stuck instead.
+	// One that keeps being void is neither, or such calls would stop the drain.
 	unsure, resumed, stuck bool
 	// bytes is the length of its request, while it is out.
 	bytes uint32
@@ -54,7 +56,7 @@ type standing struct {
 
 func (c *call) standing() standing {
 	s := c.state()
-	resumed := (s == needed || s.isAwaited()) && c.task.Resumed != 0
+	resumed := (s == needed || s.isAwaited()) && c.task.Resumed != 0 && c.SettledVoids < backedOffVoids
 	stuck := resumed && s == needed && c.task.Fault != ""
 	return standing{s, (s == draining || s == doubted) && c.claim.lane != nil && !c.LeftLane, resumed && !stuck, stuck, c.Binding.GetRequestBytes()}
 }

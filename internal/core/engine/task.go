@@ -63,12 +63,6 @@ func (t *Task) Expect(index int, needed bool) {
 		call.drop()
 	case needed && call.Stage == wire.Call_PLANNED:
 		call.change(func() { call.Stage = wire.Call_NEEDED })
-		// Tasks that wait for one system must not fill the cell, or tasks that need none of it
-		// would be refused too. But one that is merely busy, as after a stall somewhere else, is
-		// within reach and fails nobody.
-		if !call.deferrable() && t.engine.away(call.system) && call.system.needed > int(t.engine.state.Settings.MaxInFlight)/3 {
-			t.hopeless = call.system
-		}
 	}
 	t.endStep()
 }
@@ -224,9 +218,12 @@ func (t *Task) reachable(call, held *call) bool {
 }
 
 // canFail reports whether the task is certain to have changed nothing, outside or in its state.
-func (t *Task) canFail() bool {
+func (t *Task) canFail() bool { return t.canFailBut(nil) }
+
+// canFailBut reports whether the task could fail, were that call void.
+func (t *Task) canFailBut(void *call) bool {
 	for i := range t.calls {
-		if call := &t.calls[i]; call.changesOutside() {
+		if call := &t.calls[i]; call != void && call.changesOutside() {
 			return false
 		}
 	}

@@ -16,8 +16,9 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	if e.Halt() == "" {
 		tasks = e.due(nowMS)
 	}
+	blocked := blockedLanes{}
 	for _, task := range tasks {
-		if outcome := e.overdue(task, nowMS); outcome != pending {
+		if outcome := e.overdue(task, nowMS, blocked); outcome != pending {
 			failures = append(failures, failure{task, outcome})
 		}
 	}
@@ -88,8 +89,15 @@ func (e *Engine) toBlame(s *system) bool {
 	return e.outOfReach(s) && (s.Health.Probation || s.Number == 0)
 }
 
+// outlastsBriefOutage reports whether a call has been out for longer than an outage of half the
+// deadline would explain. To wait for all of the deadline would, in total ordering, take the tasks
+// behind it to theirs.
+func (e *Engine) outlastsBriefOutage(c *call) bool {
+	return e.timeIsUp(c.Binding.Tick + uint64(e.state.Settings.DeadlineMs/2/tickMS))
+}
+
 // overdue returns the failure of a task that has waited too long and may fail.
-func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
+func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome {
 	late := e.late(task, nowMS)
 	if !late && !task.inDoubt() || task.Result != "" || !task.canFail() {
 		return pending
@@ -97,7 +105,7 @@ func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
 	for i := range task.calls {
 		// Only a harmless call can be in doubt here. Its task fails, since to settle such a call
 		// is not worth a person's time.
-		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.system.Settle && e.timeIsUp(call.Binding.DoubtTick)) {
+		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.system.Settle && e.outlastsBriefOutage(call)) {
 			return call.system.unavailable()
 		}
 	}
@@ -112,7 +120,7 @@ func (e *Engine) overdue(task *Task, nowMS int64) Outcome {
 		return pending // Rules that are not deterministic went on after all.
 	case task.waitsForSystem != nil && e.toBlame(task.waitsForSystem):
 		return task.waitsForSystem.unavailable()
-	case task.blocked():
+	case task.waitsInLane != nil && blocked.has(task.waitsInLane.lane):
 		return Outcome{Failed, "blocked"}
 	}
 	return Outcome{Failed, "deadline"}

@@ -23,6 +23,8 @@ type cell struct {
 	epoch *epoch
 	// opened is the number of the last that it tried to open, or zero.
 	opened uint64
+	// afterRestart is the number of the first epoch since the system last ended or refused a connection.
+	afterRestart uint64
 	// announce says that the replicas have not heard which epoch it holds.
 	announce bool
 	outbox   outbox
@@ -114,7 +116,7 @@ func (c *cell) tendEpoch() {
 	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, connection: s.outside.current, next: 1}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: s.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: secret, Shim: s.Name,
-		Ordered: s.Ordered, Settle: s.Settle, Window: c.window(),
+		Ordered: s.Ordered, Settle: s.Settle, Window: c.window(), Restarted: c.opened == c.afterRestart,
 	}}})
 }
 

@@ -96,6 +96,12 @@ func (s *Shim) Disconnected(number uint64) (current bool) {
 		o.dialing, o.dialAt = false, s.now+s.heartbeatInterval()
 		s.retireCurrent(false)
 	}
+	// Between two connections, the end of one that was kept for its replies is the only sign.
+	if kept, _, _ := o.find(number, ""); current || kept != nil && o.current == nil {
+		for _, c := range s.cells {
+			c.afterRestart = max(c.latest.number, c.opened) + 1
+		}
+	}
 	o.connections = slices.DeleteFunc(o.connections, func(conn *connection) bool { return conn.number == number })
 	return current
 }

@@ -166,3 +166,28 @@ func TestAReplyThatItsConnectorFoundUnaskedAnswersNothing(t *testing.T) {
 		t.Errorf("it reported %v", replies)
 	}
 }
+
+func TestOnlyTheEpochThatFollowsTheSystemsOwnHangUpSaysThatItRestarted(t *testing.T) {
+	r := newRig(t)
+	reopen := func(wantRestarted bool, after string) {
+		t.Helper()
+		r.wait(2 * heartbeat)
+		r.commit()
+		r.Connected(r.connection)
+		r.FromReplica(0, 1, &wire.ToShim{Epoch: r.epoch.Number})
+		r.flush()
+		if r.commitEpoch(); r.epoch.Restarted != wantRestarted {
+			t.Errorf("after %s it asked for the epoch %v", after, r.epoch)
+		}
+	}
+	r.Disconnected(r.connection)
+	reopen(true, "the system hung up")
+	r.vote(1, "probe", 1, 2, 3)
+	r.wait(r.Call)
+	reopen(false, "silence")
+	silent := r.connection
+	r.vote(1, "probe", 1, 2, 3)
+	r.wait(r.Call + heartbeat)
+	r.Disconnected(silent)
+	reopen(true, "the system hung up on a connection that had gone silent")
+}

@@ -1234,6 +1234,8 @@ type OpenEpoch struct {
 	Shim    string                 `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
 	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
+	// Since the last epoch began, the system has ended or refused a connection.
+	Restarted bool `protobuf:"varint,7,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// Unless zero, how many calls the cell may have out. See engine/window.go.
 	Window uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	// See wire.NonceOf. A replica checks it, here and in the next three messages.
@@ -1310,6 +1312,13 @@ func (x *OpenEpoch) GetOrdered() bool {
 func (x *OpenEpoch) GetSettle() bool {
 	if x != nil {
 		return x.Settle
+	}
+	return false
+}
+
+func (x *OpenEpoch) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
 	}
 	return false
 }
@@ -1745,14 +1754,15 @@ const file_log_proto_rawDesc = "" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
 	"\aendless\x18\x03 \x01(\bR\aendless\x12\x1a\n" +
 	"\babridged\x18\x04 \x01(\fR\babridged\x12\x12\n" +
-	"\x04shim\x18< \x01(\tR\x04shim\"\xc8\x01\n" +
+	"\x04shim\x18< \x01(\tR\x04shim\"\xe6\x01\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04shim\x18\x04 \x01(\tR\x04shim\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
-	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x17\n" +
+	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
+	"\trestarted\x18\a \x01(\bR\trestarted\x12\x17\n" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"\xb7\x01\n" +
 	"\n" +

@@ -983,6 +983,9 @@ func (this *OpenEpoch) EqualVT(that *OpenEpoch) bool {
 	if this.Settle != that.Settle {
 		return false
 	}
+	if this.Restarted != that.Restarted {
+		return false
+	}
 	if this.Secret != that.Secret {
 		return false
 	}
@@ -2486,6 +2489,16 @@ func (m *OpenEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe1
 	}
+	if m.Restarted {
+		i--
+		if m.Restarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Settle {
 		i--
 		if m.Settle {
@@ -3429,6 +3442,9 @@ func (m *OpenEpoch) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Settle {
+		n += 2
+	}
+	if m.Restarted {
 		n += 2
 	}
 	if m.Secret != 0 {
@@ -6439,6 +6455,26 @@ func (m *OpenEpoch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Settle = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Restarted = bool(v != 0)
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -10063,6 +10099,26 @@ func (m *OpenEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Settle = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Restarted = bool(v != 0)
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)

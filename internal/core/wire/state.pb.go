@@ -890,7 +890,13 @@ type SystemHealth struct {
 	TurnUs     int64 `protobuf:"varint,130,opt,name=turn_us,json=turnUs,proto3" json:"turn_us,omitempty"`
 	SkippedPpm int64 `protobuf:"varint,131,opt,name=skipped_ppm,json=skippedPpm,proto3" json:"skipped_ppm,omitempty"`
 	// Unless zero, the ticks for which it is usual that no reply has come. See engine/silence.go.
-	UsualTicks    uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
+	UsualTicks uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
+	// The count of ticks when the probe took its turn, and how many probes have given theirs
+	// up on this probation. See engine/probe.go.
+	TurnTick     uint64 `protobuf:"varint,13,opt,name=turn_tick,json=turnTick,proto3" json:"turn_tick,omitempty"`
+	TurnsGivenUp uint32 `protobuf:"varint,14,opt,name=turns_given_up,json=turnsGivenUp,proto3" json:"turns_given_up,omitempty"`
+	// The system has restarted since the probe called it, and can't settle that call.
+	ProbeLost     bool `protobuf:"varint,15,opt,name=probe_lost,json=probeLost,proto3" json:"probe_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1062,27 @@ func (x *SystemHealth) GetUsualTicks() uint64 {
 		return x.UsualTicks
 	}
 	return 0
+}
+
+func (x *SystemHealth) GetTurnTick() uint64 {
+	if x != nil {
+		return x.TurnTick
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetTurnsGivenUp() uint32 {
+	if x != nil {
+		return x.TurnsGivenUp
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetProbeLost() bool {
+	if x != nil {
+		return x.ProbeLost
+	}
+	return false
 }
 
 // Vote asks a shim to send a call, or, with no request, to settle it.
@@ -1704,9 +1731,11 @@ type Settled struct {
 	// What the cell believes of it. Empty means void.
 	Reply []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
 	// As its Binding had them.
-	Shim          string   `protobuf:"bytes,3,opt,name=shim,proto3" json:"shim,omitempty"`
-	Settlers      []string `protobuf:"bytes,4,rep,name=settlers,proto3" json:"settlers,omitempty"`
-	Heard         []byte   `protobuf:"bytes,5,opt,name=heard,proto3" json:"heard,omitempty"`
+	Shim     string   `protobuf:"bytes,3,opt,name=shim,proto3" json:"shim,omitempty"`
+	Settlers []string `protobuf:"bytes,4,rep,name=settlers,proto3" json:"settlers,omitempty"`
+	Heard    []byte   `protobuf:"bytes,5,opt,name=heard,proto3" json:"heard,omitempty"`
+	// Unless zero, this also stands for the call's attempts from that number on, which were all void.
+	VoidFrom      uint32 `protobuf:"varint,6,opt,name=void_from,json=voidFrom,proto3" json:"void_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1774,6 +1803,13 @@ func (x *Settled) GetHeard() []byte {
 		return x.Heard
 	}
 	return nil
+}
+
+func (x *Settled) GetVoidFrom() uint32 {
+	if x != nil {
+		return x.VoidFrom
+	}
+	return 0
 }
 
 type Call struct {
@@ -1995,7 +2031,7 @@ type Binding struct {
 	// The shim that held the epoch, and those that have been asked to settle the attempt.
 	Shim     string   `protobuf:"bytes,12,opt,name=shim,proto3" json:"shim,omitempty"`
 	Settlers []string `protobuf:"bytes,60,rep,name=settlers,proto3" json:"settlers,omitempty"`
-	// An incident has stopped the call's attempts, and it now waits for a person.
+	// An earlier attempt was performed, and its reply can't be read, so the call waits for a person.
 	Stopped bool `protobuf:"varint,61,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The first reply that the rules understood and that could not answer the call, because
 	// it was abridged or unasked. Nobody may settle the attempt in a way that contradicts it.
@@ -2526,7 +2562,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06system\"\xbf\x04\n" +
+	" \x01(\tR\x06system\"\xa1\x05\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -2551,7 +2587,11 @@ const file_state_proto_rawDesc = "" +
 	"\vskipped_ppm\x18\x83\x01 \x01(\x03R\n" +
 	"skippedPpm\x12\x1f\n" +
 	"\vusual_ticks\x18\f \x01(\x04R\n" +
-	"usualTicks\"4\n" +
+	"usualTicks\x12\x1b\n" +
+	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
+	"\x0eturns_given_up\x18\x0e \x01(\rR\fturnsGivenUp\x12\x1d\n" +
+	"\n" +
+	"probe_lost\x18\x0f \x01(\bR\tprobeLost\"4\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xaa\a\n" +
@@ -2617,13 +2657,14 @@ const file_state_proto_rawDesc = "" +
 	"admittedMs\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\tR\x03tag\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
-	"\bincident\x18\x06 \x01(\tR\bincident\"y\n" +
+	"\bincident\x18\x06 \x01(\tR\bincident\"\x96\x01\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +
 	"\x04shim\x18\x03 \x01(\tR\x04shim\x12\x1a\n" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
-	"\x05heard\x18\x05 \x01(\fR\x05heard\"\x85\x05\n" +
+	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
+	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\"\x85\x05\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +

@@ -434,6 +434,15 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.UsualTicks != that.UsualTicks {
 		return false
 	}
+	if this.TurnTick != that.TurnTick {
+		return false
+	}
+	if this.TurnsGivenUp != that.TurnsGivenUp {
+		return false
+	}
+	if this.ProbeLost != that.ProbeLost {
+		return false
+	}
 	if this.Probes != that.Probes {
 		return false
 	}
@@ -829,6 +838,9 @@ func (this *Settled) EqualVT(that *Settled) bool {
 		}
 	}
 	if string(this.Heard) != string(that.Heard) {
+		return false
+	}
+	if this.VoidFrom != that.VoidFrom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1860,6 +1872,26 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.ProbeLost {
+		i--
+		if m.ProbeLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.TurnsGivenUp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnsGivenUp))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.TurnTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnTick))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.UsualTicks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsualTicks))
 		i--
@@ -2563,6 +2595,11 @@ func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VoidFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoidFrom))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Heard) > 0 {
 		i -= len(m.Heard)
@@ -3523,6 +3560,15 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.UsualTicks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualTicks))
 	}
+	if m.TurnTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnTick))
+	}
+	if m.TurnsGivenUp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnsGivenUp))
+	}
+	if m.ProbeLost {
+		n += 2
+	}
 	if m.Probes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Probes))
 	}
@@ -3825,6 +3871,9 @@ func (m *Settled) SizeVT() (n int) {
 	l = len(m.Heard)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VoidFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VoidFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6132,6 +6181,64 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnTick", wireType)
+			}
+			m.TurnTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnsGivenUp", wireType)
+			}
+			m.TurnsGivenUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnsGivenUp |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProbeLost = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probes", wireType)
@@ -8156,6 +8263,25 @@ func (m *Settled) UnmarshalVT(dAtA []byte) error {
 				m.Heard = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidFrom", wireType)
+			}
+			m.VoidFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoidFrom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11777,6 +11903,64 @@ func (m *SystemHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnTick", wireType)
+			}
+			m.TurnTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnsGivenUp", wireType)
+			}
+			m.TurnsGivenUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnsGivenUp |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProbeLost = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probes", wireType)
@@ -13859,6 +14043,25 @@ func (m *Settled) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Heard = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidFrom", wireType)
+			}
+			m.VoidFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoidFrom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,13 @@ type holdup struct {
 	// OneCall is for those who may not see which call it is.
 	OneCall bool   `json:"one_call"`
 	Call    string `json:"call,omitempty"`
+	Slow    bool   `json:"slow,omitempty"`
+}
+
+type failing struct {
+	Failed int    `json:"failed"`
+	Ended  int    `json:"ended"`
+	Reason string `json:"reason"`
 }
 
 func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Grant) error {
@@ -25,12 +32,16 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 	}
 	var holdups []holdup
 	for _, found := range status.Holdups {
-		shown := holdup{System: found.System, Tasks: found.Tasks, OneCall: found.Call != ""}
+		shown := holdup{System: found.System, Tasks: found.Tasks, OneCall: found.Call != "", Slow: found.Slow}
 		// A call's id names a task, and any token may ask for the status.
 		if tenant, _, _ := engine.ParseCall(found.Call); grant.Operates() || grant.Has(access.Resolving) && grant.Covers(tenant) {
 			shown.Call = found.Call
 		}
 		holdups = append(holdups, shown)
+	}
+	var failures *failing
+	if status.Failing.Failed > 0 {
+		failures = new(failing(status.Failing))
 	}
 	return writeJSON(w, http.StatusOK, struct {
 		Name     string        `json:"name"`
@@ -49,10 +60,11 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		SyncMS   int64         `json:"sync_ms"`
 		Slow     string        `json:"slow,omitempty"`
 		Holdups  []holdup      `json:"holdups,omitempty"`
+		Failing  *failing      `json:"failing,omitempty"`
 		Stalls   []stall.Stall `json:"stalls,omitempty"`
 	}{
 		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
 		status.Trusted, status.DiskLoss, status.Term, status.Applied, status.InFlight, status.InDoubt,
-		status.Sync.Milliseconds(), status.Slow, holdups, a.node.Stalls().Recent(),
+		status.Sync.Milliseconds(), status.Slow, holdups, failures, a.node.Stalls().Recent(),
 	})
 }

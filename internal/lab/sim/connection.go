@@ -106,6 +106,7 @@ func (c *connection) sever() {
 func (c *connection) reset() {
 	if !c.closed {
 		c.sever()
+		c.system.hasHungUp = true
 		c.tellShim(func() { c.shim.core.Disconnected(c.number) })
 	}
 }

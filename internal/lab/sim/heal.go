@@ -74,4 +74,4 @@ func (s *shimNode) mend() {
 	}
 }
 
-func (s *system) mend() { s.lostReplies, s.lateReplies, s.badReplies = 0, 0, 0 }
+func (s *system) mend() { s.lostReplies, s.lateReplies, s.badReplies, s.drops = 0, 0, 0, nil }

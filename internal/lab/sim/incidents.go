@@ -122,7 +122,7 @@ func (c *cell) furthest() *engine.Engine {
 }
 
 // demandIncidents wants one, in its tenant's cell, for each wrong guess that is proven,
-// and none anywhere for anything but a wrong guess, a retry or voids that were truly repeated.
+// and none anywhere for anything but a wrong guess or a retry.
 func (w *world) demandIncidents(guesses map[string]guess, proven func(call string) bool) {
 	if w.err != nil {
 		return
@@ -131,10 +131,10 @@ func (w *world) demandIncidents(guesses map[string]guess, proven func(call strin
 	for _, c := range w.cells {
 		e := c.furthest()
 		for _, incident := range e.Incidents() {
-			if !guesses[incident.Call].wrong && !slices.Contains(w.retried, incident.Call) && !w.trulyRepeatedVoids(incident) {
+			if !guesses[incident.Call].wrong && !slices.Contains(w.retried, incident.Call) {
 				w.fail("cell %s has the incident %s, though nobody was wrong", c.name, incident.Id)
 			}
-			if tenant, _, _ := engine.ParseCall(incident.Call); w.homeOf(tenant) == c && !w.trulyRepeatedVoids(incident) {
+			if tenant, _, _ := engine.ParseCall(incident.Call); w.homeOf(tenant) == c {
 				raised[incident.Call]++
 			}
 			w.countIncident(incident)

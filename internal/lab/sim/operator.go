@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -74,48 +73,6 @@ func (w *world) attendToDoubts() {
 				w.reconcile(c, s, false)
 			}
 		}
-		w.resolveRepeatedVoids(c)
 	}
 	w.after(time.Second, w.attendToDoubts)
-}
-
-// voidsThatStopACall is the runbook's number. It is not taken from the engine, so that
-// an engine which stops a call sooner is caught.
-const voidsThatStopACall = 5
-
-// trulyRepeatedVoids reports whether this is a repeated_voids incident that the system
-// bears out: it voided this attempt, and five of the call's attempts in all.
-func (w *world) trulyRepeatedVoids(incident *wire.Incident) bool {
-	if incident.Kind != engine.RepeatedVoids {
-		return false
-	}
-	_, _, name := engine.ParseCall(incident.Call)
-	voided, voids := w.system(name).voided, 0
-	call := incident.Call[:strings.LastIndex(incident.Call, ":")+1]
-	for attempt := range voided {
-		if strings.HasPrefix(attempt, call) {
-			voids++
-		}
-	}
-	return voided[incident.Call] && voids >= voidsThatStopACall
-}
-
-// resolveRepeatedVoids follows the runbook for a call that true voids have stopped.
-func (w *world) resolveRepeatedVoids(c *cell) {
-	var stopped []string
-	for _, r := range c.replicas {
-		if !r.up {
-			continue
-		}
-		e := r.core.Engine()
-		for _, incident := range e.Incidents() {
-			if w.trulyRepeatedVoids(incident) && slices.ContainsFunc(e.Doubts(), func(doubt engine.Doubt) bool { return doubt.Call == incident.Call }) {
-				stopped = append(stopped, incident.Call)
-			}
-		}
-	}
-	slices.Sort(stopped)
-	for _, call := range slices.Compact(stopped) {
-		w.resolve(c, call, nil)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // longHang outlasts the time for a call, so that the probe goes into doubt. Meanwhile
@@ -29,7 +30,7 @@ type silence struct {
 	replies int
 	tick    uint64
 	// before is nil until the system is found to be away. Then it has the attempts at
-	// the decisive call that were already made.
+	// the decisive call that were already made, and those of probes that are stuck.
 	before map[string]bool
 }
 
@@ -65,14 +66,28 @@ func (c *cell) checkProbation(e *engine.Engine) {
 				away = true
 			}
 			// A call that was wrongly voided had been made before, whenever its proof comes.
-			if unfinished(call) && staking.Taken == 0 && made(staking) {
-				stakes[c.w.attemptID(task.Task, decisive)] = true
+			// One that its own system has voided is no probe of that system.
+			if unfinished(call) && staking.Taken == 0 && made(staking) && (i != decisive || staking.SettledVoids == 0) {
+				stake := c.w.attemptID(task.Task, decisive)
+				stakes[stake] = true
+				if quiet.before != nil && s.cannotBeProbedBy(call, staking, e.Epoch(s.name).Number) {
+					quiet.before[stake] = true
+				}
 			}
 		}
 		if away || quiet.before != nil {
 			quiet.checkStakes(s, stakes)
 		}
 	}
+}
+
+// cannotBeProbedBy reports whether a task that has made its decisive call may make way for
+// another: it is held up before its call to the system, or a restart may have lost that call.
+func (s *system) cannotBeProbedBy(call, decisive *wire.Call, epoch uint64) bool {
+	if call == decisive || !made(call) {
+		return decisive.Binding == nil || decisive.Binding.InDoubt
+	}
+	return s.hasHungUp && !s.spec.Settle && call.Epoch < epoch
 }
 
 func (quiet *silence) checkStakes(s *system, stakes map[string]bool) {

@@ -29,8 +29,10 @@ type system struct {
 	// replies counts those that it has sent, good or bad, and repliedTo has their calls.
 	replies   int
 	repliedTo map[string]bool
-	// voided has the attempts that it has answered as void when asked to settle them.
-	voided map[string]bool
+	// hasHungUp says that it has ended or refused a connection.
+	hasHungUp bool
+	// Unless nil, drops is what a request must contain to be lost on its way.
+	drops []byte
 }
 
 func newSystem(w *world, described systemSetup) *system {
@@ -41,7 +43,7 @@ func newSystem(w *world, described systemSetup) *system {
 			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
 		},
 	}}
-	s.spoiled, s.repliedTo, s.voided = map[string]*spoiled{}, map[string]bool{}, map[string]bool{}
+	s.spoiled, s.repliedTo = map[string]*spoiled{}, map[string]bool{}
 	s.process = w.newProcess(described.name, s)
 	for i := range described.shims {
 		shim := &shimNode{system: s, journals: [][]byte{nil}}
@@ -73,6 +75,7 @@ func (s *system) crash() {
 		return
 	}
 	s.kill()
+	s.hasHungUp = true
 	for _, c := range s.connections {
 		c.dead, c.unread = true, nil
 		c.reset()
@@ -95,6 +98,10 @@ func (s *system) receive(from *connection, line *wire.Vote) {
 	w := s.w
 	if bytes.HasSuffix(line.Request, []byte(falsehood)) {
 		w.fail("%s got the call %s as a lying replica had voted for it", s, line.Call)
+		return
+	}
+	if s.drops != nil && bytes.Contains(line.Request, s.drops) {
+		w.logf("%s drops %s", s, line.Call)
 		return
 	}
 	call, err := s.model.ParseCall(line.Call, line.Request)
@@ -150,7 +157,6 @@ func (s *system) settle(from *connection, call string) {
 		s.settlers[call] = append(s.settlers[call], from)
 	case answer.Void:
 		w.reached["settled as void"]++
-		s.voided[call] = true
 		from.reply(call, nil)
 		// This is the worst moment for a dead sender's bytes to turn up.
 		for _, c := range s.connections {

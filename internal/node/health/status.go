@@ -14,10 +14,11 @@ type Status struct {
 	// Sync is how long its log's writes now take.
 	Sync    time.Duration
 	Holdups []engine.Holdup
+	Failing engine.Failing
 }
 
 // ReadStatus must be called on the core's loop.
 func ReadStatus(core *replica.Replica) Status {
 	e := core.Engine()
-	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), core.SyncTime(), e.Holdups()}
+	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), core.SyncTime(), e.Holdups(), e.Failing()}
 }

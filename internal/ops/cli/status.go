@@ -22,8 +22,9 @@ func (p *Program) newStatusCommand() *cobra.Command {
 		Short: "Show each replica's role and its {task}s in flight and in doubt",
 		Long: `Status asks every replica for its own view. It exits with 1, and says why,
 whenever {task}s are not getting through: a cell is halted or has no leader, it has
-to wait for slow disks, or {task}s have been waiting for seconds behind an outside
-system or one of its calls. With --json it also shows each replica's recent stalls.`,
+to wait for slow disks, some {task}s have been waiting for longer than a call may
+take, or most of those that ended in the last seconds have failed.
+With --json it also shows each replica's recent stalls.`,
 		Example: `  {name} status run
   {name} status run --json | jq -r '.[] | select(.role == "leader").name'
   {name} status /etc/{name} --token-file mine`,

@@ -44,6 +44,9 @@ func Diagnose(a *app.Definition, reports []Report, cell string) error {
 			for _, holdup := range r.Status.Holdups {
 				problems = append(problems, fmt.Errorf(a.Say("%d {task}s of cell %s are waiting for %s"), holdup.Waiting, cell, describe(holdup)))
 			}
+			if f := r.Status.Failing; f != nil {
+				problems = append(problems, fmt.Errorf(a.Say("%d of the last %d {task}s of cell %s have failed, the latest as %s"), f.Failed, f.Ended, cell, f.Reason))
+			}
 		}
 	}
 	if quick < majority && len(slow) > 0 {
@@ -56,7 +59,12 @@ func Diagnose(a *app.Definition, reports []Report, cell string) error {
 }
 
 func describe(holdup onceclient.Holdup) string {
-	if !holdup.OneCall {
+	switch {
+	case holdup.System == "":
+		return "something other than a system: look for an open incident"
+	case holdup.Slow:
+		return holdup.System + ", which is busy or slow"
+	case !holdup.OneCall:
 		return holdup.System + ", which is out of reach"
 	}
 	return fmt.Sprintf("one call to %s that has no answer: %s", holdup.System, cmp.Or(holdup.Call, "this token may not see which"))

@@ -24,6 +24,12 @@ func TestACellWhoseOrdersAreNotGettingThroughSaysWhy(t *testing.T) {
 			r[0].Status.Holdups = []onceclient.Holdup{{System: "register", Waiting: 40, OneCall: true, Call: "a:7:h1:o1:register:1"}}
 		}, "40 orders of cell a are waiting for one call to register that has no answer: a:7:h1:o1:register:1"},
 		{func(r []survey.Report) {
+			r[0].Status.Holdups = []onceclient.Holdup{{System: "formulary", Waiting: 5000, Slow: true}}
+		}, "5000 orders of cell a are waiting for formulary, which is busy or slow"},
+		{func(r []survey.Report) {
+			r[0].Status.Failing = &onceclient.Failing{Failed: 9, Ended: 10, Reason: "formulary_unavailable"}
+		}, "9 of the last 10 orders of cell a have failed, the latest as formulary_unavailable"},
+		{func(r []survey.Report) {
 			for i := range r {
 				r[i].Status.Serving = false
 			}

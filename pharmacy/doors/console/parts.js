@@ -55,9 +55,9 @@ export default {
 
   amended: 'Extra dose',
   afterClosing: 'any extra dose goes on counting',
-  consequence({ kind, extra_dose: extraDose, taken, believed, truth }) {
+  consequence({ extra_dose: extraDose, taken, believed, truth }) {
     if (extraDose) return 'A dose left the cabinet that the record does not show. It now counts toward the patient\'s limit. Tell the ward.';
-    const missing = !taken && kind !== 'repeated_voids' && believed?.released && !truth?.released;
+    const missing = !taken && believed?.released && !truth?.released;
     return missing ? 'The record shows a dose that never left the cabinet. The patient may be without it.' : '';
   },
 };

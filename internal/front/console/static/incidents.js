@@ -14,7 +14,6 @@ const titles = {
   different_reply: 'gave another reply than the one that was recorded',
   unexplained: 'performed a call that no record explains',
   performed_twice: 'performed one call more than once',
-  repeated_voids: 'is said to have missed one call again and again',
 };
 
 const title = ({ fault, system, kind }) => (fault ? 'The rules went wrong after a call was made' : `${sentence(system)} ${titles[kind] ?? kind}`);
@@ -50,7 +49,7 @@ function card(incident, user) {
       [sentence(names.task)]: taskLink(incident[names.tenant], incident[names.id], incident.id), Found: moment(incident.at),
     }),
     h('p', { class: 'behind' }, h('b', null, consequence(incident))),
-    incident.kind !== 'repeated_voids' && !incident.fault && h('p', { class: 'behind' },
+    !incident.fault && h('p', { class: 'behind' },
       resolved ? `${resolved.by} recorded ` : 'The cell had ', account(incident.believed), resolved && `, because "${resolved.why}"`,
       `. ${incident.shim ? `The system said, through ${incident.shim}, ` : `The log that ${incident.reporter} read shows `}`, account(incident.truth), '.'));
 }
@@ -66,7 +65,6 @@ function consequence(incident) {
   if (own) return own;
   if (incident.fault) return `${sentence(incident.fault)}. Nothing more goes out for this ${names.task} until a person has seen to it.`;
   if (incident.taken) return `The ${names.task} went by the true reply, and the call was not made again.`;
-  if (incident.kind === 'repeated_voids') return 'The call is not tried again until a person resolves it. A shim\'s key may have been stolen.';
   return `The system's own books differ from the ${names.task}'s record.`;
 }
 

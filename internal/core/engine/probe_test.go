@@ -1,0 +1,128 @@
+package engine_test
+
+import (
+	"testing"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// wantNextProbe checks that exactly one more dose leaves, and only after that many times a call's time.
+func wantNextProbe(c *et.Cell, callTimes int, id string) {
+	tick(c, callTimes*et.CallTicks-1)
+	c.WantSent("cabinet")
+	tick(c, 1)
+	c.WantSent("cabinet", id)
+}
+
+// probing returns a cell whose register is on probation, and whose cabinet has the call of
+// "probe". Two more doses wait.
+func probing(t *testing.T, cabinet, register et.Abilities) *et.Cell {
+	c := et.New(t)
+	c.Open("cabinet", cabinet)
+	c.Close("register")
+	c.Open("register", register)
+	controlled(c, "probe", "second", "third")
+	c.WantSent("cabinet", "probe")
+	return c
+}
+
+func releaseAndBill(c *et.Cell, id string) {
+	c.Reply("cabinet", id, et.Released)
+	c.Reply("billing", id, et.Done)
+}
+
+func restart(c *et.Cell, system string, settle bool) {
+	c.Close(system)
+	number := c.Epoch(system).Number + 1
+	open := &wire.OpenEpoch{System: system, Number: number, Nonce: number, Settle: settle, Restarted: true}
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
+}
+
+func TestAProbeThatIsInDoubtAtAnotherSystemGivesUpItsTurnAndTheNextWaitsTwiceAsLong(t *testing.T) {
+	c := probing(t, et.Neither, et.Neither)
+	badReply(c, "cabinet", "probe", &wire.BadReply{Performed: true})
+	wantNextProbe(c, 2, "second")
+	badReply(c, "cabinet", "second", &wire.BadReply{Performed: true})
+	wantNextProbe(c, 4, "third")
+}
+
+func TestAProbeWaitsLongerForASystemThatSeemsAwayItself(t *testing.T) {
+	wantNextProbe(probing(t, et.Neither, et.Neither), 4, "second")
+}
+
+func TestAProbeKeepsItsTurnWhileASystemThatItNeedsIsClosed(t *testing.T) {
+	c := probing(t, et.Neither, et.Neither)
+	c.Close("cabinet")
+	tick(c, 10*et.CallTicks)
+	c.Open("cabinet", et.Neither)
+	releaseAndBill(c, "probe")
+	tick(c, 1)
+	c.WantSent("cabinet")
+}
+
+func TestEachRestartOfASystemThatLosesItsProbeLetsOneMoreDoseOutEverLater(t *testing.T) {
+	c := probing(t, et.Ordered, et.Neither)
+	releaseAndBill(c, "probe")
+	restart(c, "register", false)
+	wantNextProbe(c, 2, "second")
+	releaseAndBill(c, "second")
+	restart(c, "register", false)
+	wantNextProbe(c, 4, "third")
+}
+
+func TestARestartFreesNoProbeThatCanStillGetItsAnswer(t *testing.T) {
+	for _, settle := range []bool{true, false} {
+		c := probing(t, et.Ordered, et.Neither)
+		if settle {
+			releaseAndBill(c, "probe")
+			restart(c, "register", true)
+		} else {
+			restart(c, "register", false) // The probe has yet to call it.
+			releaseAndBill(c, "probe")
+		}
+		tick(c, 10*et.CallTicks)
+		c.WantSent("cabinet")
+	}
+}
+
+func TestACabinetThatNeitherAnswersNorSettlesItsProbeGetsAnother(t *testing.T) {
+	c := et.New(t)
+	c.Close("cabinet")
+	c.Open("cabinet", et.Settle)
+	controlled(c, "probe", "second")
+	tick(c, 4*et.CallTicks-1)
+	c.Want("second", "pending")
+	tick(c, 1)
+	c.Reply("cabinet", "second", et.Empty)
+	c.Want("second", "rejected out_of_stock")
+}
+
+func TestAnAttemptAfterAVoidDoesNotUseUpItsSystemsTurn(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("dropped", "ann", "aspirin"), et.Free)
+	c.Close("cabinet")
+	voidAttempts(c, "dropped", 2)
+	c.WantSent("cabinet", "settle dropped", "dropped")
+	c.Dispense(c.Order("other", "bob", "saline"))
+}
+
+func TestAnAttemptAfterAVoidIsStillTheProbeOfAnotherSystem(t *testing.T) {
+	c := probing(t, et.Settle, et.Neither)
+	voidAttempts(c, "probe", 1)
+	c.WantSent("cabinet", "settle probe", "probe")
+}
+
+func TestAProbeWhoseCallNeverGetsThroughGivesUpItsTurnInTheEnd(t *testing.T) {
+	c := probing(t, et.Ordered, et.Settle)
+	releaseAndBill(c, "probe")
+	for attempt := 1; attempt <= 16; attempt++ {
+		c.WantSent("register", "probe")
+		tickUntilAsked(c, "register")
+		c.WantSent("cabinet")
+		c.WantSent("register", "settle probe")
+		c.ReplyTo(c.Call("register", "probe", attempt), et.Void)
+	}
+	tick(c, 1)
+	c.WantSent("cabinet", "second")
+}

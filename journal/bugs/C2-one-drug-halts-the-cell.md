@@ -1,0 +1,17 @@
+# C2. One drug that got no answer halted the cell
+
+**Showed.** `one-unanswered-drug-halts-the-cell.py`: the formulary, or billing, dropped the calls about one drug and truly said "void". After 2,200
+such orders every hospital got 503.
+
+**Cause.** Each order raised `repeated_voids`, and 2,048 open incidents halt a cell. The retries also took every turn on probation.
+
+**Fix.** As in [C1](C1-voided-call-stops-every-dose.md), voids raise nothing and retries use up no turn. A void ends the probation of a system whose
+calls are all read-only, since first attempts about that drug would otherwise take the turns. A resumed order's call leaves the drain window after
+three voids, or 16 such calls would stop the drain for good. If it is the register that drops its probe's call, the probe gives up its turn after 16
+voids.
+
+**Test.** `TestOthersAreServedWhileASystemDropsEveryCallAboutOneDrug` in the simulator, for each system.
+`TestCallsThatBillingAlwaysDropsDoNotStopTheDrain` and `TestAProbeWhoseCallNeverGetsThroughGivesUpItsTurnInTheEnd`.
+
+**Cost.** A register that voids every call gets one more dose about every three minutes. One that drops only its probe's drug holds back controlled
+doses for that long, since the cell can't tell the two apart.
