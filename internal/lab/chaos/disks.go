@@ -91,6 +91,9 @@ func writtenBytes(contents []byte) int { return len(bytes.TrimRight(contents, "\
 func (s *strike) damageFile(disk string) error {
 	var paths []string
 	err := filepath.WalkDir(disk, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == "builds" {
+			return fs.SkipDir // A running cell never reads them, so to damage one would test nothing.
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

@@ -157,6 +157,9 @@ func read(pid int) reading {
 func folderMiB(dir string) float64 {
 	var bytes int64
 	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == "builds" {
+			return fs.SkipDir // A replica's copies of its executable would hide the growth of a small state.
+		}
 		if err == nil && entry.Type().IsRegular() {
 			if info, err := entry.Info(); err == nil {
 				bytes += info.Size()
