@@ -50,11 +50,11 @@ func (e *FallBackError) Error() string {
 const fallBackElections, turnElections = 8, 3
 
 // awaitBuild is given each status. Without a leader the old build could decide nothing, and
-// its one attempt would be wasted.
+// its one attempt would be wasted. A replica that was told to stop must end, and not start again.
 func (n *Node) awaitBuild(status replica.Status) {
 	patience := time.Duration(fallBackElections+turnElections*(n.id-1)) * n.deployment.Timing.Election.Duration
 	switch {
-	case status.AwaitedBuild == 0 || status.Leader == 0:
+	case status.AwaitedBuild == 0 || status.Leader == 0 || status.Leaving:
 		n.fallBackAt = time.Time{}
 	case n.fallBackAt.IsZero():
 		n.fallBackAt = time.Now().Add(patience)
