@@ -56,6 +56,10 @@ func IsNoResend(err error) bool {
 	return errors.Is(err, once.ErrTaken) || errors.Is(err, once.ErrTooOld) || errors.Is(err, once.ErrTooNew) || errors.Is(err, once.ErrExpired)
 }
 
+// IDInUse is what a door adds to its own refusal if the id has a record. One that came through another
+// door, or that a restore rebuilt, has no digest of this text, so the cell can't tell whether it is this order's.
+const IDInUse = "is that of an order which may have dispensed, so read its record before ordering anew"
+
 // Get returns an order's record, in any state.
 func (s Service) Get(ctx context.Context, grant once.Grant, hospital, orderID string) (*Record, error) {
 	return recordOf(s.Server.Get(ctx, grant, hospital, orderID))

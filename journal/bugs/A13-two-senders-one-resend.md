@@ -14,3 +14,6 @@ miss it. A new slot moves and expires as any other does.
 **Cost.** A task has a new field. A finished order takes one more slot for each further door, and that copy is kept until a retention after the
 resend. The first resend through another door gets 503 or AR while its hospital is frozen for a move, or during the whole move if the order is parked.
 Two applications that resend one order through one door, with no namespace, are now told apart, as they were if one of them had sent it first.
+
+**Reviewed.** A second engineer read the copy that a resend files against a move under way, a move back, pages sent again, parked and left-behind
+orders, expiry, the export and the trail, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestSiblingTextsMayWordOneDoseDifferently`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read how a field is named, ran no further case, and found nothing.

@@ -9,3 +9,6 @@
 **Test.** `TestRequestsThatTheHTTP2LibraryRefusesByItselfAreChargedAndOthersAreNot` and `TestARequestForTheServersOptionsPassesTheGateLikeAnyOther`.
 
 **Cost.** `OPTIONS *` gets 400, where it got 200.
+
+**Reviewed.** A second engineer read the count of handled streams for a way to save up credit, and for other requests that the library answers by
+itself, and found nothing.

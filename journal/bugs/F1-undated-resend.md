@@ -14,10 +14,13 @@ older disks are refused. Every refusal looks its id up first all the same (A2).
 `TestWhateverCouldChangeTheMeaningIsRefusedByName`, and `TestAFHIROrderIsOneOrderAtEveryReplicaAndDoor`.
 
 **Cost.** A sender that gives no date is turned away, and must be changed. So is every order of a site with `fields.ordered_at = []`. The keys
-`require_authored_on` and `require_ordered_at` still load, and have no effect. A site that points `ordered_at` at a field which its sender renews,
-such as MSH-7, makes each resend another order.
+`require_authored_on` and `require_ordered_at` still load, and have no effect.
 
 **Tests replaced.** `TestAnUndatedOrderGetsTheCellsTimeAndItsResendIsKnown`, `TestAnUndatedMessageThatIsReplayedAfterRetentionIsTooOld` and
 `TestAnOrderWithNoTimeIsPlacedAsUndated` asserted the stamping. The tests in `e2e/fhir_test.go` and `interop/` that sent undated orders now send dated
 ones under the same faults, and demand that an undated one is refused. The test of fifty concurrent creates lost only its undated twin. The outsider
 still sends undated orders, new and under a used id, and its rule `refusals` now demands their refusal. No date of `None` matches a record any more.
+
+**Reviewed.** A second engineer read both doors for another way to a date that a resend renews, and found [N13](N13-site-knows-an-order-by-msh7.md).
+The replaced tests in `e2e/`, `interop/` and `outsider/` were compared with the old ones. They keep their faults, and now also demand the refusal. The
+storm's question whether undated orders are taken was dead code, and is gone.

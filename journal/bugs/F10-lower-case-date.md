@@ -10,3 +10,5 @@
 **Test.** `TestARecordShowsOnlyDatesThatAnyClientCanRead`.
 
 **Cost.** Those three malformed spellings get 400, or 422 at the FHIR door.
+
+**Reviewed.** A second engineer read the spellings that are refused and kept, ran no further case, and found nothing.

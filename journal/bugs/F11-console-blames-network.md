@@ -9,3 +9,5 @@
 **Test.** `TestTheBannerOfAHaltedCellBlamesTheHaltAndNotTheNetwork`, which runs the page's scripts under `node`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the banner, ran no further case, and found nothing.

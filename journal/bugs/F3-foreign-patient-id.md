@@ -16,3 +16,6 @@ checked too. The resend of a stored order gets its record (A2).
 that name. The refusal names the setting.
 
 **Tests replaced.** `TestASiteChangesTheMapping` took a number of the authority `ssa` for the patient. That number is now the hospital's.
+
+**Reviewed.** A second engineer traced lists of identifiers, a site's own path, national numbers, and a FHIR reference beside an identifier, by
+reading, and found no way for a foreign number. `TestASiteChangesTheMapping` still checks each mapping that it did.

@@ -10,3 +10,6 @@ patient gets 400 there, and a refused one is put in no patient's trail.
 **Test.** `TestARecordNumberIsNotShownOrSearchedAsAPatientsID`.
 
 **Cost.** Such a hospital has no FHIR search by patient. The JSON API reads a patient's doses by record number.
+
+**Reviewed.** A second engineer read each search parameter and the trail of a refused search against a vocabulary with only a type, only authorities,
+or `Patient/` among them, and found nothing.

@@ -6,6 +6,10 @@
 
 **Fix.** That of [F1](F1-undated-resend.md). Dates are simply compared.
 
-**Test.** `TestAFHIROrderIsOneOrderAtEveryReplicaAndDoor`, and `TestAnHL7OrFHIROrderWithNoDateIsRefusedEvenUnderADatedOnesID` in `interop/`.
+**Test.** `TestAnUndatedOrderDoesNotPassForADatedOne`,
+`TestAFHIROrderIsOneOrderAtEveryReplicaAndDoor`, and `TestAnHL7OrFHIROrderWithNoDateIsRefusedEvenUnderADatedOnesID` in `interop/`.
 
 **Cost.** That of F1.
+
+**Reviewed.** The first tests had not been run on the old code. A second engineer added `TestAnUndatedOrderDoesNotPassForADatedOne`, which got AA
+there and passes here.

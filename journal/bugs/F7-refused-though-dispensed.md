@@ -9,3 +9,6 @@
 **Test.** `TestADenialIsAProblemOnlyIfNoEarlierAttemptCanHaveBeenAdmitted`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read each way in which an attempt, a hedge or a stream's line can end, and whether a replica asks again by itself
+before it says 401, and found nothing.

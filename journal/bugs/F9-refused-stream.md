@@ -9,3 +9,5 @@
 **Test.** `TestAnHTTP1StreamIsAnsweredWhileItIsOpenAndItsConnectionIsNotUsedAgain` and `TestAnHTTP2StreamLeavesItsConnectionOpen`.
 
 **Cost.** That of F8.
+
+**Reviewed.** A second engineer read where the header is set, ran no further case, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestADeadCellsDeferredTasksHoldUpNoOtherCells`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read how places are taken and given back, ran no further case, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestBadJWTsAreRefused`.
 
 **Cost.** Such JWTs are refused.
+
+**Reviewed.** A second engineer read the check of the subject, ran no further case, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestAnEmptyRepetitionDoesNotHideTheMessagesOffset`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read each reading of MSH-7, ran no further case, and found nothing.

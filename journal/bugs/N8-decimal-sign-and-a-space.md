@@ -10,3 +10,5 @@ refused already, as `TestNoFractionRangeOrGroupedNumberPassesForItsLastDigits` n
 **Test.** `TestNeitherADecimalCommaNorARepetitionGetsATextPast`.
 
 **Cost.** A text such as `Take, 2 tablets` is refused, unless the site lists it.
+
+**Reviewed.** A second engineer read the pattern of a number, ran no further case, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestAClosedTrailHasStoredEveryReadThatItTookAndTakesNoMore`.
 
 **Cost.** A read that is under way when its replica is stopped must be sent again.
+
+**Reviewed.** A second engineer read each read that the closed recorder refuses, ran no further case, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestLongNamesAreNotKeptWhileTheirAnswersWait`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read what a line keeps, ran no further case, and found nothing.

@@ -9,3 +9,6 @@
 **Test.** `TestATokenWithTextThatCannotBePrintedIsRefused`.
 
 **Cost.** A `tokens.toml` with such a token is refused, and the error names the token.
+
+**Reviewed.** A second engineer read whether a revocation, whose name is not checked, could put a name in the list. It can't, since one that matches
+no token is not kept.

@@ -1,16 +1,20 @@
 package fhir
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/front/host"
+	"larchfield.example/unidose/internal/node/gate/gatetest"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
@@ -26,6 +30,8 @@ type cell struct {
 	t *testing.T
 	// tables are those of the hospital's vocabulary, as of the next request.
 	tables intake.Tables
+	// conn, unless nil, is the context of the connection that the requests come on.
+	conn context.Context
 }
 
 func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
@@ -63,7 +69,7 @@ func (c *cell) want(method, path, body string, status int, phrase string) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	request, got := httptest.NewRequest(method, Path+et.Hospital+path, strings.NewReader(body)), httptest.NewRecorder()
+	request, got := httptest.NewRequestWithContext(cmp.Or(c.conn, c.t.Context()), method, Path+et.Hospital+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {mediaType}}
 	if h.HTTP[0].ServeHTTP(got, request); got.Code != status || !strings.Contains(got.Body.String(), phrase) {
 		c.t.Errorf("with %+v: got %d %s, want %d and %s", c.tables, got.Code, got.Body, status, phrase)
@@ -88,4 +94,24 @@ func TestAResendGetsItsRecordWhateverTheVocabularyNowMakesOfIt(t *testing.T) {
 	if c.LastAdmission() != 1 {
 		t.Errorf("%d orders were admitted", c.LastAdmission())
 	}
+}
+
+func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{Wards: map[string]string{"5E": "c5"}}}
+	c.Dispense(goodOrder) // It has no digest, like one that a restore rebuilt.
+	c.wantCreate(good, http.StatusUnprocessableEntity, "may have dispensed")
+}
+
+func TestABodyOfVeryManyPartsIsPaidForBeforeItIsRead(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a small allowance
+	synctest.Test(t, func(t *testing.T) {
+		c, began := &cell{Cell: et.New(t), t: t, conn: gatetest.Member(t)}, time.Now()
+		if c.wantCreate(good, http.StatusCreated, "completed"); time.Since(began) != 0 {
+			t.Errorf("a usual order took %v", time.Since(began))
+		}
+		c.wantCreate(adding(active, `"note":[`+strings.Repeat("{},", 21_000)+"{}]").body(), http.StatusOK, "completed")
+		if time.Since(began) == 0 {
+			t.Error("its long resend was not slowed")
+		}
+	})
 }

@@ -29,6 +29,8 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 	}
 	record, err := d.service.Place(r.Context(), grant, order.Order, once.PreferredWait(r))
 	switch {
+	case order.refusal != nil && errors.Is(err, once.ErrTaken):
+		return withIDInUse(order.refusal)
 	case order.refusal != nil && pharmacy.IsNoResend(err):
 		return order.refusal
 	case errors.Is(err, once.ErrNotDue):
@@ -53,6 +55,13 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 	return write(w, status, d.show(requests, record))
 }
 
+func withIDInUse(refusal error) error {
+	if o, ok := errors.AsType[*outcome](refusal); ok {
+		o.issues = append(o.issues, unprocessable(r4.IssueTypeDuplicate, identifierPath, pharmacy.IDInUse).issues...)
+	}
+	return refusal
+}
+
 func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error {
 	o := refuse(status, code, "the order is "+record.State+" for good, and "+record.WhatLeft("released nothing")+": "+record.Reason)
 	o.issues[0].Details = reason(record)
@@ -69,6 +78,7 @@ func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translat
 	if err != nil {
 		return order, err
 	}
+	once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{")))
 	request, err := decode(body)
 	if err != nil {
 		return order, err

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // codes are the values of MSA-1 for one kind of ACK.
@@ -38,7 +39,10 @@ func (x *exchange) acknowledge(codes codes) []byte {
 }
 
 func appendError(ack []byte, o *order, version string) []byte {
-	p, severity := o.problem, er7.Field("E")
+	p, severity := *o.problem, er7.Field("E")
+	if o.idInUse {
+		p.text += "; and the id " + pharmacy.IDInUse
+	}
 	if p.again {
 		severity = "W"
 	}

@@ -84,7 +84,7 @@ func (d *Door) attend(ctx context.Context, socket once.Conn) {
 		if err != nil && !errors.Is(err, mllp.ErrTooLong) {
 			return
 		}
-		x := d.open(socket.Authenticate, frame, err != nil)
+		x := d.open(ctx, socket.Authenticate, frame, err != nil)
 		socket.Digested()
 		if x.header.Field(9) == "ACK" && patience == maxIdle {
 			continue // Senders acknowledge our ACKs, and to answer could start a loop.

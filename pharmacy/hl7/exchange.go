@@ -45,11 +45,13 @@ type order struct {
 	problem *problem
 	// refusal, unless nil, becomes its problem if it turns out not to be a resend.
 	refusal *problem
+	// idInUse says that it was refused though its id has a record, whose text may have been lost.
+	idInUse bool
 }
 
 // open reads and checks a whole message, and places nothing. The token is in MSH-8. If
 // that is empty, authenticate goes by the connection's client certificate.
-func (d *Door) open(authenticate func(token string) (once.Grant, error), frame []byte, tooLong bool) *exchange {
+func (d *Door) open(ctx context.Context, authenticate func(token string) (once.Grant, error), frame []byte, tooLong bool) *exchange {
 	message, err := er7.Parse(frame)
 	x := &exchange{service: d.service, header: message.Header()}
 	grant, denial := authenticate(x.header.Field(8))
@@ -62,7 +64,7 @@ func (d *Door) open(authenticate func(token string) (once.Grant, error), frame [
 	case !x.known:
 		x.refusal = explainError(denial)
 	default:
-		x.orders, x.refusal = d.sites.of(x.header).read(message, func(hospital string) error { return d.service.MaySubmit(grant, hospital) })
+		x.orders, x.refusal = d.sites.of(x.header).read(ctx, message, func(hospital string) error { return d.service.MaySubmit(grant, hospital) })
 	}
 	if !x.known {
 		var about pharmacy.Order
@@ -160,7 +162,7 @@ func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
 	case err == nil:
 		o.problem = explainRecord(record)
 	case o.refusal != nil && pharmacy.IsNoResend(err):
-		o.problem = o.refusal
+		o.problem, o.idInUse = o.refusal, errors.Is(err, once.ErrTaken)
 	case errors.Is(err, once.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
 		// The token ended while the order ran. A refusal would say that nothing was placed.
 	default:
@@ -183,7 +185,7 @@ func (x *exchange) admitted() bool {
 // message stands in as an order with no sequence, unless some order may be a resend.
 func (x *exchange) troubled() (orders []*order) {
 	if x.refusal != nil && !slices.ContainsFunc(x.orders, func(o *order) bool { return o.problem != x.refusal }) {
-		return []*order{{problem: x.refusal}}
+		return []*order{{problem: x.refusal, idInUse: slices.ContainsFunc(x.orders, func(o *order) bool { return o.idInUse })}}
 	}
 	for _, o := range x.orders {
 		if o.problem != nil {

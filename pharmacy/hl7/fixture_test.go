@@ -125,7 +125,7 @@ func (f *fixture) complete(text string) []byte {
 
 // exchange returns a summary of each ACK that the message gets.
 func (f *fixture) exchange(t *testing.T, text string) string {
-	x := f.open(f.keeper.Check, f.complete(text), false)
+	x := f.open(t.Context(), f.keeper.Check, f.complete(text), false)
 	acks := summary(t, x.answer(t.Context()))
 	if x.owesOutcome {
 		acks += " / " + summary(t, x.outcome(t.Context()))

@@ -3,6 +3,7 @@ package hl7
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/intake"
@@ -19,12 +20,12 @@ var errTooWordy = final(otherError, "too_long", fmt.Sprintf(
 	"the segments that are read may have %d KiB for an order and %d KiB for a message, in which those before the first ORC count once for each order",
 	maxOrderRead>>10, maxMessageRead>>10))
 
-// scopes returns the segments to read for each order, or nil if they are too long.
-func (s *site) scopes(head er7.Message, groups []er7.Message) (scopes []er7.Message) {
-	shared, sharedBytes := s.toRead(head)
+// scopes returns the wanted segments for each order, or nil if they are too long.
+func scopes(head er7.Message, groups []er7.Message, wanted func(name string) bool) (scopes []er7.Message) {
+	shared, sharedBytes := pick(head, wanted)
 	total := 0
 	for _, group := range groups {
-		own, bytes := s.toRead(group)
+		own, bytes := pick(group, wanted)
 		if total += sharedBytes + bytes; sharedBytes+bytes > maxOrderRead || total > maxMessageRead {
 			return nil
 		}
@@ -33,14 +34,33 @@ func (s *site) scopes(head er7.Message, groups []er7.Message) (scopes []er7.Mess
 	return scopes
 }
 
-// toRead leaves out the Z segments and the harmless ones, unless the site reads a field from them.
-func (s *site) toRead(all er7.Message) (read er7.Message, bytes int) {
+func pick(all er7.Message, wanted func(name string) bool) (picked er7.Message, bytes int) {
 	for _, segment := range all {
-		name := segment.Name()
-		isHarmless := func(rules segmentRules) bool { return rules.name == name && rules.treatment == intake.Harmless }
-		if name[0] != 'Z' && !slices.ContainsFunc(segments, isHarmless) || s.readsFrom(func(path er7.Path) bool { return path.Segment == name }) {
-			read, bytes = append(read, segment), bytes+len(segment.Without())
+		if wanted(segment.Name()) {
+			picked, bytes = append(picked, segment), bytes+len(segment.Without())
 		}
 	}
-	return read, bytes
+	return picked, bytes
+}
+
+// reads leaves out the Z segments and the harmless ones, unless the site reads a field from them.
+func (s *site) reads(name string) bool {
+	isHarmless := func(rules segmentRules) bool { return rules.name == name && rules.treatment == intake.Harmless }
+	return name[0] != 'Z' && !slices.ContainsFunc(segments, isHarmless) || s.readsFrom(func(path er7.Path) bool { return path.Segment == name })
+}
+
+// namesOrder reports whether a segment may have an order's hospital or id. Those are read even
+// of a message that is too long, which the site may have taken when it read fewer segments.
+func (s *site) namesOrder(name string) bool {
+	isIn := func(path er7.Path) bool { return path.Segment == name }
+	return name == "MSH" || slices.ContainsFunc(s.sources["hospital"].paths, isIn) || slices.ContainsFunc(s.sources["order_id"].paths, isIn)
+}
+
+// extraWork counts each segment of the message, and the parts of those that are read, for each order.
+func extraWork(message er7.Message, scopes []er7.Message) time.Duration {
+	parts, marks := len(message), message.Header().Without()[len("MSH"):len(`MSH|^~\&`)]
+	for _, segment := range slices.Concat(scopes...) {
+		parts += intake.Parts(segment.Without(), marks)
+	}
+	return intake.ExtraWork(parts)
 }

@@ -1,10 +1,14 @@
 package hl7
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"larchfield.example/unidose/internal/node/gate/gatetest"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -40,4 +44,30 @@ func parsed(t *testing.T, text string) er7.Message {
 	message, err := er7.Parse([]byte(text))
 	must(t, err)
 	return message
+}
+
+func TestAMessageOfVeryManyPartsIsPaidForBeforeItIsRead(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a small allowance
+	many := message(slices.Repeat([]string{"d1"}, maxOrders)...)
+	for name, c := range map[string]struct {
+		text   string
+		times  int
+		slowed bool
+	}{
+		"one usual order":             {message("d1"), 500, false},
+		"64 usual orders":             {many, 1, false},
+		"a short head for 64 orders":  {edit(many, "p1^^^h1^MR~", strings.Repeat("1~", 390)), 2, true},
+		"segments that are not read":  {message("d1") + strings.Repeat("ZZZ\r", 30_000), 1, true},
+		"a head and too much to read": {edit(many, "Doe", strings.Repeat("x", 2<<10)) + strings.Repeat("ZZZ\r", 30_000), 1, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, ctx, began := newFixture(t), gatetest.Member(t), time.Now()
+			for range c.times {
+				f.open(ctx, f.keeper.Check, f.complete(c.text), false)
+			}
+			if took := time.Since(began); c.slowed != (took > 0) {
+				t.Errorf("%s took %v", name, took)
+			}
+		})
+	}
 }

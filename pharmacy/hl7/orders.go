@@ -2,6 +2,7 @@ package hl7
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"regexp"
 	"slices"
@@ -20,19 +21,22 @@ var (
 
 // read returns a message's orders, and what is wrong with it as a whole. If any order is
 // malformed or forbidden, then none is new, so that the sender can correct the message as a whole.
-func (s *site) read(message er7.Message, allow func(hospital string) error) (orders []*order, refusal *problem) {
+func (s *site) read(ctx context.Context, message er7.Message, allow func(hospital string) error) (orders []*order, refusal *problem) {
 	head, groups := split(message)
 	if refusal := checkForm(head, groups); refusal != nil {
 		return nil, refusal
 	}
-	scopes := s.scopes(head, groups)
-	if scopes == nil {
-		return nil, errTooWordy
+	refusal, toRead := s.checkHeader(message.Header()), scopes(head, groups, s.reads)
+	if toRead == nil {
+		refusal, toRead = errTooWordy, scopes(head, groups, s.namesOrder)
 	}
-	refusal, shared, flawed := s.checkHeader(message.Header()), s.digest(head), false
+	if once.Prepay(ctx, extraWork(message, toRead)); toRead == nil {
+		return nil, refusal
+	}
+	shared, flawed := s.digest(head), false
 	for i, group := range groups {
 		o := &order{sequence: i + 1}
-		o.problem = s.readOrder(o, scopes[i])
+		o.problem = s.readOrder(o, toRead[i])
 		o.Digest = intake.Digest(shared, s.digest(group))
 		if !slices.Contains(s.controls, group[0].Field(1)) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+": an order cannot be changed, held or cancelled here")

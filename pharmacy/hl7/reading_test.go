@@ -24,7 +24,7 @@ func (f *fixture) orderOf(t *testing.T, text string) pharmacy.Order {
 	t.Helper()
 	f.placed = nil
 	if got := f.exchange(t, text); got != "AA" || len(f.placed) != 1 {
-		t.Fatalf("got %q, and placed %v, for\n%s", f.open(f.keeper.Check, f.complete(text), false).answer(t.Context()), f.placed, edit(text, "\r", "\n"))
+		t.Fatalf("got %q, and placed %v, for\n%s", f.open(t.Context(), f.keeper.Check, f.complete(text), false).answer(t.Context()), f.placed, edit(text, "\r", "\n"))
 	}
 	return f.placed[0]
 }

@@ -37,7 +37,7 @@ func with(fieldsAndValues ...string) string {
 func (f *fixture) wantRefusal(t *testing.T, text, named string) {
 	t.Helper()
 	f.placed = nil
-	ack, err := er7.Parse(f.open(f.keeper.Check, f.complete(text), false).answer(t.Context()))
+	ack, err := er7.Parse(f.open(t.Context(), f.keeper.Check, f.complete(text), false).answer(t.Context()))
 	must(t, err)
 	said := ""
 	for _, e := range ack.All("ERR") {
@@ -166,7 +166,7 @@ func TestAnOrdinaryOrderForOneDoseNowPasses(t *testing.T) {
 func TestMSA3IsLeftEmptyOnceItIsWithdrawn(t *testing.T) {
 	f := newFixture(t)
 	for version, want := range map[string]string{"2.3": "taken", "2.6": "taken", "2.7": "", "2.7.1": "", "2.8": ""} {
-		ack, err := er7.Parse(f.open(f.keeper.Check, f.complete(edit(message("taken"), "2.5.1", version)), false).answer(t.Context()))
+		ack, err := er7.Parse(f.open(t.Context(), f.keeper.Check, f.complete(edit(message("taken"), "2.5.1", version)), false).answer(t.Context()))
 		must(t, err)
 		if got := ack.All("MSA")[0].Field(3); got != want {
 			t.Errorf("MSA-3 of %s is %q, want %q", version, got, want)

@@ -2,6 +2,7 @@ package hl7
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,8 +105,51 @@ func TestNoOrderIsRefusedForGoodUntilTheCellHasBeenAsked(t *testing.T) {
 }
 
 func TestAFieldOfTheHeaderThatASiteReadsStillTellsDosesApart(t *testing.T) {
-	d, tables := newCellDesk(t), siteOf(settings.Site{Fields: map[string][]string{"ordered_at": {"MSH-7"}, "cabinet": {"MSH-10"}}})
+	d, tables := newCellDesk(t), siteOf(settings.Site{Fields: map[string][]string{"patient": {"MSH-7"}, "cabinet": {"MSH-10"}}})
 	d.want(t, tables, message("d1"), "AA")
 	d.want(t, tables, edit(message("d1"), "083100", "083200"), "AE o1:taken")
 	d.want(t, tables, edit(message("d1"), "|m1|", "|m2|"), "AE o1:taken")
+}
+
+func TestNoOrderIsKnownByAFieldThatAResendMayChange(t *testing.T) {
+	undated := edit(message("d1"), "20270104083000", "")
+	for named, fields := range map[string]map[string][]string{
+		"ordered_at (MSH-7)":           {"ordered_at": {"MSH-7"}},
+		"ordered_at (MSH-99 or MSH-7)": {"ordered_at": {"MSH-99", "MSH-7"}},
+		"order_id (MSH-10)":            {"order_id": {"MSH-10"}, "ordered_at": {"ZDT-1"}},
+	} {
+		f := newConfiguredFixture(t, siteOf(settings.Site{Fields: fields}))
+		f.wantRefusal(t, undated+"ZDT|20270104083000", named+" must not be")
+	}
+}
+
+func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
+	d := newCellDesk(t)
+	d.cell.Dispense(pharmacy.Order{ // It has no digest, like one that a restore rebuilt.
+		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
+	})
+	for _, tables := range []*settings.Tables{vocabulary(intake.Tables{Wards: map[string]string{"5E": "c5"}}), siteOf(settings.Site{ProcessingID: "T"})} {
+		f := newConfiguredFixture(t, tables)
+		f.service = d
+		for id, want := range map[string]bool{"o1": true, "o2": false} {
+			ack := string(f.open(t.Context(), f.keeper.Check, f.complete(edit(message("d1"), "o1", id)), false).answer(t.Context()))
+			if !strings.Contains(ack, "MSA|AE") || strings.Contains(ack, "may have dispensed") != want {
+				t.Errorf("%s got %q", id, ack)
+			}
+		}
+	}
+}
+
+func TestAnUndatedOrderDoesNotPassForADatedOne(t *testing.T) {
+	d, plain := newCellDesk(t), &settings.Tables{}
+	d.want(t, plain, message("d1"), "AA")
+	d.want(t, plain, edit(message("d1"), "20270104083000", ""), "AE o1:malformed")
+}
+
+func TestAResendGetsItsRecordThoughItsSiteNowHasTooMuchToRead(t *testing.T) {
+	d, text := newCellDesk(t), message("d1")+"ZPV|c1|"+strings.Repeat("x", maxOrderRead)
+	d.want(t, &settings.Tables{}, text, "AA")
+	tables := siteOf(settings.Site{Fields: map[string][]string{"cabinet": {"ZPV-1"}}})
+	d.want(t, tables, text, "AA")
+	d.want(t, tables, edit(text, "o1", "o2"), "AE :too_long")
 }

@@ -11,7 +11,7 @@ func (d *Door) firstOrder(message er7.Message) pharmacy.Order {
 	var o order
 	site := d.sites.of(message.Header())
 	head, groups := split(message)
-	for _, scope := range site.scopes(head, groups[:min(1, len(groups))]) {
+	for _, scope := range scopes(head, groups[:min(1, len(groups))], site.reads) {
 		site.readNames(&o, scope)
 	}
 	return o.Order

@@ -40,6 +40,15 @@ func (c *Conn) Charge(cost time.Duration) {
 	}
 }
 
+// Prepay waits until the connection has paid for work that is about to be done. A debt would be
+// lost when its connection closed, so it can't stand for much.
+func (c *Conn) Prepay(cost time.Duration) {
+	if c != nil && cost > 0 {
+		c.owed.Add(int64(cost))
+		c.Pay()
+	}
+}
+
 // Pay waits until the connection has paid what it was charged. A token's connections pay one at a
 // time, so tokens take turns, however many connections each has. Strangers count as one token.
 func (c *Conn) Pay() {

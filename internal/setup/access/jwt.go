@@ -71,14 +71,14 @@ func newIssuer(a *app.Definition, dir string, settings config.Issuer) (i *issuer
 	return i, err
 }
 
-func (c *jwtChecker) check(token string, sum digest, now time.Time) (Grant, error) {
+func (c *jwtChecker) check(token string, sum digest, now time.Time, cellMS int64) (Grant, error) {
 	if len(c.issuers) == 0 || len(token) > maxJWTBytes {
 		return Grant{}, ErrUnauthorized
 	}
 	known, ok := c.known.Get(sum)
 	if !ok || now.After(known.expires) || known.keys != known.issuer.keys.current.Load() {
 		var err error
-		if known, err = c.verify(token, now); err != nil {
+		if known, err = c.verify(token, now, cellMS); err != nil {
 			return Grant{}, err
 		}
 		c.known.Add(sum, known)
@@ -86,8 +86,8 @@ func (c *jwtChecker) check(token string, sum digest, now time.Time) (Grant, erro
 	return known.grant, known.refusal
 }
 
-// verify returns an error where there is nothing to remember.
-func (c *jwtChecker) verify(token string, now time.Time) (*knownJWT, error) {
+// verify returns an error where there is nothing to remember. cellMS is zero if the replica is out of touch.
+func (c *jwtChecker) verify(token string, now time.Time, cellMS int64) (*knownJWT, error) {
 	parsed, err := jwt.ParseSigned(token, algorithms)
 	var standard jwt.Claims
 	// These claims are not yet believed: they only refuse the token, or choose the keys to try.
@@ -95,8 +95,14 @@ func (c *jwtChecker) verify(token string, now time.Time) (*knownJWT, error) {
 		return nil, ErrUnauthorized
 	}
 	issuer := c.issuers[standard.Issuer]
-	if issuer == nil || standard.Expiry == nil ||
-		standard.ValidateWithLeeway(jwt.Expected{AnyAudience: jwt.Audience{issuer.Audience}, Time: now}, leeway) != nil {
+	if issuer == nil || standard.Expiry == nil || !standard.Audience.Contains(issuer.Audience) {
+		return nil, ErrUnauthorized
+	}
+	if standard.ValidateWithLeeway(jwt.Expected{Time: now}, leeway) != nil {
+		// One machine's clock may be wrong. The cell's time is always a little behind, so it gets less leeway.
+		if cellMS == 0 || standard.ValidateWithLeeway(jwt.Expected{Time: time.UnixMilli(cellMS)}, leeway/2) == nil {
+			return nil, ErrUnsure
+		}
 		return nil, ErrUnauthorized
 	}
 	keys := issuer.keys.current.Load()

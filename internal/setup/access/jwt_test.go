@@ -125,7 +125,8 @@ func TestKnownJWTStillExpires(t *testing.T) {
 	if !accepts(keeper, token) {
 		t.Fatal("refused a good token")
 	}
-	if _, err := keeper.jwts.check(token, digestOf(token), time.Now().Add(2*time.Hour)); err != ErrUnauthorized {
+	later := time.Now().Add(2 * time.Hour)
+	if _, err := keeper.jwts.check(token, digestOf(token), later, later.UnixMilli()); err != ErrUnauthorized {
 		t.Error("accepted it after it had expired")
 	}
 }
@@ -199,4 +200,26 @@ func FuzzKeySet(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A logAt is the log of a cell whose time is that, or zero if the replica is out of touch.
+type logAt struct {
+	noLog
+	nowMS int64
+}
+
+func (l logAt) NowMS() int64 { return l.nowMS }
+
+func TestOneMachinesClockDoesNotRefuseAJWTForGood(t *testing.T) {
+	keeper, north, _ := twoIssuers(t)
+	for _, off := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		then := time.Now().Add(off)
+		token := north.sign(claims{"nbf": then.Unix(), "exp": then.Add(time.Hour).Unix()})
+		for cellMS, want := range map[int64]error{then.UnixMilli(): ErrUnsure, 0: ErrUnsure, time.Now().UnixMilli(): ErrUnauthorized} {
+			keeper.Follow(logAt{nowMS: cellMS})
+			if _, err := keeper.Check(token); err != want {
+				t.Errorf("%v off, with the cell's time %d: got %v, want %v", off, cellMS, err, want)
+			}
+		}
+	}
 }

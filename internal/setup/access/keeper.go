@@ -116,7 +116,7 @@ func (k *Keeper) Check(bearer string) (Grant, error) {
 	if strings.HasPrefix(bearer, secretPrefix) {
 		return k.checkNew(credential{digest: sum})
 	}
-	return k.jwts.check(bearer, sum, time.Now())
+	return k.jwts.check(bearer, sum, time.Now(), k.log.NowMS())
 }
 
 // CheckCertificate is Check for a client that has proved that it holds the certificate's key.
