@@ -22,6 +22,7 @@ Entries have one more field, and heartbeats two.
 
 **Tests replaced.** `TestAChangedRuleRewritesNoFinishedOrder` demanded that a crashed cell never serve on another build. It now may, if a checkpoint already
 covers the order, so the test also accepts a 200, but only with the order still `dispensed`.
+`TestACellThatCrashedWaitsForItsBuildAndRewritesNoOrder` demands what it did, and now sees to it that no checkpoint covers the order.
 `TestRestoredDisksThatAreVouchedForWinNoTermOfTheLostHistory` wiped the shims while messages of the lost history were on their way to them, so by chance the cell
 was rightly fenced. It now lets those arrive first.
 

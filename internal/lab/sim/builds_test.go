@@ -35,8 +35,15 @@ func (s scene) expectStillDispensed(o *order) {
 
 func TestACellThatCrashedWaitsForItsBuildAndRewritesNoOrder(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
+		// No checkpoint may cover the order, or the new build would rightly take over without replaying it.
+		for _, r := range s.cell.replicas {
+			r.slowness.checkpoint = time.Hour
+		}
 		o := s.placed(plainDrug)
 		s.awaitDispensed(o)
+		for _, r := range s.cell.replicas {
+			r.checkpointWrite, r.slowness = nil, slowness{}
+		}
 
 		stricter := s.newBuild(true)
 		s.startAllOn(stricter)
