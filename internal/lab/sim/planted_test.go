@@ -126,7 +126,7 @@ var plantedBugs = []plantedBug{
 	{"a lane is pipelined across epochs", "internal/core/engine/task.go",
 		"lane != nil && lane.unsure > 0 {", "lane != nil && false {"},
 	{"a cabinet call in doubt fails its order", "internal/core/engine/task.go",
-		"&t.calls[i]; call.changesOutside()", "&t.calls[i]; call.changesOutside() && !call.inDoubt()"},
+		"call != void && call.changesOutside()", "call != void && call.changesOutside() && !call.inDoubt()"},
 	{"a dose counts from its order's date", "internal/core/engine/history.go",
 		"AdmittedMS: t.AdmittedMs,", "AdmittedMS: t.plan.DatedNS / 1e6,"},
 	{"a chart is pruned while an order waits to read it", "internal/core/engine/history.go",
