@@ -44,8 +44,33 @@ func (n Node) ForgetLostMatch(rejection *raftpb.Message) {
 	}
 	id := rejection.GetFrom()
 	if match := n.Matches()[id]; match > 0 && rejection.GetIndex() <= match {
-		n.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
-		n.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+		n.forgetMatch(id)
+	}
+}
+
+func (n Node) forgetMatch(id uint64) {
+	n.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+	n.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+}
+
+// ForgetPromises keeps a peer's vote and acknowledgments from counting toward anything that is not
+// yet decided. The library never takes one back. So a leader forgets the peer's match, and a
+// candidate withdraws.
+func (n Node) ForgetPromises(peer uint64) {
+	if status := n.BasicStatus(); status.RaftState == raft.StateLeader && n.Matches()[peer] > status.GetCommit() {
+		n.forgetMatch(peer)
+	}
+	n.Withdraw()
+}
+
+// Withdraw makes a candidate a follower in the same term, with no leader.
+//
+// The library has no call for that, but gives way to any heartbeat of its term. So we forge
+// one, and forget its sender. The answer that it gets does no harm.
+func (n Node) Withdraw() {
+	if status := n.BasicStatus(); status.RaftState == raft.StateCandidate || status.RaftState == raft.StatePreCandidate {
+		_ = n.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(status.ID%Size + 1), To: &status.ID, Term: new(status.GetTerm())})
+		_ = n.ForgetLeader()
 	}
 }
 

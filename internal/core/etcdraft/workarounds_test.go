@@ -52,6 +52,44 @@ func TestALeaderThatIsCutOffStepsDownAtAFixedTick(t *testing.T) {
 	}
 }
 
+func TestAnAcknowledgmentCountsUntilItIsForgotten(t *testing.T) {
+	for forget, want := range map[bool]uint64{false: 5, true: 4} {
+		g := newGroup(t)
+		g.cut[3], g.cut[4], g.cut[5] = true, true, true
+		g.propose()
+		if g.cut[2], g.cut[3] = true, false; forget {
+			g.nodes[1].ForgetPromises(2)
+		}
+		g.heartbeat()
+		g.heartbeat()
+		g.wantCommit(want, 1)
+	}
+}
+
+func TestAVoteCountsUntilItIsForgotten(t *testing.T) {
+	for _, forget := range []bool{false, true} {
+		g := newGroup(t)
+		g.cut[1], g.cut[5] = true, true
+		var lastVote *raftpb.Message
+		g.inspect = func(m *raftpb.Message) bool {
+			if m.GetType() == raftpb.MsgVoteResp && m.GetFrom() == 4 {
+				lastVote = m
+			}
+			return m != lastVote
+		}
+		g.must(g.nodes[3].ForgetLeader())
+		g.must(g.nodes[4].ForgetLeader())
+		g.must(g.nodes[2].Campaign())
+		if g.settle(); forget {
+			g.nodes[2].ForgetPromises(3)
+		}
+		g.must(g.nodes[2].Step(lastVote))
+		if status := g.status(2); (status.RaftState == raft.StateLeader) == forget || forget && status.Lead != raft.None {
+			t.Errorf("with the first vote forgotten: %v, the candidate has %+v", forget, status)
+		}
+	}
+}
+
 func TestAWipedFollowerCatchesUpOnlyOnceItsMatchIsForgotten(t *testing.T) {
 	g := newGroup(t)
 	g.wipe(5)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -58,6 +59,7 @@ type write struct {
 	held      []*raftpb.Message
 	// vouched is its last entry if that counts toward a commit, and otherwise zero.
 	vouched entryID
+	lives   lifeList
 }
 
 type entryID struct{ term, index uint64 }
@@ -199,14 +201,14 @@ func (r *Replica) writeLog() {
 	r.effects.Log = &LogWrite{
 		Head: &wire.LogHead{
 			Term: l.term, Vote: l.vote, BaseIndex: base.index, BaseTerm: base.term, LastIndex: last.index,
-			Marker: marker, Inherited: r.trust.inherited, Loss: r.trust.loss,
+			Marker: marker, Inherited: r.trust.inherited, Loss: r.trust.loss, Lives: slices.Clone(r.lives.known[1:]),
 		},
 		Entries: l.slice(max(l.dirtyFrom, base.index+1), last.index),
 	}
 	if r.trust.trusted {
 		r.effects.Log.Marker = marker
 	}
-	l.writing = &write{since: r.now, lastIndex: last.index, held: l.held}
+	l.writing = &write{since: r.now, lastIndex: last.index, held: l.held, lives: r.lives.known}
 	if r.trust.trusted && last.term == l.term {
 		l.writing.vouched = last
 	}
@@ -218,6 +220,9 @@ func (r *Replica) LogWritten() {
 	held := r.log.writing.held
 	r.log.lastSync = r.now - r.log.writing.since
 	r.learner.synced[r.ID] = r.log.writing.vouched
+	if lives := r.log.writing.lives; lives != r.lives.synced {
+		r.lives.synced, r.heartbeatAt = lives, r.now // A suspect waits for this.
+	}
 	r.log.writing = nil
 	r.release(held)
 }

@@ -13,7 +13,7 @@ const (
 	SetAside = "set_aside"
 	// Blank: the replica started with nothing. It can't tell a new cell from a wiped disk.
 	Blank = "blank"
-	// RolledBack: the marker counts syncs that the disk lacks.
+	// RolledBack: the marker counts syncs that the disk lacks, or its name has had a later life.
 	RolledBack = "rolled_back"
 )
 

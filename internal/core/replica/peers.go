@@ -80,13 +80,23 @@ func (r *Replica) heard() iter.Seq2[uint64, *peer] {
 // FromPeer takes a message from the replica whose certificate has that id. The
 // message is the replica's to keep.
 func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
-	peer := &r.peers[id]
+	peer, earlier := &r.peers[id], r.isEarlierLife(id, message.Lives)
 	if peer.incarnation != message.Incarnation {
+		if earlier && r.hears(peer) && !r.showsFork(message) {
+			return // It runs beside its replacement, and must not disturb that one.
+		}
 		r.withdrawVotes(id)
 		peer.incarnation, peer.heartbeat, peer.decided = message.Incarnation, nil, nil
 		peer.echo = latency.Echo{}
 	}
 	if r.hasForked(peer, message) {
+		return
+	}
+	// A peer that has not heard from us can't have said whether its list is from a lost history.
+	if message.ForIncarnation == r.Incarnation {
+		r.hearLives(id, message.Lives)
+	}
+	if earlier {
 		return
 	}
 	peer.heardAt = r.now
@@ -168,7 +178,7 @@ func (r *Replica) heartbeat() {
 	last, silent, shims, reach := r.log.last(), r.silentEpochs(), r.linkedShims(), r.reach()
 	digests, point := slices.Clone(r.applier.digests), r.engine.Point()
 	barred, ready, syncs, cost := r.barredTokens(), r.ready(), encodeRange(r.syncRange()), encodeRange(r.statedCost())
-	for _, peer := range r.others() {
+	for id, peer := range r.others() {
 		if peer.heartbeat.GetProbe() != 0 {
 			r.forgetSyncs()
 		}
@@ -179,7 +189,7 @@ func (r *Replica) heartbeat() {
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
 			SyncMs: uint32(r.SyncTime().Milliseconds()),
 			Build:  r.Build, Stopping: r.stopping(), Joined: r.joined, Acted: r.notes.acted, AfterTakeover: r.afterTakeover(), Point: point,
-			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), BarredTokens: barred,
+			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), RepeatsLife: r.lives.synced[id], BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
 			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Flooded: r.flooded(),
 		}
@@ -205,7 +215,7 @@ func (r *Replica) addressPeers() {
 			out.Raft = append(out.Raft, encodeRaft(m))
 		}
 		if out := peer.out; out != nil {
-			out.Incarnation, out.ForIncarnation = r.Incarnation, peer.incarnation
+			out.Incarnation, out.ForIncarnation, out.Lives = r.Incarnation, peer.incarnation, r.livesToTell()
 			lineage := r.engine.Lineage()
 			out.Stretch, out.Index, out.Forked = lineage.Stretch, lineage.Index, peer.fork != nil && peer.fork.proven
 			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})

@@ -22,9 +22,9 @@ func (r *Replica) stepPeer(m *raftpb.Message, forThisIncarnation bool) {
 		}
 	case raftpb.MsgHeartbeat:
 		r.hearLeader(m)
-		// This commit index rests on what the leader remembers of our log, which
-		// a suspect may have lost. The one in an append is checked against the log.
-		if !r.trust.trusted {
+		// This commit index rests on what the leader remembers of our log, which a suspect
+		// may have lost, or another machine may have had. The one in an append is checked against the log.
+		if !r.trust.trusted || !forThisIncarnation {
 			m.Commit = nil
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
@@ -41,6 +41,10 @@ func (r *Replica) stepPeer(m *raftpb.Message, forThisIncarnation bool) {
 			return
 		}
 	case raftpb.MsgAppResp:
+		// It must not count without the list of lives that came with it.
+		if !forThisIncarnation {
+			return
+		}
 		if m.GetReject() {
 			r.node.ForgetLostMatch(m)
 		}

@@ -104,6 +104,7 @@ type Replica struct {
 	peers          [Size + 1]peer
 	heartbeatAt    time.Duration
 	trust          trust
+	lives          lives
 	election       election
 	controller     controller
 	proposer       proposer
@@ -152,6 +153,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 		return nil, fmt.Errorf("starting raft: %w", err)
 	}
 	r.status = r.node.BasicStatus()
+	r.lives = newLives(saved.Head.GetLives())
 	if r.trust = newTrust(saved); r.trust.inherited.GetVouched() {
 		r.leapTerms()
 	}

@@ -25,6 +25,8 @@ type trust struct {
 	rejoinAt  time.Duration
 	// loss is empty unless the disk is known not to be current.
 	loss string
+	// claim must stand before it proposes anything: see life.go.
+	claim claim
 
 	// round numbers the probes. It is zero once trusted.
 	round            uint64
@@ -65,7 +67,7 @@ func (r *Replica) becomeTrusted() {
 // askToRejoin makes an empty proposal, tagged with this incarnation. Applying it proves
 // that the replica has caught up, and is part of a cell that is running.
 func (r *Replica) askToRejoin() {
-	if !r.joined && r.status.Lead != raft.None && r.now >= r.trust.rejoinAt {
+	if !r.joined && (r.trust.trusted || r.trust.claim.stands) && r.status.Lead != raft.None && r.now >= r.trust.rejoinAt {
 		r.trust.rejoinAt = r.now + TickInterval
 		r.sendProposal(r.newProposal(nil))
 	}
@@ -90,7 +92,7 @@ func (r *Replica) informSuspects() {
 // first round, so the second finds it.
 func (r *Replica) takeProbeAnswer(id uint64, heartbeat *wire.Heartbeat) {
 	t := &r.trust
-	if t.trusted || heartbeat.AnswersProbe != t.round {
+	if t.trusted || !r.takeRepeat(id, heartbeat.RepeatsLife, heartbeat.Trusted) || heartbeat.AnswersProbe != t.round {
 		return
 	}
 	t.answered[id] = true

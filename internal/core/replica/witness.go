@@ -46,10 +46,14 @@ type fork struct {
 	point *wire.Point
 }
 
-// hasForked looks at where the sender of a message has got to.
+// showsFork looks at where the sender of a message has got to.
+func (r *Replica) showsFork(message *wire.PeerMessage) bool {
+	return r.engine.Contradicts(message.Stretch, message.Index) || message.Forked && message.ForIncarnation == r.Incarnation
+}
+
+// hasForked notes whether the message shows a fork.
 func (r *Replica) hasForked(peer *peer, message *wire.PeerMessage) bool {
-	proven := r.engine.Contradicts(message.Stretch, message.Index)
-	if !proven && !(message.Forked && message.ForIncarnation == r.Incarnation) {
+	if !r.showsFork(message) {
 		peer.fork = nil
 		return false
 	}
@@ -57,7 +61,7 @@ func (r *Replica) hasForked(peer *peer, message *wire.PeerMessage) bool {
 		peer.fork = &fork{since: r.now}
 	}
 	peer.heartbeat, peer.decided = nil, nil
-	peer.fork.heardAt, peer.fork.proven = r.now, proven
+	peer.fork.heardAt, peer.fork.proven = r.now, r.engine.Contradicts(message.Stretch, message.Index)
 	if point := message.Heartbeat.GetPoint(); point != nil {
 		peer.fork.point = point
 	}

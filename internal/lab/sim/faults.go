@@ -108,6 +108,7 @@ var cellFaults = []fault{
 	{name: "ambush: forgetful majority", strike: forgetfulMajority},
 	{name: "ambush: rollback to the marker", strike: rollbackToMarker},
 	clocksJumpUnseen,
+	{name: "ambush: replaced machine returns", strike: replacedMachineReturns},
 	{name: "ambush: stale leader", strike: staleLeader},
 	{name: "ambush: blackout with lost disks", strike: blackoutWithLostDisks},
 }

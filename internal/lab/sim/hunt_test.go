@@ -60,6 +60,7 @@ var scenarios = map[string]string{
 	"time that a slow machine held back ages doses":   "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
 	"a restart is taken for a reboot":                 "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
 	"a lane is settled oldest first":                  "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
+	"a new machine goes on with the old one's life":   "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
 }
 
 // dwellsOn reports whether the fault is one of only a few that the run draws from.

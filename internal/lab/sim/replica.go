@@ -44,6 +44,9 @@ type replicaNode struct {
 	diskLost bool
 	// passedAsCurrent says that it started trusted on this disk.
 	passedAsCurrent bool
+	// replaced says that its machine has come back after another had its name. It lasts
+	// until the replica has found that out, and has no marker.
+	replaced bool
 	// hurt says that it counts toward a minority of faults, and struck that the
 	// fault is still on.
 	hurt, struck bool
@@ -82,7 +85,7 @@ func (r *replicaNode) boot() {
 		return
 	}
 	r.core, rules.core, r.last = core, core, core.Status()
-	if r.passedAsCurrent = r.last.Trusted; r.passedAsCurrent {
+	if r.passedAsCurrent = r.last.Trusted && !r.replaced; r.passedAsCurrent {
 		w.reached["replica trusted by its marker"]++
 		r.cell.checkDurable(r.cell.applied)
 	}

@@ -23,7 +23,9 @@ func (r *replicaNode) writeLog(write *replica.LogWrite) {
 		r.disk.writeLog(write)
 		r.logWrite = nil
 		r.do(func() {
-			if r.marker = write.Marker; r.marker != nil {
+			r.marker = write.Marker
+			r.replaced = r.replaced && r.marker != nil
+			if r.marker != nil && !r.replaced {
 				r.diskLost = false
 			}
 			r.core.LogWritten()
@@ -117,7 +119,7 @@ func (r *replicaNode) backUp() {
 // lost as many as it may. The marker stays as it was.
 func (r *replicaNode) swapDisk(other *disk) {
 	r.crash()
-	if r.cell.count(func(peer *replicaNode) bool { return peer.diskLost && peer != r }) < maxLostDisks {
+	if r.mayLoseDisk() {
 		r.w.logf("%s gets a disk with head {%v}", r, other.head)
 		r.disk, r.diskLost, r.passedAsCurrent = other.clone(), true, false
 	}

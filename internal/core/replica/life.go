@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A marker proves only that a disk has what its own machine wrote. If the name has since been
+// given to another machine, the first knows nothing of what the second has promised. So each
+// name's lives are numbered, and only the latest counts. spec/lives.pml is the model.
+//
+// A suspect claims a new life, above any that three peers know of. It counts for nothing until
+// three trusted peers, or all four, have synced that life and repeated it. Any majority that an
+// earlier life could join then has one of those in it. Every message lists the latest lives that
+// its sender knows of, so that one tells the others, and they ignore the earlier life. That life
+// hears of it too, and turns suspect.
+//
+// A process that only crashed keeps its life, and so does one that is vouched for.
+type lives struct {
+	// known has the latest life of each peer, and this replica's own, by id.
+	known, synced lifeList
+}
+
+type lifeList [Size + 1]uint64
+
+// A life is higher than the last by one to two steps. Chance keeps two claims apart. A disk that is
+// known to be lost takes the longer step, to pass any claims of the old machine that nobody heard.
+const (
+	lifeStep     = 1 << 24
+	lostLifeStep = 1 << 32
+)
+
+// A claim is a suspect's progress toward a new life.
+type claim struct {
+	// rival is the latest life of this name that has been heard of, if it is not this replica's.
+	rival uint64
+	// It stands once enough peers have repeated it.
+	made, stands bool
+	// told says whose lists have been heard. repeated says who has repeated the claim, and
+	// backed who has done so while trusted.
+	told, repeated, backed peerSet
+}
+
+type peerSet [Size + 1]bool
+
+func (s peerSet) count() (count int) {
+	for _, in := range s {
+		if in {
+			count++
+		}
+	}
+	return count
+}
+
+func newLives(saved []uint64) (l lives) {
+	copy(l.known[1:], saved)
+	l.synced = l.known
+	return l
+}
+
+// livesToTell leaves out a claim that is not yet synced. After a power cut, the replica
+// would take that for another machine's.
+func (r *Replica) livesToTell() []uint64 {
+	list := r.lives.known
+	list[r.ID] = r.lives.synced[r.ID]
+	return list[1:]
+}
+
+// isEarlierLife reports whether the peer that sent the list has been replaced.
+func (r *Replica) isEarlierLife(id uint64, list []uint64) bool {
+	return len(list) == Size && list[id-1] < r.lives.known[id]
+}
+
+// hearLives takes a peer's list.
+func (r *Replica) hearLives(from uint64, list []uint64) {
+	if len(list) != Size || !plausible(slices.Max(list)) {
+		return
+	}
+	for id := range r.others() {
+		if life := list[id-1]; life > r.lives.known[id] {
+			r.lives.known[id], r.log.dirty = life, true
+			r.forgetEarlierLife(id)
+		}
+	}
+	if rival := list[r.ID-1]; rival > max(r.lives.known[r.ID], r.trust.claim.rival) {
+		if r.trust.trusted || r.trust.claim.made {
+			r.turnSuspect()
+		}
+		r.trust.claim.rival, r.trust.loss, r.log.dirty = rival, cmp.Or(r.trust.loss, RolledBack), true
+	}
+	if c := &r.trust.claim; !r.trust.trusted && !c.made {
+		if c.told[from] = true; c.told.count() >= quorum {
+			r.claimLife()
+		}
+	}
+}
+
+func (r *Replica) claimLife() {
+	c, step := &r.trust.claim, uint64(lifeStep)
+	if r.trust.loss != "" {
+		step = lostLifeStep
+	}
+	r.lives.known[r.ID] = max(r.lives.known[r.ID], c.rival) + step + r.random.Uint64N(step)
+	c.made, r.log.dirty = true, true
+}
+
+// takeRepeat reports whether a heartbeat repeats this suspect's claim, and notes it if so.
+func (r *Replica) takeRepeat(from, life uint64, trusted bool) bool {
+	c := &r.trust.claim
+	if !c.made || life != r.lives.known[r.ID] {
+		return false
+	}
+	c.repeated[from], c.backed[from] = true, c.backed[from] || trusted
+	c.stands = c.stands || c.backed.count() >= quorum || c.repeated.count() == Size-1
+	return true
+}
+
+// forgetEarlierLife stops counting whatever a peer has said, since it may have been replaced by then.
+func (r *Replica) forgetEarlierLife(id uint64) {
+	r.peers[id].heartbeat, r.learner.synced[id] = nil, entryID{}
+	r.trust.answered[id], r.trust.claim.repeated[id], r.trust.claim.backed[id] = false, false, false
+	r.node.ForgetPromises(id)
+}
+
+// turnSuspect makes the replica as it would be if it had just started on an old disk. Its
+// incarnation is new, or one of its earlier proposals would make it trusted again.
+func (r *Replica) turnSuspect() {
+	r.node.StepDown()
+	r.node.Withdraw()
+	r.drainRaft()
+	r.cancelAll()
+	r.trust = trust{round: 1, loss: r.trust.loss}
+	r.Incarnation, r.joined, r.learner.synced = r.random.Uint64(), false, [Size + 1]entryID{}
+
+	// What has yet to leave was promised by the earlier life, and would pass for the next one's.
+	forPeer := func(m *raftpb.Message) bool { return m.GetTo() != r.ID }
+	r.log.held = slices.DeleteFunc(r.log.held, forPeer)
+	if write := r.log.writing; write != nil {
+		write.held, write.vouched = slices.DeleteFunc(write.held, forPeer), entryID{}
+	}
+	for _, peer := range r.others() {
+		peer.raft, peer.out, peer.knowsUs = nil, nil, false
+	}
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A machine is what a replica leaves behind when its name is given to another.
+type machine struct {
+	disk   *disk
+	marker *wire.Marker
+}
+
+// mayLoseDisk reports whether the cell has yet to lose as many as it may.
+func (r *replicaNode) mayLoseDisk() bool {
+	return r.cell.count(func(peer *replicaNode) bool { return peer.diskLost && peer != r }) < maxLostDisks
+}
+
+// replace starts the name on a new machine, and returns the old one, which has not rebooted.
+func (r *replicaNode) replace() machine {
+	r.crash()
+	old := machine{r.disk, r.marker}
+	r.w.logf("%s gets a new machine", r)
+	r.disk, r.marker, r.diskLost, r.passedAsCurrent = blankDisk(), nil, true, false
+	r.start()
+	return old
+}
+
+// bringBack ends the new machine, and starts the old one. That counts as one lost disk.
+func (r *replicaNode) bringBack(old machine) {
+	r.crash()
+	r.w.logf("%s gets its old machine back, with head {%v}", r, old.disk.head)
+	r.w.reached["replaced machine came back"]++
+	r.disk, r.marker, r.diskLost, r.replaced = old.disk, old.marker, true, true
+	r.start()
+}
+
+// replacedMachineReturns lets a new machine commit with two others alone. Then the old one
+// comes back, and is left with the two that never knew.
+func replacedMachineReturns(w *world) {
+	replicas := w.anyCell().leaderFirst()
+	knowing, r, ignorant := replicas[:2], replicas[2], replicas[3:]
+	if r.diskLost || !r.mayLoseDisk() {
+		return
+	}
+	old := r.replace()
+	var watch func()
+	watch = func() {
+		if r.diskLost {
+			w.later(10*ms, watch)
+			return
+		}
+		mend := w.isolate(processesOf(ignorant...)...)
+		w.later(w.spread(ms, time.Second), func() {
+			if mend(); r.mayLoseDisk() {
+				w.undo(w.isolate(processesOf(knowing...)...))
+				r.bringBack(old)
+			}
+		})
+	}
+	watch()
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/replica"
+)
+
+func (s scene) awaitRejoined(r *replicaNode) {
+	s.t.Helper()
+	s.await(r.name+" has rejoined", func() bool { return !r.diskLost && r.status().Serving })
+}
+
+func TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined(t *testing.T) {
+	// Those that the old machine meets may have only their disks' word for its replacement,
+	// and one of them may have missed that altogether.
+	for name, missed := range map[string]int{"both heard of it": 0, "one missed it": 1} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				replicas := shuffled(s.random, s.cell.replicas)
+				knowing, r, ignorant := replicas[:2], replicas[2], replicas[3:]
+				for _, away := range ignorant[:missed] {
+					away.crash()
+				}
+				old := r.replace()
+				s.awaitRejoined(r)
+				ignorant[0].crash()
+				ignorant[1].crash()
+				o := s.placed(plainDrug)
+				s.awaitDispensed(o)
+
+				knowing[0].crash()
+				knowing[1].crash()
+				r.bringBack(old)
+				ignorant[0].start()
+				ignorant[1].start()
+				s.wait(2 * time.Second)
+				s.expectNoService()
+				s.expect(!r.status().Trusted && r.status().DiskLoss == replica.RolledBack, "the old machine has %+v", r.status())
+
+				knowing[0].start()
+				s.awaitRejoined(r)
+				s.expectAnswer(o, r, http.StatusOK)
+				s.expectReleases(o, 1)
+			})
+		})
+	}
+}
+
+func TestAReplacedMachineThatHasRebootedCannotBeVouchedFor(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		r := s.cell.replicas[0]
+		old := r.replace()
+		s.awaitRejoined(r)
+		for _, peer := range s.cell.replicas[1:4] {
+			peer.crash()
+		}
+		old.marker = nil
+		r.bringBack(old)
+		s.wait(time.Second)
+		s.expect(r.core.Vouch() != nil, "it took the operator's word")
+	})
+}
+
+func TestPowerCutsInTheMidstOfAClaimLeaveADiskThatCanBeVouchedFor(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		r := s.cell.leaderFirst()[1]
+		r.slowness.log = 30 * ms
+		for range 20 {
+			r.losePower()
+			r.start()
+			s.wait(s.between(20*ms, 120*ms))
+			s.expect(r.status().DiskLoss == "", "it has %+v", r.status())
+		}
+	})
+}
