@@ -40,7 +40,7 @@ func (e *Engine) takeTestimony(testimony *wire.Testimony) {
 		return
 	}
 	switch {
-	case e.has(point.Stretch, point.Index):
+	case e.has(point.Stretch, point.Index, point.Hash):
 	case point.Index <= e.getIndex(writtenOffKey(point.Stretch)):
 		// A shim that was away when the fence was lifted may know of later epochs.
 		if system := e.system(testimony.System); system != nil && testimony.Epoch > system.Number {

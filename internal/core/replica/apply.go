@@ -84,6 +84,7 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 		return 0
 	}
 	r.engine.Begin(entry)
+	r.engine.HashEntry(committed.Data)
 	for _, proposal := range entry.Proposals {
 		r.applyProposal(proposal)
 	}

@@ -217,7 +217,7 @@ func (r *Replica) addressPeers() {
 		if out := peer.out; out != nil {
 			out.Incarnation, out.ForIncarnation, out.Lives = r.Incarnation, peer.incarnation, r.livesToTell()
 			lineage := r.engine.Lineage()
-			out.Stretch, out.Index, out.Forked = lineage.Stretch, lineage.Index, peer.fork != nil && peer.fork.proven
+			out.Stretch, out.Index, out.Hash, out.Forked = lineage.Stretch, lineage.Index, r.engine.Hash(), peer.fork != nil && peer.fork.proven
 			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
 		}
 		peer.raft, peer.out = slices.Delete(peer.raft, 0, due), nil

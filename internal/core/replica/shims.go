@@ -27,6 +27,8 @@ type shimLink struct {
 	committed    []uint64
 	// told is what it last heard from us, apart from votes.
 	told shimNews
+	// toldIndex is how far we had applied then.
+	toldIndex uint64
 	// relayAt is when it may next be asked to relay replies.
 	relayAt time.Duration
 }
@@ -104,12 +106,12 @@ func (r *Replica) vote(heartbeat bool) {
 			Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open,
 			First: link.voted + 1, Votes: votes, Committed: link.committed, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
-			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(),
+			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(), Hashes: r.engine.HashesSince(link.toldIndex),
 			Fresh: r.fresh(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
 			TakesReports: r.now-link.heardAt <= r.Election && r.serving(),
 		}})
 		link.voted += uint64(len(votes))
-		link.committed, link.told = nil, news
+		link.committed, link.told, link.toldIndex = nil, news, lineage.Index
 	}
 }
 

@@ -48,7 +48,7 @@ type fork struct {
 
 // showsFork looks at where the sender of a message has got to.
 func (r *Replica) showsFork(message *wire.PeerMessage) bool {
-	return r.engine.Contradicts(message.Stretch, message.Index) || message.Forked && message.ForIncarnation == r.Incarnation
+	return r.engine.Contradicts(message.Stretch, message.Index, message.Hash) || message.Forked && message.ForIncarnation == r.Incarnation
 }
 
 // hasForked notes whether the message shows a fork.
@@ -61,7 +61,7 @@ func (r *Replica) hasForked(peer *peer, message *wire.PeerMessage) bool {
 		peer.fork = &fork{since: r.now}
 	}
 	peer.heartbeat, peer.decided = nil, nil
-	peer.fork.heardAt, peer.fork.proven = r.now, r.engine.Contradicts(message.Stretch, message.Index)
+	peer.fork.heardAt, peer.fork.proven = r.now, r.engine.Contradicts(message.Stretch, message.Index, message.Hash)
 	if point := message.Heartbeat.GetPoint(); point != nil {
 		peer.fork.point = point
 	}

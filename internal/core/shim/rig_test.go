@@ -73,7 +73,7 @@ func (r *rig) flush() {
 func (r *rig) news(id uint64) *wire.ToShim {
 	return &wire.ToShim{
 		Leading: id == 1, Term: 1, Fresh: true, Fenced: r.fenced, TakesReports: r.takesReports,
-		Stretch: r.lineage.Stretch, Index: r.lineage.Index, Parent: r.lineage.Parent, ParentEnd: r.lineage.ParentEnd,
+		Stretch: r.lineage.Stretch, Index: r.lineage.Index, Parent: r.lineage.Parent, ParentEnd: r.lineage.ParentEnd, Hashes: r.lineage.Hashes,
 		Epoch: r.epoch.GetNumber(), Nonce: r.epoch.GetNonce(), Shim: r.epoch.GetShim(), Open: r.epoch != nil,
 	}
 }

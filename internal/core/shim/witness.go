@@ -12,8 +12,9 @@ import (
 // disks would otherwise have it forward calls a second time.
 //
 // Nearly always the shim can see that for itself: the replica is in the same stretch of
-// the log, or in the next. When it can't, it testifies through the log, and the cell
-// either fences itself or thereby proves that it has lost nothing.
+// the log, or in the next, and has the same hash for the entry that the shim saw last.
+// When it can't, it testifies through the log, and the cell either fences itself or
+// thereby proves that it has lost nothing.
 type memory struct {
 	seen place
 	// told has the highest index that each replica has reported.
@@ -34,10 +35,11 @@ type place struct {
 	stretch, index, position uint64
 	atMS                     int64
 	parent, parentEnd        uint64
+	hash                     uint32
 }
 
 func placeOf(m *wire.ToShim) place {
-	return place{m.Stretch, m.Index, m.Position, m.AtMs, m.Parent, m.ParentEnd}
+	return place{m.Stretch, m.Index, m.Position, m.AtMs, m.Parent, m.ParentEnd, wire.HashAt(m.Hashes, m.Index, m.Index)}
 }
 
 // Remember gives a new shim the Memory that an earlier incarnation saved, however old it is.
@@ -45,7 +47,7 @@ func (s *Shim) Remember(testimonies []*wire.Testimony) {
 	for _, saved := range testimonies {
 		if i := slices.Index(s.Cells, saved.Point.GetCell()); i >= 0 {
 			m, point := &s.cells[i].memory, saved.Point
-			m.seen = place{stretch: point.Stretch, index: point.Index, position: point.Position, atMS: point.AtMs}
+			m.seen = place{stretch: point.Stretch, index: point.Index, position: point.Position, atMS: point.AtMs, hash: point.Hash}
 			m.saved, m.epoch = m.seen, saved.Epoch
 			for id := range m.told {
 				m.told[id] = point.Index
@@ -56,8 +58,10 @@ func (s *Shim) Remember(testimonies []*wire.Testimony) {
 
 // recognizes reports whether the replica is in the history that the shim has seen.
 // If the replica is further on in it, the shim has now seen that too.
-func (m *memory) recognizes(replica place) bool {
-	switch seen := m.seen; {
+func (m *memory) recognizes(message *wire.ToShim) bool {
+	switch seen, replica := m.seen, placeOf(message); {
+	case replica.index >= seen.index && seen.hash != 0 && wire.HashAt(message.Hashes, replica.index, seen.index) != seen.hash:
+		return false
 	case replica.stretch == seen.stretch:
 		if replica.index > seen.index {
 			m.seen = replica
@@ -79,9 +83,9 @@ func (c *cell) check(id uint64, message *wire.ToShim) (recognized bool) {
 	summoned := message.RollCall != 0 && !slices.Contains(m.summons[:], message.RollCall)
 	m.summons[id] = message.RollCall
 	// A replica that has gone backwards is usually replaying its log. But if five virtual
-	// machines were restored with their memory, it would be the only sign: they would go
-	// on in the same stretch, with no election.
-	if recognized = message.Index >= m.told[id] && m.recognizes(placeOf(message)); recognized {
+	// machines were restored with their memory, it would be the only sign until their
+	// log is as long again: they would go on in the same stretch, with no election.
+	if recognized = message.Index >= m.told[id] && m.recognizes(message); recognized {
 		m.told[id] = message.Index
 	}
 	// A replica that is cut off may stay far behind for hours, and says nothing of its cell.
@@ -109,7 +113,7 @@ func (c *cell) takeVerdict(message *wire.ToShim) {
 	m := &c.memory
 	point := m.pending.Point
 	m.pending, m.verdictAt = nil, c.shim.now
-	if !message.Fenced && point.Stretch == m.seen.stretch && point.Index == m.seen.index {
+	if !message.Fenced && point.Stretch == m.seen.stretch && point.Index == m.seen.index && point.Hash == m.seen.hash {
 		m.seen, m.told = placeOf(message), [cellSize + 1]uint64{}
 		c.outbox.term = min(c.outbox.term, message.Term) // A lost history may have had later terms.
 	}
@@ -119,7 +123,7 @@ func (c *cell) testimony() *wire.Testimony {
 	s, seen := c.shim, c.memory.seen
 	return &wire.Testimony{
 		Witness: s.Name, System: s.System, Epoch: max(c.memory.epoch, c.latest.number, c.opened),
-		Point: &wire.Point{Cell: s.Cells[c.index], Stretch: seen.stretch, Index: seen.index, Position: seen.position, AtMs: seen.atMS},
+		Point: &wire.Point{Cell: s.Cells[c.index], Stretch: seen.stretch, Index: seen.index, Position: seen.position, AtMs: seen.atMS, Hash: seen.hash},
 	}
 }
 

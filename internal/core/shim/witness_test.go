@@ -63,6 +63,33 @@ func TestAShimForwardsNothingForARestoredCellInWhichItsEpochIsOpen(t *testing.T)
 	}
 }
 
+func TestAShimHoldsALongerLogOfTheSameStretchAgainstItsHash(t *testing.T) {
+	const seen, next, other = "aaaa", "bbbb", "xxxx"
+	for name, test := range map[string]struct {
+		index      uint64
+		hashes     string
+		recognized bool
+	}{
+		"the same history":           {151, seen + next, true},
+		"another as long":            {150, other, false},
+		"another that is longer":     {151, other + next, false},
+		"one whose hashes it missed": {152, next + next, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.lineage = wire.Lineage{Stretch: first, Index: 150, Hashes: []byte(seen)}
+			r.wait(heartbeat)
+			r.lineage = wire.Lineage{Stretch: first, Index: test.index, Hashes: []byte(test.hashes)}
+			r.vote(1, "one", 1, 2, 3)
+			if r.wantTestimony(!test.recognized); test.recognized {
+				r.wantForwarded("one")
+			} else {
+				r.wantForwarded()
+			}
+		})
+	}
+}
+
 func TestAShimIsStillAWitnessAfterARestart(t *testing.T) {
 	memory := newWitness(t).memory
 	r := startIncarnation(t, 2, nil, nil)

@@ -211,3 +211,29 @@ func TestANeedlessVouchDeposesNoLeader(t *testing.T) {
 		s.expect(s.reached["replica trusted by a vouch"] == 1 && s.term() == term, "the term rose from %d to %d", term, s.term())
 	})
 }
+
+// One seed gives two worlds the same past, so the second is the first as it was restored with its memory.
+func TestMachinesThatAreRestoredWithTheirMemoryAreFencedThoughTheirLogHasOutgrownTheLostOne(t *testing.T) {
+	t.Parallel()
+	atSnapshot := func() scene {
+		w := newWorld(1, defaultSetup(), nil)
+		w.start()
+		w.demandRest()
+		return scene{w, t, w.cells[0]}
+	}
+	lost := atSnapshot()
+	lost.awaitDispensed(lost.placed(plainDrug))
+	lost.wait(time.Second)
+
+	s := atSnapshot()
+	s.cell.restored, s.cell.forgetful = true, true
+	for _, shim := range s.shims() {
+		shim.crash()
+		shim.memory = lost.shim(shim.name).memory
+	}
+	s.wait(40 * time.Second) // The hash that counts is by now in the table.
+	seen, now := s.shims()[0].memory[0].Point, s.cell.furthest().Point()
+	s.expect(seen.Stretch == now.Stretch && seen.Index < now.Index, "a shim has seen %v, and the cell is at %v", seen, now)
+	s.start()
+	s.await("the cell is fenced", func() bool { return s.cell.leader().status().Halt == engine.Fenced })
+}

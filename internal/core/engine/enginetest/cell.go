@@ -190,6 +190,7 @@ func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Rec
 	}
 	defer clear(data) // The engine must not point into it.
 	e.Begin(entry)
+	e.HashEntry(data)
 	for _, proposal := range entry.Proposals {
 		for _, command := range proposal.Commands {
 			receipt = e.Apply(command)
