@@ -24,7 +24,7 @@ the answer is certain, and all five give the same one.
 
 A trip through the log at every change of leader would add to the pause that orders already suffer. So replicas also
 tell the shim where the stretch before the present one ended, and the shim checks a single change by itself. It testifies
-only if it missed two leaders, if a replica goes backwards, or at a roll call.
+only if it missed two leaders, if a replica goes backwards, if it [can't match the log's hash](bugs/A16-restored-with-memory.md), or at a roll call.
 
 On an order's path this adds about 50 bytes to each message from a replica to a shim, a dozen to each between replicas,
 and no allocation. The shim writes its memory over one small file at most once a heartbeat, and syncs it every 5 s.

@@ -23,7 +23,7 @@ The first two waits double with each recent change of leader beyond two, up to 3
 
 Heartbeats now go every 25 ms, and not every 50. A leader is given up after twice its longest recent gap plus a heartbeat, but not before 120 ms or
 after 400 (`replica/silence.go`). A leader that hears no majority for as long steps down, which is what replaces a deaf one. All other timeouts
-still go by `timing.election`, and the rules of [trust](trust.md) are unchanged.
+still went by `timing.election` ([they now allow for a slow majority](bugs/O5-slow-processors.md)), and the rules of [trust](trust.md) are unchanged.
 
 ## Figures in the simulator
 

@@ -40,7 +40,7 @@ takes about 12 s. It needs four commits, and each waits for the sync under way a
 A replica now stops applying only when 128 MiB are unwritten. Each checkpoint counts for at least 512 KiB, because a read looks through all of them.
 
 **A replica that had applied no tick for 1.2 s sent its clients away**, and dropped the shims' replies too. That rule is for a replica that is
-cut off. Heartbeats now say how long syncs take, and the limit grows by twice the third quickest of those times, up to 11.2 s in all. A replica
+cut off. Heartbeats now say how long syncs take, and the limit grows by twice the third quickest of those times, at first up to 11.2 s in all, and [now without a limit](bugs/A15-very-slow-disks.md). A replica
 that hears no majority gets no more time than before. We first allowed for one sync, which is too little when the first slow one holds no tick.
 
 **The cell's lag counted as a system's silence.** Timeouts are counted in ticks, and with a lag of 3 s, 30 ticks lay between a call and its reply.

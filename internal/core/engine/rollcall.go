@@ -13,15 +13,22 @@ import (
 // CallingRoll is the reason of the halt. It ends by itself.
 const CallingRoll = "roll_call"
 
-// rollCallTicks is how long a silent witness is waited for. Its silence proves nothing,
-// but a cell must be able to start with a shim down. A shim that runs redials five
-// times a second.
-const rollCallTicks = 30
+const (
+	// rollCallTicks is how long a silent witness is waited for. Its silence proves nothing,
+	// but a cell must be able to start with a shim down. A shim that runs redials five
+	// times a second.
+	rollCallTicks = 30
+	// On slow disks all of those may be proposed before any witness has been summoned. So a few
+	// must be ticks that count, each of which waits until the one before has been applied.
+	rollCallCountedTicks = 5
+)
 
 // callRoll begins a roll call if there are witnesses to wait for, and ends one whose time is up.
 func (e *Engine) callRoll(id uint64, witnesses []string) {
 	if len(witnesses) > 0 {
-		e.state.RollCall = &wire.RollCall{Id: id, Absent: witnesses, UntilTick: e.state.Ticks + rollCallTicks}
+		e.state.RollCall = &wire.RollCall{
+			Id: id, Absent: witnesses, UntilTick: e.state.Ticks + rollCallCountedTicks, UntilAllTicks: e.AllTicks() + rollCallTicks,
+		}
 	}
 	e.tendRollCall()
 }
@@ -36,7 +43,7 @@ func (e *Engine) markPresent(testimony *wire.Testimony) {
 }
 
 func (e *Engine) tendRollCall() {
-	if call := e.state.RollCall; call != nil && (len(call.Absent) == 0 || e.state.Ticks >= call.UntilTick) {
+	if call := e.state.RollCall; call != nil && (len(call.Absent) == 0 || e.state.Ticks >= call.UntilTick && e.AllTicks() >= call.UntilAllTicks) {
 		e.state.RollCall = nil
 	}
 	e.setHalt(CallingRoll, e.state.RollCall != nil)

@@ -19,6 +19,13 @@ func (n Node) Tick() {
 	}
 }
 
+// Beat has a leader send its heartbeats, with no tick toward its check of the quorum.
+//
+// The library has no call for that, and takes the request only in the name of one of its own threads.
+func (n Node) Beat() {
+	_ = n.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)})
+}
+
 // StepDown makes a leader a follower in the same term, with no leader.
 //
 // The library has no call for that, but steps down at a check that finds no majority to have

@@ -52,6 +52,24 @@ func TestALeaderThatIsCutOffStepsDownAtAFixedTick(t *testing.T) {
 	}
 }
 
+func TestABeatSendsHeartbeatsAndDeposesNoLeader(t *testing.T) {
+	g, heartbeats := newGroup(t), 0
+	g.inspect = func(m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgHeartbeat {
+			heartbeats++
+		}
+		return false
+	}
+	const beats = 10 * quorumTicks
+	for range beats {
+		g.nodes[1].Beat()
+		g.settle()
+	}
+	if state := g.status(1).RaftState; state != raft.StateLeader || heartbeats != beats*(Size-1) {
+		t.Fatalf("it sent %d heartbeats, and is %v", heartbeats, state)
+	}
+}
+
 func TestAnAcknowledgmentCountsUntilItIsForgotten(t *testing.T) {
 	for forget, want := range map[bool]uint64{false: 5, true: 4} {
 		g := newGroup(t)

@@ -67,5 +67,8 @@ func (w *Window) Add(sample time.Duration) {
 	w.summary = Range{least[groups/2], most[groups-recurring]}
 }
 
+// Least is the shortest sample.
+func (w *Window) Least() time.Duration { return slices.Min(w.samples[:]) }
+
 // Range sums up the samples.
 func (w *Window) Range() Range { return w.summary }

@@ -98,7 +98,7 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 		r.checkpoint(id)
 		r.applier.unwritten.due = true
 	case entry.TickMs != 0:
-		r.applier.freshUntil = r.now + stallElections*r.Election
+		r.applier.freshUntil = r.now + stallElections*r.timeout() + r.farTime()
 		r.checkpointIfDue(id)
 	}
 	return len(committed.Data) + entryOverheadBytes

@@ -44,6 +44,8 @@ func (r *Replica) measureCost() {
 	slices.Sort(worst)
 	commit := r.syncRange().Max(latency.Range{Best: best[quorum-2], Worst: worst[quorum-2]})
 	r.cost = commit.Plus(r.shimTrip()).Max(latency.Range{Worst: r.stalls.byHeartbeat.Range().Worst})
+	// A quiet cell samples each sync several times, so a few that are slow by chance can raise the best.
+	r.badLuck = latency.Range{Best: commit.Best - max(r.syncs.Least(), best[quorum-2])}
 }
 
 // syncRange doesn't wait for a sync that is very long to recur.

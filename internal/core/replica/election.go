@@ -78,7 +78,9 @@ func (r *Replica) loseLeader() {
 
 func (r *Replica) watchLeader() {
 	r.notice(r.node.BasicStatus())
-	if r.leading() && r.deserted() {
+	// A leader that is paused again before it can tick stops the cell's time, yet it may be
+	// heard just often enough that no follower campaigns.
+	if r.leading() && (r.deserted() || r.leader.pauses > 1) {
 		r.node.StepDown()
 		r.notice(r.node.BasicStatus())
 		r.heartbeatAt = r.now // It frees the followers to vote.

@@ -125,9 +125,9 @@ func (r *Replica) winsTies(id uint64) bool {
 	return id == r.Preferred && r.now >= r.election.preferFrom
 }
 
-// yieldsTo compares this leader's cost with a rival's.
+// yieldsTo compares this leader's cost with a rival's. Its disk counts against it only if every recent sync was slow.
 func (r *Replica) yieldsTo(id uint64, cost latency.Range) bool {
-	return (worse(r.cost, cost) || r.winsTies(id) && !worse(cost, r.cost)) && !farWorse(cost, r.cost)
+	return (worse(r.cost.Minus(r.badLuck), cost) || r.winsTies(id) && !worse(cost, r.cost)) && !farWorse(cost, r.cost)
 }
 
 // price ranks a successor. One that wins ties is let off what worse would overlook, or the
@@ -143,7 +143,7 @@ func (r *Replica) price(id uint64, cost latency.Range) time.Duration {
 // Nothing is proposed until the successor has the whole log, so one that has all that is
 // committed comes first, and a leader that can go on takes no other.
 func (r *Replica) handOver() {
-	mustGo, better := r.election.leaving || r.behind(), r.betterPlaced()
+	mustGo, better := r.election.leaving || r.behind() || r.hung(), r.betterPlaced()
 	t := &r.leader.tenure
 	if r.now < t.offerUntil && r.hears(&r.peers[t.successor]) {
 		// Raft gives up after an election timeout. Each entry that then slipped in would

@@ -10,8 +10,8 @@ import (
 // failure of something else. This file has the timeouts that allow for that.
 
 const (
-	// maxSync is the longest sync that is waited for. Beyond it the disks count as stuck,
-	// and clients are told so.
+	// Beyond maxSync a disk counts as stuck. If most are, the status says so, but a request
+	// still waits for as long as its client means to.
 	maxSync = 5 * time.Second
 	// maxReplyGrace bounds the grace that outside systems get after a slow commit.
 	maxReplyGrace = time.Second
@@ -65,9 +65,28 @@ func (r *Replica) fresh() bool {
 	return r.now < until || until > 0 && r.now < until+2*r.majoritySync()
 }
 
-// ballotTime is how long an election may wait for the disks. The candidate must sync, and
+// ballotTime is how long an election may wait for the disks and the links. The candidate must sync, and
 // then its voters, and each may first wait for the sync before.
-func (r *Replica) ballotTime() time.Duration { return 4 * r.majoritySync() }
+//
+// Disks that were stuck may be quick again by now, so they are waited for only as elections fail.
+func (r *Replica) ballotTime() time.Duration {
+	return 4*min(r.majoritySync(), maxSync<<min(r.election.leaderless, 3)) + r.farTime()
+}
+
+// disksAreStuck reports whether the cell has applied no tick for longer than a sync may take.
+func (r *Replica) disksAreStuck() bool { return r.now >= r.applier.freshUntil+2*maxSync }
+
+// hung reports whether this replica's disk is stuck, or has let the log fill up, while three trusted
+// peers could commit far sooner without it.
+func (r *Replica) hung() bool {
+	own, quicker := r.SyncTime(), 0
+	for _, peer := range r.heard() {
+		if peer.heartbeat.Trusted && 4*time.Duration(peer.heartbeat.SyncMs)*time.Millisecond+r.Election < own {
+			quicker++
+		}
+	}
+	return quicker >= quorum && (own > maxSync || r.logIsFull())
+}
 
 // majoritySync is how long a sync takes on the third quickest disk, which is the one that a
 // commit waits for. It is zero unless three replicas are in touch. Suspects count only while
@@ -85,7 +104,7 @@ func (r *Replica) majoritySync() time.Duration {
 	}
 	for _, syncs := range [][]time.Duration{trusted, all} {
 		if slices.Sort(syncs); len(syncs) >= quorum {
-			return min(syncs[quorum-1], maxSync)
+			return syncs[quorum-1]
 		}
 	}
 	return 0

@@ -29,6 +29,10 @@ type leader struct {
 	newest [Size + 1]struct{ incarnation, seq uint64 }
 	// tickAt is zero in a new leader, whose first entry is therefore a tick.
 	tickAt time.Duration
+	// pauses counts those of this process since its last tick that were longer than the timeout.
+	pauses int
+	// beaten is how far Raft's clock is toward its next tick.
+	beaten time.Duration
 	lag    lag
 	pacer  pace.Pacer
 	// timed is the entry, proposed at timedAt, whose commit the pacer will be told of.
@@ -108,7 +112,7 @@ func (r *Replica) lead() {
 		l.timed, l.timedAt = r.log.last().index+1, r.now
 	}
 	if tick {
-		l.tickAt = r.now + TickInterval
+		l.tickAt, l.pauses = r.now+TickInterval, 0
 	}
 	if tick && !entry.Lagging {
 		l.lag = lag{awaited: l.span.last, since: r.now}

@@ -30,6 +30,7 @@ type peer struct {
 	gaps    latency.Peak
 	echo    latency.Echo
 	trips   latency.Window
+	lapses  lapses
 	// knowsUs says that the heartbeat was for this incarnation, and so is no older than it.
 	knowsUs bool
 	// uptime is nil until such a heartbeat has come.
@@ -64,7 +65,9 @@ func (r *Replica) others() iter.Seq2[uint64, *peer] {
 	}
 }
 
-func (r *Replica) hears(p *peer) bool { return p.heartbeat != nil && r.now-p.heartbeatAt <= r.Election }
+func (r *Replica) hears(p *peer) bool {
+	return p.heartbeat != nil && r.now-p.heartbeatAt <= r.timeout()
+}
 
 // heard yields the peers that have sent a heartbeat lately.
 func (r *Replica) heard() iter.Seq2[uint64, *peer] {
@@ -120,6 +123,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	}
 	if heartbeat := message.Heartbeat; heartbeat != nil && plausible(max(heartbeat.Term, heartbeat.LastTerm, heartbeat.LastIndex, heartbeat.Ticks)) {
 		r.noteGap(peer)
+		r.noteLapse(peer)
 		peer.heartbeat, peer.heartbeatAt = heartbeat, r.now
 		peer.echo.Hear(heartbeat.StampUs, r.now)
 		if trip, ok := latency.RoundTrip(heartbeat.EchoUs, r.now); ok && forThisIncarnation {
@@ -163,10 +167,11 @@ func (r *Replica) PeerLost(id uint64) {
 
 // heartbeat does the replica's periodic work, and tells each peer how it stands.
 func (r *Replica) heartbeat() {
+	majority := r.measureMajority()
 	r.measureCost()
 	r.watchCost()
 	if r.leading() {
-		r.node.Tick()
+		r.beat()
 		r.informSuspects()
 		r.closeSilentEpochs()
 		r.handOver()
@@ -191,7 +196,7 @@ func (r *Replica) heartbeat() {
 			Build:  r.Build, Stopping: r.stopping(), Joined: r.joined, Acted: r.notes.acted, AfterTakeover: r.afterTakeover(), Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), RepeatsLife: r.lives.synced[id], BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
-			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Flooded: r.flooded(),
+			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Majority: majority, Flooded: r.flooded(),
 		}
 	}
 }

@@ -102,6 +102,7 @@ type Replica struct {
 	engine *engine.Engine
 
 	peers          [Size + 1]peer
+	majority       majority
 	heartbeatAt    time.Duration
 	trust          trust
 	lives          lives
@@ -117,8 +118,10 @@ type Replica struct {
 	refusedReports uint64
 
 	// syncs has the log's sync time at each recent heartbeat, and cost is as of the last.
-	syncs     latency.Window
-	cost      latency.Range
+	syncs latency.Window
+	cost  latency.Range
+	// badLuck is the part of the cost that would go, if each sync were as quick as the quickest of late.
+	badLuck   latency.Range
 	avoidance avoidance
 
 	// joined says that it has applied a proposal of this incarnation.
@@ -174,8 +177,9 @@ func New(config Config, saved Saved) (*Replica, error) {
 // Advance gives the monotonic time since New, and the wall clock. With nothing else to
 // do it should be called, and then Flush, every few milliseconds.
 func (r *Replica) Advance(now time.Duration, clock time.Time) {
-	if now-r.now > r.Election {
+	if now-r.now > r.timeout() {
 		r.resumedAt, r.drowsyUntil = now, now+2*r.heartbeatInterval()
+		r.leader.pauses++
 	}
 	if now-r.now > r.Election/2 {
 		// It reads what came meanwhile before it judges its peers, or they would all seem to be gone.
@@ -268,7 +272,10 @@ type Status struct {
 	Slow string
 	// Crawling says that it is not serving because its disk is far slower than its peers'.
 	Crawling bool
-	Trusted  bool
+	// Stuck says that it is not serving because most of the cell's disks are stuck. It still
+	// takes a request, whose client may mean to wait.
+	Stuck   bool
+	Trusted bool
 	// DiskLoss, unless empty, says why nobody can vouch for it: SetAside, Blank or RolledBack.
 	DiskLoss      string
 	Term, Applied uint64
@@ -287,7 +294,8 @@ func (r *Replica) Status() Status {
 	if status.AwaitedBuild = r.awaitedBuild(); status.AwaitedBuild != 0 {
 		status.Halt = HaltBuild
 	}
-	status.Serving = r.serving() && status.Halt == ""
+	status.Stuck = r.serving() && r.disksAreStuck()
+	status.Serving = r.serving() && !status.Stuck && status.Halt == ""
 	status.Replaying = r.serving() && r.engine.Replaying()
 	if !r.trust.trusted || r.behind() || r.engine.InRollCall() {
 		status.Role = Recovering

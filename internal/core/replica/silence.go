@@ -4,8 +4,8 @@ import "time"
 
 // A leader that falls silent is given up as soon as its silence is unlike it. On a steady
 // network that takes under a third of Config.Election. Where heartbeats are often late it
-// takes longer, but never more than Config.Election. To give up too soon costs an election,
-// and nothing else: no answer rests on a timeout.
+// takes longer, but never more than Config.Election, unless most replicas are slow: see lapse.go.
+// To give up too soon costs an election, and nothing else: no answer rests on a timeout.
 
 // gapMemory is how long a late heartbeat lengthens the timeout, at the least.
 const gapMemory = 10 * time.Second
@@ -25,7 +25,7 @@ func (r *Replica) noteGap(p *peer) {
 func (r *Replica) silent(p *peer, heardAt time.Duration) bool {
 	timeout := max(r.Election*3/10, 2*p.gaps.Longest()+r.heartbeatInterval())
 	quiet := r.now - max(heardAt, r.stalls.wokeAt)
-	return r.now-heardAt > r.Election || quiet > timeout && quiet > r.ballotTime() && !p.heartbeat.GetFlooded()
+	return r.now-heardAt > r.timeout() || quiet > timeout && quiet > r.ballotTime() && !p.heartbeat.GetFlooded()
 }
 
 // deserted reports whether too few peers are heard to make a majority. A leader that has gone

@@ -74,7 +74,7 @@ func (r *Replica) watchForks() {
 	lasting := 0
 	for id, peer := range r.others() {
 		fork := peer.fork
-		if fork == nil || r.now-fork.heardAt > r.Election {
+		if fork == nil || r.now-fork.heardAt > r.timeout() {
 			continue
 		}
 		if fork.point != nil && r.serving() {

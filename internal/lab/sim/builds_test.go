@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"net/http"
 	"testing"
 	"time"
@@ -190,6 +191,17 @@ func (s scene) upgradeAllButADeafReplica(pause time.Duration) (halted func() boo
 	deaf, others := s.cell.replicas[0], s.cell.replicas[1:]
 	s.cut(s.allBut(deaf.process), processesOf(deaf))
 	s.wait(2 * time.Second)
+	// A replica whose checkpoint is at the end of the log has nothing to replay, and needs no old build.
+	s.await("every log goes on beyond the checkpoints", func() bool {
+		shortest, checkpoint := uint64(math.MaxUint64), uint64(0)
+		for _, r := range others {
+			shortest, checkpoint = min(shortest, r.disk.head.GetLastIndex()), max(checkpoint, r.disk.checkpoint.GetIndex())
+			if write := r.checkpointWrite; write != nil {
+				checkpoint = max(checkpoint, write.Checkpoint.Index)
+			}
+		}
+		return checkpoint < shortest
+	})
 
 	next := s.newBuild(false)
 	for _, r := range others {

@@ -37,6 +37,18 @@ func (s scene) expectAvoided(slow *replicaNode, why string) {
 	}
 }
 
+// teachPatience makes the followers learn to wait for their leader.
+func (s scene) teachPatience(leader *replicaNode) {
+	s.t.Helper()
+	for _, stall := range []time.Duration{70 * ms, 130 * ms, 250 * ms} {
+		leader.pause()
+		s.wait(stall)
+		leader.resume()
+		s.wait(60 * ms)
+	}
+	s.expect(s.cell.leader() == leader, "it lost the lead too soon to show anything")
+}
+
 func (s scene) awaitSuccessor(former *replicaNode, limit time.Duration) {
 	s.t.Helper()
 	began := s.now
@@ -196,15 +208,42 @@ func TestALeaderThatWakesJustInTimeToStopEachElectionLosesTheLead(t *testing.T) 
 	setup.hop = 10 * ms
 	play(t, setup, func(s scene) {
 		slow := s.cell.leader()
-		// Its followers learn to wait for it.
-		for _, stall := range []time.Duration{70 * ms, 130 * ms, 250 * ms} {
-			slow.pause()
-			s.wait(stall)
-			slow.resume()
-			s.wait(60 * ms)
-		}
-		s.expect(s.cell.leader() == slow, "it lost the lead too soon to show anything")
+		s.teachPatience(slow)
 		slow.drag.stall = s.setup.election - slice
 		s.awaitSuccessor(slow, 2*time.Second)
+	})
+}
+
+// It is heard again before any follower's turn to campaign, but is never awake for long enough to
+// tick. After many changes of leader it is slow to hand over, and by then no peer is ready to be its rival.
+func TestALeaderThatStallsForJustOverAnElectionTimeoutGivesUpTheLead(t *testing.T) {
+	setup := defaultSetup()
+	setup.hop, setup.sync = 10*ms, 20*ms
+	play(t, setup, func(s scene) {
+		for range 6 {
+			former := s.cell.leader()
+			former.pause()
+			s.awaitSuccessor(former, 3*time.Second)
+			former.resume()
+			s.wait(time.Second)
+		}
+		slow := s.cell.leader()
+		s.teachPatience(slow)
+		slow.drag.stall = s.setup.election + 2*ms
+		s.awaitSuccessor(slow, 3*time.Second)
+	})
+}
+
+func TestARunOfSlowishSyncsMovesTheLeadOnlyIfNoneIsQuick(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		leader := s.cell.leader()
+		for range 5 {
+			leader.slowness.log = 6 * ms
+			s.expectNoChangeOfLeader(1200 * ms)
+			leader.slowness.log = 0
+			s.expectNoChangeOfLeader(250 * ms)
+		}
+		leader.slowness.log = 6 * ms
+		s.awaitSuccessor(leader, 4500*ms)
 	})
 }

@@ -31,8 +31,10 @@ func TestAWrongGuessExcusesOnlyItsOwnHospitalFromTheAudit(t *testing.T) {
 
 		// Only the audit can tell that an order was billed twice.
 		other := s.newOrder(hospital, "bob", "c1", plainDrug)
+		w.setup.guessing = false // Or the cabinet might withhold its reply.
 		s.place(other)
 		s.awaitDispensed(other)
+		w.setup.guessing = true
 		billing := w.system("billing")
 		billing.log = append(billing.log, billing.log[len(billing.log)-1])
 

@@ -47,6 +47,8 @@ func replicaUnready(v replica.Status) string {
 		return "disk " + v.DiskLoss + ": waiting for three trusted peers, or all four, to catch it up; nobody can vouch for it"
 	case !v.Trusted:
 		return "suspect: waiting for three trusted peers, or all four, to catch it up"
+	case v.Stuck:
+		return "most of its cell's disks are stuck; it still answers a client that waits long enough"
 	case v.Crawling:
 		return "its disk is far slower than its peers'"
 	case v.Role == replica.Recovering:

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/pharmacy"
+)
+
+// Slowness that every replica shares leaves nowhere better to go, and must cost only time.
+
+// expectOrdersServed places an order each second, and wants them all dispensed.
+func (s scene) expectOrdersServed(count int) {
+	s.t.Helper()
+	var orders []*order
+	for n := range count {
+		orders = append(orders, s.newOrder(0, fmt.Sprint("p", n), fmt.Sprint("c", n), plainDrug))
+		s.place(orders[n])
+		s.wait(time.Second)
+	}
+	for _, o := range orders {
+		s.awaitDispensed(o)
+	}
+}
+
+func TestOrdersAreServedWhileEveryLinkIsSlow(t *testing.T) {
+	setup := defaultSetup()
+	setup.slowLinks = true
+	for _, late := range []time.Duration{250 * ms, 1200 * ms} {
+		t.Run(late.String(), func(t *testing.T) {
+			play(t, setup, func(s scene) {
+				for _, p := range s.processes {
+					p.drag.late = late
+				}
+				s.wait(20 * late)
+				s.await("a replica leads", func() bool { return s.cell.leader() != nil })
+				former := s.cell.leader()
+				former.crash()
+				s.awaitSuccessor(former, 20*late)
+				s.expectOrdersServed(3)
+			})
+		})
+	}
+}
+
+func TestOrdersAreServedWhileMostProcessorsAreSlow(t *testing.T) {
+	for _, slow := range []int{3, 5} {
+		t.Run(fmt.Sprint(slow), func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				for i, r := range shuffled(s.random, s.cell.replicas)[:slow] {
+					r.drag.stall = 480*ms + time.Duration(i)*7*ms
+				}
+				s.wait(10 * time.Second)
+				s.expectOrdersServed(5)
+
+				// The timeouts are soon as short as they were.
+				s.healAll()
+				s.wait(25 * time.Second)
+				leader := s.cell.leader()
+				s.isolate(leader.process)
+				s.awaitSuccessor(leader, 200*ms)
+			})
+		})
+	}
+}
+
+func TestAClientThatWaitsIsAnsweredWhileMostDisksAreVerySlow(t *testing.T) {
+	setup := slowDisksSetup()
+	setup.deadline = time.Hour
+	const sync = 12 * time.Second
+	play(t, setup, func(s scene) {
+		replicas := shuffled(s.random, s.cell.replicas)
+		slowDown(replicas[:3], slowness{log: sync})
+		s.wait(s.between(sync, 2*sync))
+		term, o, done := s.term(), s.order(freeDrug), false
+		s.put(o, replicas[s.random.IntN(len(replicas))], 10*sync, func() { done = true })
+		s.until(10*sync, func() bool { return done })
+		s.expect(o.status == http.StatusOK && o.record.State == pharmacy.Dispensed, "the order has %d", o.status)
+		s.expect(s.term() == term, "the lead moved, though most disks are as slow")
+		slowDown(replicas, slowness{})
+	})
+}
+
+func TestARollCallOnSlowDisksWaitsForALiveShimAndNotForADeadOne(t *testing.T) {
+	for _, sync := range []time.Duration{500 * ms, slowSync} {
+		t.Run(sync.String(), func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				const dead = "register-shim1"
+				s.shim(dead).crash()
+				slowDown(s.cell.replicas, slowness{log: sync})
+				for _, r := range s.cell.replicas {
+					r.crash()
+					r.start()
+				}
+				s.await("the roll is called", func() bool { return s.cell.furthest().InRollCall() })
+				s.expect(s.until(20*sync, func() bool {
+					e := s.cell.furthest()
+					for _, shim := range s.shims() {
+						if shim.name != dead && e.Summons(shim.name) != 0 {
+							s.expect(!s.until(10*ms, func() bool { return !s.cell.furthest().InRollCall() }), "%s was not waited for", shim)
+						}
+					}
+					return !s.cell.furthest().InRollCall()
+				}), "the roll call has lasted %v", 20*sync)
+			})
+		})
+	}
+}

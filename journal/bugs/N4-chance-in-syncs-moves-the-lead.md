@@ -1,0 +1,11 @@
+# N4. A chance run of slowish syncs moved the lead of a quiet cell
+
+**Showed** in the simulator, where it could fail a fresh seed. All five disks were alike, yet the leader handed over.
+
+**Cause.** Each heartbeat samples the latest sync, so a quiet cell's 64 samples held only about 16 syncs.
+
+**Fix.** When a leader asks whether it is a little worse than a peer, it counts its own disk by its quickest recent sync.
+
+**Test.** `TestARunOfSlowishSyncsMovesTheLeadOnlyIfNoneIsQuick`.
+
+**Cost.** A leader whose disk is only a little slower hands over somewhat later.

@@ -1,0 +1,13 @@
+# O4. Links of 250 ms kept no leader
+
+**Showed** in `slow-links-keep-no-leader.py`: no order was acknowledged, and there were 42 terms in 40 s.
+
+**Cause.** Raft deposes a leader that no majority answers within 375 ms, and a new leader's first answers took 500.
+
+**Fix.** Each replica measures the round trip to a majority (internal/core/replica/lapse.go). A leader still sends Raft's heartbeats as often, but ticks
+Raft's clock more slowly by that much. Elections, and the wait for a tick, allow for it too. To make Raft's timeout a few seconds was passed over: the same
+timeout ends a handover that has failed, and nothing is proposed until then.
+
+**Test.** `TestOrdersAreServedWhileEveryLinkIsSlow`, at 250 ms and at 1.2 s each way, with a change of leader.
+
+**Cost.** Where the round trip to a majority is over 50 ms, a silent leader is given up and replaced later, by a few round trips. A heartbeat has one field more.
