@@ -12,3 +12,6 @@ waits longer for such disks after each one that fails.
 
 **Cost.** When most disks hang, a client gets its 503 at the end of its wait, and not after 11 s. A resend still passes through the log, so a client whose
 wait is shorter than a commit gets 503 until it waits longer.
+
+**Tests replaced.** `TestEveryRequestIsDequeuedOnceWhetherItIsAppliedOrAbandoned` had its requests abandoned by stuck disks, which is this bug. It now
+cuts the replica off, and demands the same.

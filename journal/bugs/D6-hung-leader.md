@@ -7,7 +7,7 @@
 **Fix.** A leader must go once its sync has lasted 5 s, or its log has filled up, while three trusted peers sync four times as quickly (`hung` in
 internal/core/replica/lag.go). It then hands over to any trusted peer, ready or not. If most disks are as slow, it stays.
 
-**Test.** `TestAHungLeaderIsReplacedAfterSeveralChangesOfLeader` and `TestAHungLeaderIsReplacedWhileOneFollowerReachesOnlyIt`, which are the Go reproduction,
-ported. `TestAClientThatWaitsIsAnsweredWhileMostDisksAreVerySlow` holds that the lead stays.
+**Test.** `TestAHungLeaderIsReplacedAfterSeveralChangesOfLeader` and `TestAHungLeaderIsReplacedWhileOneFollowerReachesOnlyIt`, which come from the Go
+reproduction. `TestAClientThatWaitsIsAnsweredWhileMostDisksAreVerySlow` holds that the lead stays.
 
 **Cost.** None.

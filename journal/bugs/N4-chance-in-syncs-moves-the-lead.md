@@ -4,7 +4,8 @@
 
 **Cause.** Each heartbeat samples the latest sync, so a quiet cell's 64 samples held only about 16 syncs.
 
-**Fix.** When a leader asks whether it is a little worse than a peer, it counts its own disk by its quickest recent sync.
+**Fix.** When a leader asks whether it is a little worse than a peer, it counts its own disk by its quickest recent sync, and each link by its
+quickest round trip (see [T4](T4-scenarios-that-passed-by-luck.md)).
 
 **Test.** `TestARunOfSlowishSyncsMovesTheLeadOnlyIfNoneIsQuick`.
 

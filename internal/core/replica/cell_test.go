@@ -29,6 +29,8 @@ type cell struct {
 	noCheckpoints [replica.Size + 1]bool
 	// snapshots has those that were asked for. None is ever sent.
 	snapshots []replica.SnapshotSend
+	// unverified leaves out Verify, which recounts the log at each new entry.
+	unverified bool
 	// dequeued counts the requests that any replica has dequeued.
 	dequeued int
 	// committedReports has the ids that any replica has acknowledged to a shim.
@@ -73,7 +75,7 @@ func (c *cell) step(id uint64) []replica.Answer {
 	r := c.replicas[id]
 	r.Advance(c.now, time.Unix(1_800_000_000, 0).Add(c.now))
 	effects := r.Flush()
-	if c.stopped[id] = effects.Stop; effects.Stop == nil {
+	if c.stopped[id] = effects.Stop; effects.Stop == nil && !c.unverified {
 		r.Verify()
 	}
 	c.snapshots = append(c.snapshots, effects.Snapshots...)

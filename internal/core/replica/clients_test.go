@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -19,7 +20,9 @@ func TestEveryRequestIsDequeuedOnceWhetherItIsAppliedOrAbandoned(t *testing.T) {
 	}
 	submit()
 	c.run(100 * time.Millisecond)
-	c.stuck = [replica.Size + 1]bool{false, true, true, true, true, true}
+	for id := 2; id <= replica.Size; id++ {
+		c.stopped[id] = errors.New("cut off")
+	}
 	submit()
 	c.run(20 * time.Second)
 	submit() // It no longer serves.

@@ -33,19 +33,21 @@ func worse(a, b latency.Range) bool { return a.Best > b.Best+b.Best/4+nearMargin
 func (r *Replica) measureCost() {
 	r.syncs.Add(r.SyncTime())
 	r.stalls.byHeartbeat.Add(0)
-	best, worst := []time.Duration{noQuorum, noQuorum}, []time.Duration{noQuorum, noQuorum}
+	least, best, worst := []time.Duration{noQuorum, noQuorum}, []time.Duration{noQuorum, noQuorum}, []time.Duration{noQuorum, noQuorum}
 	for _, peer := range r.heard() {
 		if peer.heartbeat.Trusted && peer.heartbeat.HearsYou {
 			ack := peer.trips.Range().Plus(decodeRange(peer.heartbeat.Syncs))
+			least = append(least, ack.Best-peer.trips.Range().Best+peer.trips.Least())
 			best, worst = append(best, ack.Best), append(worst, ack.Worst)
 		}
 	}
+	slices.Sort(least)
 	slices.Sort(best)
 	slices.Sort(worst)
 	commit := r.syncRange().Max(latency.Range{Best: best[quorum-2], Worst: worst[quorum-2]})
-	r.cost = commit.Plus(r.shimTrip()).Max(latency.Range{Worst: r.stalls.byHeartbeat.Range().Worst})
-	// A quiet cell samples each sync several times, so a few that are slow by chance can raise the best.
-	r.badLuck = latency.Range{Best: commit.Best - max(r.syncs.Least(), best[quorum-2])}
+	shimTrip, leastShimTrip := r.shimTrip()
+	r.cost = commit.Plus(shimTrip).Max(latency.Range{Worst: r.stalls.byHeartbeat.Range().Worst})
+	r.leastCost = max(r.syncs.Least(), least[quorum-2]) + leastShimTrip
 }
 
 // syncRange doesn't wait for a sync that is very long to recur.
@@ -83,16 +85,16 @@ func (r *Replica) statedCost() latency.Range {
 	return r.cost.Max(latency.Range{Worst: r.stalls.peak.Longest()})
 }
 
-// shimTrip is the mean round trip to the shims that are at work. Standbys don't count.
-func (r *Replica) shimTrip() latency.Range {
+// shimTrip is the mean round trip to the shims that are at work, and the mean of the quickest. Standbys don't count.
+func (r *Replica) shimTrip() (trip latency.Range, least time.Duration) {
 	var sum latency.Range
 	var shims time.Duration
 	for _, link := range r.shims {
 		if r.linked(link) && link.holds(r.engine.Epoch(link.system)) {
-			sum, shims = sum.Plus(link.trips.Range()), shims+1
+			sum, least, shims = sum.Plus(link.trips.Range()), least+link.trips.Least(), shims+1
 		}
 	}
-	return latency.Range{Best: sum.Best / max(1, shims), Worst: sum.Worst / max(1, shims)}
+	return latency.Range{Best: sum.Best / max(1, shims), Worst: sum.Worst / max(1, shims)}, least / max(1, shims)
 }
 
 // rivals returns the costs of the peers that could take over this replica's work, by id.

@@ -23,6 +23,9 @@ func TestAReplicaThatStopsForItsBuildIsNotTakenForDivergedInTheSameTurn(t *testi
 			return
 		}
 		message.Decided.Value++
+		if acted := message.Heartbeat.Acted; acted != nil {
+			acted.Value++
+		}
 		for _, digest := range message.Heartbeat.Digests {
 			digest.Value++
 		}

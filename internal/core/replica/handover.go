@@ -125,9 +125,10 @@ func (r *Replica) winsTies(id uint64) bool {
 	return id == r.Preferred && r.now >= r.election.preferFrom
 }
 
-// yieldsTo compares this leader's cost with a rival's. Its disk counts against it only if every recent sync was slow.
+// yieldsTo compares this leader's cost with a rival's. Where delays vary, chance can raise its best
+// for seconds on end, so it counts as worse only if it is so even at its quickest.
 func (r *Replica) yieldsTo(id uint64, cost latency.Range) bool {
-	return (worse(r.cost.Minus(r.badLuck), cost) || r.winsTies(id) && !worse(cost, r.cost)) && !farWorse(cost, r.cost)
+	return (worse(latency.Range{Best: r.leastCost}, cost) || r.winsTies(id) && !worse(cost, r.cost)) && !farWorse(cost, r.cost)
 }
 
 // price ranks a successor. One that wins ties is let off what worse would overlook, or the

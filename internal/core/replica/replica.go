@@ -120,8 +120,8 @@ type Replica struct {
 	// syncs has the log's sync time at each recent heartbeat, and cost is as of the last.
 	syncs latency.Window
 	cost  latency.Range
-	// badLuck is the part of the cost that would go, if each sync were as quick as the quickest of late.
-	badLuck   latency.Range
+	// leastCost is what the cost would be, if each sync and round trip were as quick as the quickest of late.
+	leastCost time.Duration
 	avoidance avoidance
 
 	// joined says that it has applied a proposal of this incarnation.

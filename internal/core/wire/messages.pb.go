@@ -37,11 +37,14 @@ type PeerMessage struct {
 	// The last entry that the sender has applied, as in a Point.
 	Stretch uint64 `protobuf:"fixed64,6,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	Index   uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Hash    uint32 `protobuf:"fixed32,8,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The receiver has applied an entry that can't be in one log with the sender's.
 	Forked bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	// The engine's digest after the last entry that the sender has applied.
-	Decided       *Digest `protobuf:"bytes,13,opt,name=decided,proto3" json:"decided,omitempty"`
-	Synced        *Synced `protobuf:"bytes,14,opt,name=synced,proto3" json:"synced,omitempty"`
+	Decided *Digest `protobuf:"bytes,13,opt,name=decided,proto3" json:"decided,omitempty"`
+	Synced  *Synced `protobuf:"bytes,14,opt,name=synced,proto3" json:"synced,omitempty"`
+	// The latest life of each replica that the sender knows of, and its own, in the order of their ids.
+	Lives         []uint64 `protobuf:"fixed64,15,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +128,13 @@ func (x *PeerMessage) GetIndex() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetHash() uint32 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 func (x *PeerMessage) GetForked() bool {
 	if x != nil {
 		return x.Forked
@@ -142,6 +152,13 @@ func (x *PeerMessage) GetDecided() *Digest {
 func (x *PeerMessage) GetSynced() *Synced {
 	if x != nil {
 		return x.Synced
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
 	}
 	return nil
 }
@@ -225,6 +242,8 @@ type Heartbeat struct {
 	// The sender's round of probing, and the receiver's that this heartbeat answers.
 	Probe        uint64 `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	AnswersProbe uint64 `protobuf:"varint,8,opt,name=answers_probe,json=answersProbe,proto3" json:"answers_probe,omitempty"`
+	// The latest life of the receiver that is on the sender's disk.
+	RepeatsLife uint64 `protobuf:"fixed64,140,opt,name=repeats_life,json=repeatsLife,proto3" json:"repeats_life,omitempty"`
 	// The nonces of the open epochs whose shims the sender does not hear.
 	SilentEpochs []uint64 `protobuf:"fixed64,9,rep,packed,name=silent_epochs,json=silentEpochs,proto3" json:"silent_epochs,omitempty"`
 	// The sender's latest checkpoints.
@@ -251,6 +270,8 @@ type Heartbeat struct {
 	// How long the sender's syncs take, and how long a step of a task would take if it led.
 	Syncs *Range `protobuf:"bytes,62,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	Cost  *Range `protobuf:"bytes,63,opt,name=cost,proto3" json:"cost,omitempty"`
+	// Absent unless the sender is in touch with a majority.
+	Majority *Majority `protobuf:"bytes,141,opt,name=majority,proto3" json:"majority,omitempty"`
 	// The sender has applied a proposal of its present incarnation.
 	Joined bool `protobuf:"varint,50,opt,name=joined,proto3" json:"joined,omitempty"`
 	// How far the sender has applied.
@@ -375,6 +396,13 @@ func (x *Heartbeat) GetAnswersProbe() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetRepeatsLife() uint64 {
+	if x != nil {
+		return x.RepeatsLife
+	}
+	return 0
+}
+
 func (x *Heartbeat) GetSilentEpochs() []uint64 {
 	if x != nil {
 		return x.SilentEpochs
@@ -473,6 +501,13 @@ func (x *Heartbeat) GetCost() *Range {
 	return nil
 }
 
+func (x *Heartbeat) GetMajority() *Majority {
+	if x != nil {
+		return x.Majority
+	}
+	return nil
+}
+
 func (x *Heartbeat) GetJoined() bool {
 	if x != nil {
 		return x.Joined
@@ -522,6 +557,60 @@ func (x *Heartbeat) GetAfterTakeover() uint64 {
 	return 0
 }
 
+// Majority is how slow the quickest two peers of a replica are, as it finds them.
+type Majority struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long they keep falling silent for, and the round trip to them.
+	LapseUs       uint32 `protobuf:"varint,1,opt,name=lapse_us,json=lapseUs,proto3" json:"lapse_us,omitempty"`
+	TripUs        uint32 `protobuf:"varint,2,opt,name=trip_us,json=tripUs,proto3" json:"trip_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Majority) Reset() {
+	*x = Majority{}
+	mi := &file_messages_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Majority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Majority) ProtoMessage() {}
+
+func (x *Majority) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Majority.ProtoReflect.Descriptor instead.
+func (*Majority) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Majority) GetLapseUs() uint32 {
+	if x != nil {
+		return x.LapseUs
+	}
+	return 0
+}
+
+func (x *Majority) GetTripUs() uint32 {
+	if x != nil {
+		return x.TripUs
+	}
+	return 0
+}
+
 // Range is a latency.Range.
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +622,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_messages_proto_msgTypes[3]
+	mi := &file_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +634,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[3]
+	mi := &file_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +647,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{3}
+	return file_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Range) GetBestUs() uint32 {
@@ -585,7 +674,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_messages_proto_msgTypes[4]
+	mi := &file_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +686,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[4]
+	mi := &file_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +699,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{4}
+	return file_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotOffer) GetTerm() uint64 {
@@ -644,6 +733,8 @@ type ToShim struct {
 	AtMs      int64  `protobuf:"varint,50,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	Parent    uint64 `protobuf:"fixed64,51,opt,name=parent,proto3" json:"parent,omitempty"`
 	ParentEnd uint64 `protobuf:"varint,52,opt,name=parent_end,json=parentEnd,proto3" json:"parent_end,omitempty"`
+	// The log's hashes, from the index in the last message to this one's. See HashAt.
+	Hashes []byte `protobuf:"bytes,13,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// The replica has applied a tick lately.
 	Fresh  bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	Fenced bool `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
@@ -660,7 +751,7 @@ type ToShim struct {
 
 func (x *ToShim) Reset() {
 	*x = ToShim{}
-	mi := &file_messages_proto_msgTypes[5]
+	mi := &file_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +763,7 @@ func (x *ToShim) String() string {
 func (*ToShim) ProtoMessage() {}
 
 func (x *ToShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[5]
+	mi := &file_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +776,7 @@ func (x *ToShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToShim.ProtoReflect.Descriptor instead.
 func (*ToShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{5}
+	return file_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ToShim) GetLeading() bool {
@@ -793,6 +884,13 @@ func (x *ToShim) GetParentEnd() uint64 {
 	return 0
 }
 
+func (x *ToShim) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 func (x *ToShim) GetFresh() bool {
 	if x != nil {
 		return x.Fresh
@@ -847,7 +945,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +957,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +970,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{6}
+	return file_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Relay) GetCell() string {
@@ -909,7 +1007,7 @@ type FromShim struct {
 
 func (x *FromShim) Reset() {
 	*x = FromShim{}
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1019,7 @@ func (x *FromShim) String() string {
 func (*FromShim) ProtoMessage() {}
 
 func (x *FromShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1032,7 @@ func (x *FromShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromShim.ProtoReflect.Descriptor instead.
 func (*FromShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{7}
+	return file_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FromShim) GetNonce() uint64 {
@@ -990,7 +1088,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1100,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1113,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{8}
+	return file_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetId() uint64 {
@@ -1044,7 +1142,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1154,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1167,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{9}
+	return file_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Journal) GetVersion() uint32 {
@@ -1103,7 +1201,7 @@ type Journal_Cell struct {
 
 func (x *Journal_Cell) Reset() {
 	*x = Journal_Cell{}
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1213,7 @@ func (x *Journal_Cell) String() string {
 func (*Journal_Cell) ProtoMessage() {}
 
 func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1226,7 @@ func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal_Cell.ProtoReflect.Descriptor instead.
 func (*Journal_Cell) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{9, 0}
+	return file_messages_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Journal_Cell) GetName() string {
@@ -1149,7 +1247,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\x1a\rwitness.proto\"\xeb\x02\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\x1a\rwitness.proto\"\x95\x03\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0ffor_incarnation\x18\x02 \x01(\x06R\x0eforIncarnation\x12\x12\n" +
@@ -1157,14 +1255,16 @@ const file_messages_proto_rawDesc = "" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x120\n" +
 	"\theartbeat\x18\x05 \x01(\v2\x12.unidose.HeartbeatR\theartbeat\x12\x18\n" +
 	"\astretch\x18\x06 \x01(\x06R\astretch\x12\x14\n" +
-	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12\x12\n" +
+	"\x04hash\x18\b \x01(\aR\x04hash\x12\x16\n" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12)\n" +
 	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\x12'\n" +
-	"\x06synced\x18\x0e \x01(\v2\x0f.unidose.SyncedR\x06synced\"M\n" +
+	"\x06synced\x18\x0e \x01(\v2\x0f.unidose.SyncedR\x06synced\x12\x14\n" +
+	"\x05lives\x18\x0f \x03(\x06R\x05lives\"M\n" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xb2\a\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\x86\b\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
@@ -1177,7 +1277,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x14\n" +
 	"\x05probe\x18\a \x01(\x04R\x05probe\x12#\n" +
-	"\ranswers_probe\x18\b \x01(\x04R\fanswersProbe\x12#\n" +
+	"\ranswers_probe\x18\b \x01(\x04R\fanswersProbe\x12\"\n" +
+	"\frepeats_life\x18\x8c\x01 \x01(\x06R\vrepeatsLife\x12#\n" +
 	"\rsilent_epochs\x18\t \x03(\x06R\fsilentEpochs\x12)\n" +
 	"\adigests\x18\n" +
 	" \x03(\v2\x0f.unidose.DigestR\adigests\x12\x18\n" +
@@ -1192,19 +1293,23 @@ const file_messages_proto_rawDesc = "" +
 	"\bstamp_us\x18< \x01(\x03R\astampUs\x12\x17\n" +
 	"\aecho_us\x18= \x01(\x03R\x06echoUs\x12$\n" +
 	"\x05syncs\x18> \x01(\v2\x0e.unidose.RangeR\x05syncs\x12\"\n" +
-	"\x04cost\x18? \x01(\v2\x0e.unidose.RangeR\x04cost\x12\x16\n" +
+	"\x04cost\x18? \x01(\v2\x0e.unidose.RangeR\x04cost\x12.\n" +
+	"\bmajority\x18\x8d\x01 \x01(\v2\x11.unidose.MajorityR\bmajority\x12\x16\n" +
 	"\x06joined\x182 \x01(\bR\x06joined\x12$\n" +
 	"\x05point\x183 \x01(\v2\x0e.unidose.PointR\x05point\x12\x14\n" +
 	"\x05build\x18\x19 \x01(\x06R\x05build\x12\x1a\n" +
 	"\bstopping\x18\x1a \x01(\bR\bstopping\x12\x18\n" +
 	"\aflooded\x18@ \x01(\bR\aflooded\x12&\n" +
 	"\x05acted\x18\x82\x01 \x01(\v2\x0f.unidose.DigestR\x05acted\x12&\n" +
-	"\x0eafter_takeover\x18\x83\x01 \x01(\x04R\rafterTakeover\";\n" +
+	"\x0eafter_takeover\x18\x83\x01 \x01(\x04R\rafterTakeover\">\n" +
+	"\bMajority\x12\x19\n" +
+	"\blapse_us\x18\x01 \x01(\rR\alapseUs\x12\x17\n" +
+	"\atrip_us\x18\x02 \x01(\rR\x06tripUs\";\n" +
 	"\x05Range\x12\x17\n" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\xae\x04\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xc6\x04\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1222,7 +1327,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x05at_ms\x182 \x01(\x03R\x04atMs\x12\x16\n" +
 	"\x06parent\x183 \x01(\x06R\x06parent\x12\x1d\n" +
 	"\n" +
-	"parent_end\x184 \x01(\x04R\tparentEnd\x12\x14\n" +
+	"parent_end\x184 \x01(\x04R\tparentEnd\x12\x16\n" +
+	"\x06hashes\x18\r \x01(\fR\x06hashes\x12\x14\n" +
 	"\x05fresh\x185 \x01(\bR\x05fresh\x12\x16\n" +
 	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x1b\n" +
 	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
@@ -1265,48 +1371,50 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_messages_proto_goTypes = []any{
 	(*PeerMessage)(nil),   // 0: unidose.PeerMessage
 	(*Synced)(nil),        // 1: unidose.Synced
 	(*Heartbeat)(nil),     // 2: unidose.Heartbeat
-	(*Range)(nil),         // 3: unidose.Range
-	(*SnapshotOffer)(nil), // 4: unidose.SnapshotOffer
-	(*ToShim)(nil),        // 5: unidose.ToShim
-	(*Relay)(nil),         // 6: unidose.Relay
-	(*FromShim)(nil),      // 7: unidose.FromShim
-	(*Report)(nil),        // 8: unidose.Report
-	(*Journal)(nil),       // 9: unidose.Journal
-	(*Journal_Cell)(nil),  // 10: unidose.Journal.Cell
-	(*Proposal)(nil),      // 11: unidose.Proposal
-	(*Digest)(nil),        // 12: unidose.Digest
-	(*Point)(nil),         // 13: unidose.Point
-	(*Vote)(nil),          // 14: unidose.Vote
-	(*Reply)(nil),         // 15: unidose.Reply
-	(*Command)(nil),       // 16: unidose.Command
+	(*Majority)(nil),      // 3: unidose.Majority
+	(*Range)(nil),         // 4: unidose.Range
+	(*SnapshotOffer)(nil), // 5: unidose.SnapshotOffer
+	(*ToShim)(nil),        // 6: unidose.ToShim
+	(*Relay)(nil),         // 7: unidose.Relay
+	(*FromShim)(nil),      // 8: unidose.FromShim
+	(*Report)(nil),        // 9: unidose.Report
+	(*Journal)(nil),       // 10: unidose.Journal
+	(*Journal_Cell)(nil),  // 11: unidose.Journal.Cell
+	(*Proposal)(nil),      // 12: unidose.Proposal
+	(*Digest)(nil),        // 13: unidose.Digest
+	(*Point)(nil),         // 14: unidose.Point
+	(*Vote)(nil),          // 15: unidose.Vote
+	(*Reply)(nil),         // 16: unidose.Reply
+	(*Command)(nil),       // 17: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
-	11, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
+	12, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
 	2,  // 1: unidose.PeerMessage.heartbeat:type_name -> unidose.Heartbeat
-	12, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
+	13, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
 	1,  // 3: unidose.PeerMessage.synced:type_name -> unidose.Synced
-	12, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
-	3,  // 5: unidose.Heartbeat.syncs:type_name -> unidose.Range
-	3,  // 6: unidose.Heartbeat.cost:type_name -> unidose.Range
-	13, // 7: unidose.Heartbeat.point:type_name -> unidose.Point
-	12, // 8: unidose.Heartbeat.acted:type_name -> unidose.Digest
-	14, // 9: unidose.ToShim.votes:type_name -> unidose.Vote
-	6,  // 10: unidose.ToShim.relays:type_name -> unidose.Relay
-	15, // 11: unidose.Relay.reply:type_name -> unidose.Reply
-	8,  // 12: unidose.FromShim.reports:type_name -> unidose.Report
-	16, // 13: unidose.Report.commands:type_name -> unidose.Command
-	10, // 14: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	16, // 15: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
+	4,  // 5: unidose.Heartbeat.syncs:type_name -> unidose.Range
+	4,  // 6: unidose.Heartbeat.cost:type_name -> unidose.Range
+	3,  // 7: unidose.Heartbeat.majority:type_name -> unidose.Majority
+	14, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
+	13, // 9: unidose.Heartbeat.acted:type_name -> unidose.Digest
+	15, // 10: unidose.ToShim.votes:type_name -> unidose.Vote
+	7,  // 11: unidose.ToShim.relays:type_name -> unidose.Relay
+	16, // 12: unidose.Relay.reply:type_name -> unidose.Reply
+	9,  // 13: unidose.FromShim.reports:type_name -> unidose.Report
+	17, // 14: unidose.Report.commands:type_name -> unidose.Command
+	11, // 15: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	17, // 16: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -1323,7 +1431,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

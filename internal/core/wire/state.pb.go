@@ -2209,7 +2209,9 @@ type LogHead struct {
 	// The marker that proved this disk current when this incarnation started, if one did.
 	Inherited *Marker `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// Unless empty, how the disk lost something that the replica has not yet caught up on.
-	Loss          string `protobuf:"bytes,50,opt,name=loss,proto3" json:"loss,omitempty"`
+	Loss string `protobuf:"bytes,50,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The latest life of each replica that this one knows of, in the order of their ids.
+	Lives         []uint64 `protobuf:"fixed64,8,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2298,6 +2300,13 @@ func (x *LogHead) GetLoss() string {
 		return x.Loss
 	}
 	return ""
+}
+
+func (x *LogHead) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
 }
 
 // LogFrame is one write of the log, as it lies on the disk.
@@ -2713,7 +2722,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04shim\x18\f \x01(\tR\x04shim\x12\x1a\n" +
 	"\bsettlers\x18< \x03(\tR\bsettlers\x12\x18\n" +
 	"\astopped\x18= \x01(\bR\astopped\x12\x14\n" +
-	"\x05heard\x18\r \x01(\fR\x05heard\"\xf8\x01\n" +
+	"\x05heard\x18\r \x01(\fR\x05heard\"\x8e\x02\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -2724,7 +2733,8 @@ const file_state_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12'\n" +
 	"\x06marker\x18\x06 \x01(\v2\x0f.unidose.MarkerR\x06marker\x12-\n" +
 	"\tinherited\x18\a \x01(\v2\x0f.unidose.MarkerR\tinherited\x12\x12\n" +
-	"\x04loss\x182 \x01(\tR\x04loss\"\xc2\x01\n" +
+	"\x04loss\x182 \x01(\tR\x04loss\x12\x14\n" +
+	"\x05lives\x18\b \x03(\x06R\x05lives\"\xc2\x01\n" +
 	"\bLogFrame\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
 	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +

@@ -32,8 +32,10 @@ type Point struct {
 	Stretch uint64 `protobuf:"fixed64,2,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	Index   uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// The cell's newest position, and its time, after that entry.
-	Position      uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	AtMs          int64  `protobuf:"varint,5,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	AtMs     int64  `protobuf:"varint,5,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// The hash of the log up to that entry, or zero if it is not known.
+	Hash          uint32 `protobuf:"fixed32,6,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *Point) GetPosition() uint64 {
 func (x *Point) GetAtMs() int64 {
 	if x != nil {
 		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Point) GetHash() uint32 {
+	if x != nil {
+		return x.Hash
 	}
 	return 0
 }
@@ -191,8 +200,11 @@ type Lineage struct {
 	// The number of entries applied.
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The stretch before, and its last index.
-	Parent        uint64 `protobuf:"fixed64,3,opt,name=parent,proto3" json:"parent,omitempty"`
-	ParentEnd     uint64 `protobuf:"varint,4,opt,name=parent_end,json=parentEnd,proto3" json:"parent_end,omitempty"`
+	Parent    uint64 `protobuf:"fixed64,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	ParentEnd uint64 `protobuf:"varint,4,opt,name=parent_end,json=parentEnd,proto3" json:"parent_end,omitempty"`
+	// The hash of the whole log, and the short hashes that end at index and are not yet in the table.
+	Chain         uint64 `protobuf:"fixed64,5,opt,name=chain,proto3" json:"chain,omitempty"`
+	Hashes        []byte `protobuf:"bytes,6,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,13 +267,29 @@ func (x *Lineage) GetParentEnd() uint64 {
 	return 0
 }
 
+func (x *Lineage) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Lineage) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // RollCall is a cell's wait for its witnesses after it has started.
 type RollCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nonce of the stretch that began with it.
-	Id            uint64   `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Absent        []string `protobuf:"bytes,2,rep,name=absent,proto3" json:"absent,omitempty"`
-	UntilTick     uint64   `protobuf:"varint,3,opt,name=until_tick,json=untilTick,proto3" json:"until_tick,omitempty"`
+	Id     uint64   `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Absent []string `protobuf:"bytes,2,rep,name=absent,proto3" json:"absent,omitempty"`
+	// It lasts until the ticks that count have reached the first, and all ticks the second.
+	UntilTick     uint64 `protobuf:"varint,3,opt,name=until_tick,json=untilTick,proto3" json:"until_tick,omitempty"`
+	UntilAllTicks uint64 `protobuf:"varint,4,opt,name=until_all_ticks,json=untilAllTicks,proto3" json:"until_all_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +341,13 @@ func (x *RollCall) GetAbsent() []string {
 func (x *RollCall) GetUntilTick() uint64 {
 	if x != nil {
 		return x.UntilTick
+	}
+	return 0
+}
+
+func (x *RollCall) GetUntilAllTicks() uint64 {
+	if x != nil {
+		return x.UntilAllTicks
 	}
 	return 0
 }
@@ -474,30 +509,34 @@ var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\aunidose\x1a\x0fplacement.proto\x1a\freplay.proto\"|\n" +
+	"\rwitness.proto\x12\aunidose\x1a\x0fplacement.proto\x1a\freplay.proto\"\x90\x01\n" +
 	"\x05Point\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x06R\astretch\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x13\n" +
-	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\"\x96\x01\n" +
+	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12\x12\n" +
+	"\x04hash\x18\x06 \x01(\aR\x04hash\"\x96\x01\n" +
 	"\tTestimony\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12$\n" +
 	"\x05point\x18\x02 \x01(\v2\x0e.unidose.PointR\x05point\x12\x16\n" +
 	"\x06system\x18\x03 \x01(\tR\x06system\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\troll_call\x18\x05 \x01(\x06R\brollCall\"p\n" +
+	"\troll_call\x18\x05 \x01(\x06R\brollCall\"\x9e\x01\n" +
 	"\aLineage\x12\x18\n" +
 	"\astretch\x18\x01 \x01(\x06R\astretch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06parent\x18\x03 \x01(\x06R\x06parent\x12\x1d\n" +
 	"\n" +
-	"parent_end\x18\x04 \x01(\x04R\tparentEnd\"Q\n" +
+	"parent_end\x18\x04 \x01(\x04R\tparentEnd\x12\x14\n" +
+	"\x05chain\x18\x05 \x01(\x06R\x05chain\x12\x16\n" +
+	"\x06hashes\x18\x06 \x01(\fR\x06hashes\"y\n" +
 	"\bRollCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06absent\x18\x02 \x03(\tR\x06absent\x12\x1d\n" +
 	"\n" +
-	"until_tick\x18\x03 \x01(\x04R\tuntilTick\"\x84\x02\n" +
+	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
+	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\"\x84\x02\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +

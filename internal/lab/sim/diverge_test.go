@@ -52,7 +52,14 @@ func (s scene) readClocks(readings ...int) *order {
 	s.await("they serve", func() bool {
 		return s.cell.count(func(r *replicaNode) bool { return r.status().Serving }) == len(readings)
 	})
-	o := s.placed(plainDrug)
+	// The cell halts at the first checkpoint that differs, so the order starts just after one.
+	s.wait(2 * time.Second) // The shims open new epochs.
+	s.await("a checkpoint has just been taken", func() bool {
+		return s.cell.furthest().AllTicks()%10 == 0
+	})
+	o := s.order(plainDrug)
+	o.avoids = s.cell.replicas[len(readings):]
+	s.place(o)
 	s.await("its dose is released", func() bool { return s.performed("cabinet", o) == 1 })
 	return o
 }

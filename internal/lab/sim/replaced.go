@@ -6,10 +6,11 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A machine is what a replica leaves behind when its name is given to another.
-type machine struct {
+// An oldMachine is what a replica leaves behind when its name is given to another.
+type oldMachine struct {
 	disk   *disk
 	marker *wire.Marker
+	acted  *wire.Digest
 }
 
 // mayLoseDisk reports whether the cell has yet to lose as many as it may.
@@ -18,21 +19,23 @@ func (r *replicaNode) mayLoseDisk() bool {
 }
 
 // replace starts the name on a new machine, and returns the old one, which has not rebooted.
-func (r *replicaNode) replace() machine {
+func (r *replicaNode) replace() oldMachine {
 	r.crash()
-	old := machine{r.disk, r.marker}
+	old := oldMachine{r.disk, r.marker, r.acted}
 	r.w.logf("%s gets a new machine", r)
 	r.disk, r.marker, r.diskLost, r.passedAsCurrent = blankDisk(), nil, true, false
+	r.resetUptime()
 	r.start()
 	return old
 }
 
 // bringBack ends the new machine, and starts the old one. That counts as one lost disk.
-func (r *replicaNode) bringBack(old machine) {
+func (r *replicaNode) bringBack(old oldMachine) {
 	r.crash()
 	r.w.logf("%s gets its old machine back, with head {%v}", r, old.disk.head)
 	r.w.reached["replaced machine came back"]++
-	r.disk, r.marker, r.diskLost, r.replaced = old.disk, old.marker, true, true
+	r.disk, r.marker, r.acted, r.diskLost, r.replaced = old.disk, old.marker, old.acted, true, true
+	r.resetUptime()
 	r.start()
 }
 

@@ -1,0 +1,21 @@
+# T4. Five of the simulator's scenarios passed by the luck of their eight seeds
+
+**Showed** with `seedsPerScenario` at 120.
+
+**Cause** and **Fix.** Each was traced at the seeds that failed.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestALeaderThatTurnsSlowJustAfterItTookTheLead…` | It hoped that the best placed replica did not lead already. | It moves the lead away first. |
+| `TestACellSaysThatItWaitsForABuild…` | The replicas crashed with a checkpoint at the very end of their logs. They had nothing to replay, and rightly served. | It crashes them once every log goes on beyond the checkpoints. |
+| `TestACellHaltsWhenNoThreeCanAgree…` | The client first tried the replica that was down, and a checkpoint fell during the formulary's call. The cell rightly halted before the dose that the test waited for. | The order starts just after a checkpoint, at a replica that is up. |
+| `TestJitterEverywhereMovesNothing` | The product. Chance kept the leader's best round trips a quarter above a peer's for two seconds, and it handed over. | A leader counts as a little worse than a peer only if it is so by its quickest round trips and sync. |
+| `TestAHealthyCellHoldsNoDoseBack` | The product: T7. | See T7. |
+| `TestAWrongGuessExcusesOnlyItsOwnHospitalFromTheAudit`, which has one seed | It hoped to escape the one reply in twenty that the simulated cabinet withholds. | Nothing is withheld from the order that it waits for. |
+
+**Test.** Those scenarios, on 120 seeds each.
+
+**Cost.** A leader that is only a little worse placed hands over up to a second later, and not at all while its quickest round trips are as good as its rival's usual best.
+
+**Tests replaced.** Four of those now build the state that they had hoped for. None has another seed, limit or demand.
+`TestAReplicaThatStopsForItsBuildIsNotTakenForDivergedInTheSameTurn` left the digests in the peers' notes true, and hoped that none would be used. It now spoils those too.
