@@ -35,7 +35,7 @@ A bad reply from the formulary fails its order at the next tick, or after one `s
 deadline would hold the order's bin for 30 s.
 
 **Asking again.** `settle` is asked at once, in case the damage was done on the way. Then the waits double from 6 s to 192 s,
-whatever happens to epochs. A reply of over 4 MiB is never asked for again, since nothing can pass it on its connection.
+whatever happens to epochs. Each such question has [a connection of its own](bugs/C14-endless-line.md), since nothing can pass an endless answer.
 
 **Not silence, up to a point.** A bad reply shows that its system is alive. But a register that garbles everything would then let
 doses out for ever, so after 16 in a row they count as silence, and the system goes on [probation](probation.md). A reply whose
@@ -60,4 +60,4 @@ such a resolution and raised an incident, but the order's record would then be w
 that its call declares ([C8](bugs/C8-void-against-a-long-reply.md)). If one of those is itself long, flawed or doubled, the rules can't read it, and a person's word is taken.
 
 **What remains.** A line that never ends and names no call in its first 4 MiB can't be blamed on anything. It silences its
-connection, and does so again each time that `settle` fetches it, until a person resolves the calls in doubt.
+connection, and that of the first `settle` which fetches it. Later questions are asked apart.

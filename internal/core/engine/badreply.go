@@ -84,16 +84,15 @@ func (c *call) mayLeaveLane() bool {
 }
 
 // mayAskAgain reports whether it is time to ask for a reply that was bad. It will
-// most likely be as bad again, so each wait is twice the last, whatever the epoch. An
-// endless reply is never asked for, because no other can pass it on its connection.
+// most likely be as bad again, so each wait is twice the last, whatever the epoch.
 func (c *call) mayAskAgain() bool {
 	b, state := c.Binding, c.task.engine.state
 	wait := uint64(state.Settings.CallTicks) << min(b.BadReplies-1, maxDoublings)
-	return !b.Endless && (b.SettleEpoch == 0 || state.Ticks >= b.SettleTick+wait)
+	return b.SettleEpoch == 0 || state.Ticks >= b.SettleTick+wait
 }
 
 // beyondHope reports whether the call's reply was bad, and no better one is expected.
 func (c *call) beyondHope() bool {
 	b := c.Binding
-	return b.BadReplies > 1 || b.BadReplies == 1 && (b.Endless || !c.system.Settle)
+	return b.BadReplies > 1 || b.BadReplies == 1 && !c.system.Settle
 }

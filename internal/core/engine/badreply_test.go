@@ -68,8 +68,9 @@ func TestACallThatWasPerformedIsNeverMadeAgain(t *testing.T) {
 	c.WantSent("cabinet")
 }
 
-func TestABadReplyIsAskedForEverMoreRarelyAndAnEndlessOneNever(t *testing.T) {
-	for endless, want := range map[bool]string{false: "[1 7 19 43]", true: "[]"} {
+func TestABadReplyIsAskedForEverMoreRarelyEvenIfItWasEndless(t *testing.T) {
+	const want = "[1 7 19 43]"
+	for _, endless := range []bool{false, true} {
 		c := et.New(t)
 		c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
 		badReply(c, "cabinet", "o1", &wire.BadReply{Endless: endless})
@@ -81,11 +82,25 @@ func TestABadReplyIsAskedForEverMoreRarelyAndAnEndlessOneNever(t *testing.T) {
 			}
 			if len(c.Epoch("cabinet").Stream) > 0 {
 				asked = append(asked, tick)
+				if !c.Epoch("cabinet").Stream[0].Apart {
+					t.Error("it was asked for on the socket that other replies need")
+				}
 				badReply(c, "cabinet", "o1", &wire.BadReply{})
 			}
 		}
 		if fmt.Sprint(asked) != want {
 			t.Errorf("it was asked for at the ticks %v, want %s", asked, want)
+		}
+	}
+}
+
+func TestAQuestionThatGotNoAnswerIsNextAskedApart(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	for _, apart := range []bool{false, true, true} {
+		c.Open("cabinet", et.Settle)
+		if stream := c.Epoch("cabinet").Stream; len(stream) != 1 || stream[0].Apart != apart {
+			t.Fatalf("the votes are %v, want one question with apart %v", stream, apart)
 		}
 	}
 }

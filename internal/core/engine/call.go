@@ -161,7 +161,7 @@ func (c *call) bind(request []byte) {
 // vote asks the system's shim to make the call or, with no request, to settle it.
 func (e *Engine) vote(c *call, request []byte) {
 	e.assert(c.system.Open && e.Halt() == "", "a vote is cast only in an open epoch of a cell that is not halted")
-	vote := &wire.Vote{Call: c.attemptID(), Request: request}
+	vote := &wire.Vote{Call: c.attemptID(), Request: request, Apart: c.isAskedApart()}
 	c.system.Stream = append(c.system.Stream, vote)
 	c.system.streamBytes += len(request)
 	e.table.digest.add(vote.Call, request)

@@ -27,16 +27,20 @@ func (e *Engine) trySettle(call *call) {
 	if !call.Overtaken && call.canBeOvertaken() {
 		return
 	}
+	e.vote(call, nil)
 	binding.SettleEpoch, binding.SettleTick = system.Number, e.state.Ticks
 	system.Health.AskedTick = e.state.Ticks
 	if !slices.Contains(binding.Settlers, system.Shim) {
 		binding.Settlers = append(binding.Settlers, system.Shim)
 	}
-	e.vote(call, nil)
 }
 
 // From backedOffVoids on, a call's attempts are made at their slowest pace.
 const backedOffVoids = 3
+
+// isAskedApart reports whether the call's answer is suspect. One that was bad, or was asked for
+// and did not come, may be a line that never ends, which no other could pass on its socket.
+func (c *call) isAskedApart() bool { return c.Binding.BadReplies > 0 || c.Binding.SettleEpoch != 0 }
 
 // graceTicks is how long an attempt is left alone before it is settled.
 //

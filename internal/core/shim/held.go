@@ -37,7 +37,7 @@ func (s *Shim) probeGap() time.Duration {
 // for calls, or none.
 func MaxSockets(sockets int) int {
 	if sockets == 0 {
-		return maxConnections
+		return maxConnections + maxAsking
 	}
 	return min(maxConnections*sockets, maxHeldSockets) + sockets
 }

@@ -135,6 +135,10 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 	c.epoch.sent++
 	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")
 	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
+	if settling && vote.Apart && s.Sockets == 0 {
+		s.questions.add(c, vote.Call)
+		return
+	}
 	call, owed := conn.unanswered[vote.Call]
 	if settling && owed {
 		conn.askedTwice++

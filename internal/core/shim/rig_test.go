@@ -28,6 +28,7 @@ type rig struct {
 	// What the shim has done so far.
 	connection uint64
 	hungUp     []uint64
+	asked      []string
 	forwarded  []*wire.Vote
 	dissent    []shim.Dissent
 	sent       []shim.ToReplica
@@ -57,6 +58,7 @@ func (r *rig) flush() {
 	effects := r.Flush()
 	r.Verify()
 	r.connection = max(r.connection, effects.Dial)
+	r.asked = append(r.asked, effects.Ask...)
 	r.hungUp = append(r.hungUp, effects.HangUp...)
 	r.forwarded = append(r.forwarded, effects.Forward...)
 	r.dissent = append(r.dissent, effects.Dissent...)

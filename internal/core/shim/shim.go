@@ -50,6 +50,9 @@ type Effects struct {
 	// Forward is to be written to connection On, in order and at most once.
 	On      uint64
 	Forward []*wire.Vote
+	// Ask has the calls to settle, each on a connection of its own. The shell calls Answered
+	// once for each, within a call's time.
+	Ask []string
 	// Retire has the connections that will get no more calls, and HangUp those to close.
 	Retire, HangUp []uint64
 	Replicas       []ToReplica
@@ -87,6 +90,7 @@ type Shim struct {
 	heartbeatAt time.Duration
 	cells       []*cell
 	outside     outside
+	questions   questions
 	leaving     bool
 	// journaled says that the journal is not empty.
 	journaled bool
@@ -97,6 +101,7 @@ type Shim struct {
 // is reported again. What it lacks proves nothing.
 func New(config Config, journal []*wire.Journal_Cell) *Shim {
 	s := &Shim{Config: config, random: rand.New(rand.NewPCG(config.Incarnation[0], config.Incarnation[1])), journaled: len(journal) > 0}
+	s.questions.askers = map[string]*cell{}
 	for i, name := range config.Cells {
 		c := &cell{shim: s, index: i}
 		for _, saved := range journal {
@@ -141,6 +146,7 @@ func (s *Shim) Flush() Effects {
 		c.forward()
 		c.report(heartbeat)
 	}
+	s.ask()
 	if heartbeat {
 		s.journal()
 		s.saveMemory()

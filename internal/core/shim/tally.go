@@ -47,7 +47,7 @@ type epoch struct {
 type ballot [cellSize + 1]*wire.Vote
 
 func same(a, b *wire.Vote) bool {
-	return a != nil && b != nil && a.Call == b.Call && bytes.Equal(a.Request, b.Request)
+	return a != nil && b != nil && a.Call == b.Call && a.Apart == b.Apart && bytes.Equal(a.Request, b.Request)
 }
 
 func fingerprint(vote *wire.Vote) uint64 {

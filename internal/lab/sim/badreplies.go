@@ -108,10 +108,10 @@ func (c *connection) takeLine(line []byte) {
 	reply, err := connector.DecodeLine(line)
 	if bad, isBad := errors.AsType[*connector.BadReply](err); isBad {
 		for _, report := range bad.Reports(c.system.w.load.App) {
-			c.shim.core.BadReply(c.number, report)
+			c.takeBad(report)
 		}
 	} else {
-		c.shim.core.FromOutside(c.number, reply)
+		c.take(reply)
 	}
 }
 

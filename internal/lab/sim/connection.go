@@ -13,6 +13,8 @@ type connection struct {
 	shim            *shimNode
 	shimIncarnation int
 	number          uint64
+	// question is the call that it was made to settle, until that has ended. It then has no number.
+	question string
 
 	unread       []*wire.Vote
 	stalledUntil time.Duration
@@ -70,12 +72,36 @@ func (c *connection) reply(call string, body []byte) {
 		case badLine != nil:
 			c.takeLine(badLine)
 		default:
-			c.shim.core.FromOutside(c.number, &wire.Reply{Call: call, Body: body})
+			c.take(&wire.Reply{Call: call, Body: body})
 			if s.w.setup.guessing || s.w.setup.retrying {
 				s.w.hearings[call] = append(s.w.hearings[call], hearing{c.shim, c.shim.incarnation, body})
 			}
 		}
 	})
+}
+
+func (c *connection) take(reply *wire.Reply) {
+	if c.question == "" {
+		c.shim.core.FromOutside(c.number, reply)
+	} else {
+		c.endQuestion(reply, nil)
+	}
+}
+
+func (c *connection) takeBad(bad *wire.BadReply) {
+	if c.question == "" {
+		c.shim.core.BadReply(c.number, bad)
+	} else {
+		bad.Call = c.question
+		c.endQuestion(nil, bad)
+	}
+}
+
+func (c *connection) endQuestion(reply *wire.Reply, bad *wire.BadReply) {
+	if c.question != "" {
+		c.shim.core.Answered(c.question, reply, bad)
+		c.question, c.closed = "", true
+	}
 }
 
 func (c *connection) tellShim(input func()) {

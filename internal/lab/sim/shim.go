@@ -82,6 +82,9 @@ func (s *shimNode) flush() {
 		}
 		s.connections[effects.On].write(vote)
 	}
+	for _, call := range effects.Ask {
+		s.ask(call)
+	}
 	for _, number := range effects.HangUp {
 		s.connections[number].hangUp()
 	}
@@ -125,6 +128,21 @@ func (s *shimNode) dial(number uint64) {
 		}
 		s.connections[number] = s.system.accept(s, number)
 		s.after(0, func() { s.core.Connected(number) })
+	})
+}
+
+// ask settles a call on a connection of its own.
+func (s *shimNode) ask(call string) {
+	s.w.reached["settled on a connection of its own"]++
+	s.whileAlive(s.w.hop(), func() {
+		if !s.system.up {
+			s.after(s.w.hop(), func() { s.core.Answered(call, nil, nil) })
+			return
+		}
+		c := s.system.accept(s, 0)
+		c.question = call
+		c.write(&wire.Vote{Call: call})
+		s.after(s.w.setup.call, func() { c.endQuestion(nil, nil) })
 	})
 }
 

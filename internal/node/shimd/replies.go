@@ -64,6 +64,17 @@ func (n *node) takeBadReply(number uint64, bad *connector.BadReply) {
 	})
 }
 
+// ask settles a call on a connection of its own.
+func (n *node) ask(call string) {
+	var report *wire.BadReply
+	reply, bad := n.connector.Ask(n.ctx, call)
+	if bad != nil {
+		n.complaints.add(bad.Why, call)
+		report = bad.Reports(n.deployment.App)[0]
+	}
+	n.loop.Post(func() { n.core.Answered(call, reply, report) })
+}
+
 // complaints counts and logs bad replies. It is safe for concurrent use.
 type complaints struct {
 	count atomic.Uint64

@@ -144,6 +144,9 @@ func (n *node) flush() (more bool, err error) {
 			connection.Close()
 		}
 	}
+	for _, call := range effects.Ask {
+		go n.ask(call)
+	}
 	if effects.Dial != 0 {
 		go n.attendOutside(effects.Dial)
 	}
