@@ -9,9 +9,11 @@ const (
 	// A backlog may take this share of the deadline to clear. An outage of half the deadline
 	// on top of that then still fails no task.
 	backlogShare = 3
+	// The one line of total ordering is standing once its first task has waited this share of that.
+	standingShare = 5
 	// Each sample moves an average by one part in this many.
-	turnSamples, skipSamples = 16, 64
-	million                  = 1_000_000
+	turnSamples, skipSamples, serviceSamples = 16, 64, 128
+	million                                  = 1_000_000
 	// A system that more tasks than this do without gets no task refused. Which of them will
 	// need it is not known at admission, and its queue must not turn the others away.
 	maxSkippedPPM = million * 3 / 4
@@ -39,9 +41,35 @@ func (c *call) countUse() {
 	}
 }
 
-// isBacklogged reports whether a new task of the tenant would wait too long for a system.
-// The tenants share what it can serve in time as a fair.Share would.
+// timeService follows the end of a task under total ordering.
+func (e *Engine) timeService(t *Task) {
+	if state := e.state; t.Result != Failed {
+		tookMS := min(max(0, state.NowMs-max(state.ServedMs, t.AdmittedMs)), tickMS*int64(state.Settings.CallTicks))
+		state.ServedMs = state.NowMs
+		state.ServiceUs += (tookMS*1000 - state.ServiceUs) / serviceSamples
+	}
+}
+
+// isBacklogged reports whether a new task of the tenant would wait too long. The tenants
+// share what can be served in time as a fair.Share would.
 func (e *Engine) isBacklogged(tenant string) bool {
+	return e.isLineTooLong(tenant) || e.isSystemBacklogged(tenant)
+}
+
+// isLineTooLong is for total ordering, where each conflict stalls every task behind it. The
+// line's pace is known only while it is standing, since tasks otherwise overlap less than they
+// could. Nor does it say anything while the line is stopped, as by an outage.
+func (e *Engine) isLineTooLong(tenant string) bool {
+	state, first := e.state, e.tasks.first()
+	if !state.Settings.GetTotal() || first == nil {
+		return false
+	}
+	standing := (state.NowMs-first.AdmittedMs)*1000 > e.backlogUS()/standingShare
+	moving := state.NowMs <= state.ServedMs+tickMS*int64(state.Settings.CallTicks)
+	return standing && moving && int64(e.tasks.Len()+e.share.Held(tenant))*state.ServiceUs > e.backlogUS()
+}
+
+func (e *Engine) isSystemBacklogged(tenant string) bool {
 	for _, s := range e.systems {
 		h := s.Health
 		// The tasks that have yet to call a system with room to spare wait for something else.

@@ -172,3 +172,35 @@ func TestAQueueAtASystemThatFewOrdersNeedGetsNoneRefused(t *testing.T) {
 		r.step()
 	}
 }
+
+// Each order must wait for the last one's dose, so the one lane serves under half of them.
+func TestUnderTotalOrderingConflictsGetOrdersRefusedAndFailNone(t *testing.T) {
+	r := newRush(t, true, nil)
+	for tick := range 600 {
+		for range 2 {
+			r.offer("h", fmt.Sprint("p", r.orders/4))
+		}
+		if r.step(); tick == 500 && !r.offer("quiet", "p") {
+			t.Error("another hospital's order was refused")
+		}
+	}
+	if failures := r.failures(); len(failures) > 0 || len(r.admitted) < 300 {
+		t.Errorf("%d orders were admitted, and %v failed", len(r.admitted), failures)
+	}
+}
+
+func TestUnderTotalOrderingABurstThatIsServedInTimeIsNotRefused(t *testing.T) {
+	r := newRush(t, true, nil)
+	for tick := range 200 {
+		orders := 1 - min(1, tick%10)
+		if tick >= 150 {
+			orders = 100
+		}
+		for range orders {
+			if !r.offer("h", fmt.Sprint(r.orders)) {
+				t.Fatalf("order %d was refused", r.orders)
+			}
+		}
+		r.step()
+	}
+}

@@ -1,0 +1,13 @@
+# O12. Under `total`, a cell admitted orders that it could not serve in time
+
+**Showed.** With `--ordering total`, `ordered` systems and many orders for the same patients, 25,252 of 56,195 orders were admitted, waited out their deadline and failed.
+There was no script. The test below shows the same in the engine.
+
+**Cause.** Every conflict stalls the one line, so the cell serves fewer orders than it is offered, and nothing but `max_in_flight` bounded that line.
+
+**Fix.** The engine averages how long each order has the head of the line. While the first order has waited for a fifteenth of the deadline and the line is moving, a new
+order gets 429 `cell_full` if those in flight need a third of the deadline. Hospitals share that room as they share the cell. A line that is stopped, by an outage or a doubt, refuses nothing.
+
+**Test.** `TestUnderTotalOrderingConflictsGetOrdersRefusedAndFailNone` and `TestUnderTotalOrderingABurstThatIsServedInTimeIsNotRefused`.
+
+**Cost.** Two new fields in the state. A flood that is admitted within the first two seconds, before the line's pace is known, can still reach its deadline.
