@@ -13,7 +13,7 @@ socket an epoch, that is free. HTTP clients break it twice: they retry on a reus
 Such a set can only shrink: servers close idle sockets, and a lost reply holds one. Ending the connection at the first loss
 would put every other call in doubt. So the connector says `ErrWorn`, and the shim closes the epoch as draining, dials a new
 set and keeps the old for its replies. The costs: a crashed system's calls take `timing.call` to come into doubt. A call
-still queued when the set is retired is [handed back](bugs/O2-unsent-calls.md). The simulator does not model wear; `chaos` meets it.
+still queued when the set is retired is [handed back](bugs/O2-unsent-calls.md).
 
 Over MLLP, calls are pipelined on one socket, so `ordered` can hold. Each gets a random MSH-10, since a call's id can be
 longer than the 20 characters allowed, and only MSA-2 says whose an ACK is. A bare AA is not a reply, because an interface

@@ -10,7 +10,7 @@ epoch's secret, and the engine voids the attempt only if all three match. A ques
 
 **Test.** `TestCallsHeldAcrossARestartNeverReachTheSystem`, `TestACallThatHasWaitedLongForASocketIsHandedBack`, `TestASocketDroppedMidCallYieldsExactlyOneRequest`,
 `TestACallThatNoSocketTookIsHandedBackUnderItsNumberEvenAfterItsEpoch`, `TestOnlyItsOwnEpochCanHandBackACallAndOnlyByItsNumber`, and a thief's case in
-`TestAShimSpeaksOnlyInItsOwnNameAndOnlyOfItsOwnEpoch`. The reproduction holds.
+`TestAShimSpeaksOnlyInItsOwnNameAndOnlyOfItsOwnEpoch`. The simulator now wears connections and hands votes back. The reproduction holds.
 
 **Cost.** A new command in the log. A system may first see a call under an attempt number above 1.
 

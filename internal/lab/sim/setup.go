@@ -65,7 +65,7 @@ type setup struct {
 type systemSetup struct {
 	name                   string
 	ordered, settle        bool
-	shims                  int
+	shims, sockets         int
 	minLatency, maxLatency time.Duration
 }
 
@@ -138,6 +138,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	if oneIn(2) {
 		s.weather = drawWeather(random)
 	}
+	s.drawSockets(seed)
 	s.drawMistakes(seed)
 	s.drawRetries(seed)
 	s.drawRetentionCut(seed)

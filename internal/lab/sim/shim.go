@@ -52,7 +52,7 @@ func (s *shimNode) boot() {
 		w.reached["shim started with a journal"]++
 	}
 	config := shim.Config{
-		Name: s.name, System: s.system.name, Ordered: s.system.spec.Ordered, Settle: s.system.spec.Settle,
+		Name: s.name, System: s.system.name, Ordered: s.system.spec.Ordered, Settle: s.system.spec.Settle, Sockets: s.system.spec.Sockets,
 		Incarnation: [2]uint64{w.random.Uint64(), w.random.Uint64()}, Silence: w.setup.silence, Call: w.setup.call,
 	}
 	for _, c := range w.cells {
@@ -80,7 +80,9 @@ func (s *shimNode) flush() {
 			}
 			w.forwarded[vote.Call] = true
 		}
-		s.connections[effects.On].write(vote)
+		if c := s.connections[effects.On]; !c.handsBack(vote) {
+			c.write(vote)
+		}
 	}
 	for _, call := range effects.Ask {
 		s.ask(call)

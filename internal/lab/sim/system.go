@@ -37,7 +37,7 @@ type system struct {
 
 func newSystem(w *world, described systemSetup) *system {
 	s := &system{spec: &config.System{
-		Name: described.name, Ordered: described.ordered, Settle: described.settle,
+		Name: described.name, Ordered: described.ordered, Settle: described.settle, Sockets: described.sockets,
 		Standin: &config.Standin{
 			Seed:       w.random.Uint64(),
 			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
