@@ -285,8 +285,12 @@ type EngineState struct {
 	// The index of the newest checkpoint whose Comparison has been applied.
 	ComparedIndex uint64 `protobuf:"varint,14,opt,name=compared_index,json=comparedIndex,proto3" json:"compared_index,omitempty"`
 	// In order of id.
-	Incidents     []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
-	Parking       *Parking    `protobuf:"bytes,30,opt,name=parking,proto3" json:"parking,omitempty"`
+	Incidents []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
+	Parking   *Parking    `protobuf:"bytes,30,opt,name=parking,proto3" json:"parking,omitempty"`
+	// Under total ordering: when a task last ended without failing, and a moving average of the
+	// time that each such task had the head of the line. See engine/backlog.go.
+	ServedMs      int64 `protobuf:"varint,130,opt,name=served_ms,json=servedMs,proto3" json:"served_ms,omitempty"`
+	ServiceUs     int64 `protobuf:"varint,131,opt,name=service_us,json=serviceUs,proto3" json:"service_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +526,20 @@ func (x *EngineState) GetParking() *Parking {
 		return x.Parking
 	}
 	return nil
+}
+
+func (x *EngineState) GetServedMs() int64 {
+	if x != nil {
+		return x.ServedMs
+	}
+	return 0
+}
+
+func (x *EngineState) GetServiceUs() int64 {
+	if x != nil {
+		return x.ServiceUs
+	}
+	return 0
 }
 
 // Parking is what a cell keeps in memory of the tasks that wait on its disk. See engine/park.go.
@@ -1087,9 +1105,11 @@ func (x *SystemHealth) GetProbeLost() bool {
 
 // Vote asks a shim to send a call, or, with no request, to settle it.
 type Vote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Call    string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Request []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The answer to this question may hold up others, so it is not to go with the calls.
+	Apart         bool `protobuf:"varint,3,opt,name=apart,proto3" json:"apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1156,13 @@ func (x *Vote) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Vote) GetApart() bool {
+	if x != nil {
+		return x.Apart
+	}
+	return false
 }
 
 // Task is a request in flight and, once ended_ms is set, its record.
@@ -2508,7 +2535,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12\x1f\n" +
 	"\voutvoted_by\x18\x0f \x01(\rR\n" +
-	"outvotedBy\"\xc7\b\n" +
+	"outvotedBy\"\x85\t\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -2539,7 +2566,10 @@ const file_state_proto_rawDesc = "" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12%\n" +
 	"\x0ecompared_index\x18\x0e \x01(\x04R\rcomparedIndex\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12*\n" +
-	"\aparking\x18\x1e \x01(\v2\x10.unidose.ParkingR\aparking\"\xb2\x01\n" +
+	"\aparking\x18\x1e \x01(\v2\x10.unidose.ParkingR\aparking\x12\x1c\n" +
+	"\tserved_ms\x18\x82\x01 \x01(\x03R\bservedMs\x12\x1e\n" +
+	"\n" +
+	"service_us\x18\x83\x01 \x01(\x03R\tserviceUs\"\xb2\x01\n" +
 	"\aParking\x12,\n" +
 	"\x06queues\x18\x01 \x03(\v2\x14.unidose.ParkedQueueR\x06queues\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x16\n" +
@@ -2600,10 +2630,11 @@ const file_state_proto_rawDesc = "" +
 	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
 	"\x0eturns_given_up\x18\x0e \x01(\rR\fturnsGivenUp\x12\x1d\n" +
 	"\n" +
-	"probe_lost\x18\x0f \x01(\bR\tprobeLost\"4\n" +
+	"probe_lost\x18\x0f \x01(\bR\tprobeLost\"J\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xaa\a\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
+	"\x05apart\x18\x03 \x01(\bR\x05apart\"\xaa\a\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +

@@ -78,6 +78,7 @@ func TestNoSocketIsRenewedAcrossARestartOfItsSystem(t *testing.T) {
 
 func wantWorn(t *testing.T, connection Connection) {
 	t.Helper()
+	defer time.AfterFunc(time.Minute, connection.Close).Stop()
 	if reply, err := connection.Receive(); !errors.Is(err, ErrWorn) {
 		t.Fatalf("got %v and %v", reply, err)
 	}
