@@ -834,7 +834,7 @@ components:
               slow: {type: boolean, description: "The system is in reach, and only busy or slow to answer."}
               waiting: {type: integer, description: The orders that it holds up.}
               one_call: {type: boolean, description: "They wait behind one unanswered call, and not for the system as a whole."}
-              call: {type: string, description: "That call, if the token may know of it."}
+              call: {type: string, description: "That call, if it holds up more than one order and the token may know of it."}
         failing:
           type: object
           description: Present while most of the orders that ended in the last five seconds failed.

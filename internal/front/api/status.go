@@ -33,8 +33,10 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 	var holdups []holdup
 	for _, found := range status.Holdups {
 		shown := holdup{System: found.System, Tasks: found.Tasks, OneCall: found.Call != "", Slow: found.Slow}
-		// A call's id names a task, and any token may ask for the status.
-		if tenant, _, _ := engine.ParseCall(found.Call); grant.Operates() || grant.Has(access.Resolving) && grant.Covers(tenant) {
+		// A call's id names a task, and any token may ask for the status. A call that holds up
+		// only its own task is left to the list of doubts, whose readers are in the trail.
+		tenant, _, _ := engine.ParseCall(found.Call)
+		if found.Tasks > 1 && (grant.Operates() || grant.Has(access.Resolving) && grant.Covers(tenant)) {
 			shown.Call = found.Call
 		}
 		holdups = append(holdups, shown)

@@ -67,5 +67,5 @@ func describe(holdup onceclient.Holdup) string {
 	case !holdup.OneCall:
 		return holdup.System + ", which is out of reach"
 	}
-	return fmt.Sprintf("one call to %s that has no answer: %s", holdup.System, cmp.Or(holdup.Call, "this token may not see which"))
+	return fmt.Sprintf("one call to %s that has no answer: %s", holdup.System, cmp.Or(holdup.Call, "`doubts` lists it, for a token that may see it"))
 }
