@@ -7,6 +7,10 @@
 **Fix.** `Shim.Advance` closes an epoch whose quorum has been silent, before any message is taken. The calls that were not forwarded are then void,
 and a late order fails. With X1, a pause in the middle of a turn is noticed too. One between the last look at the time and the write can't be, and docs/promises.md says so.
 
-**Test.** `TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing`. The reproduction holds.
+A call could leave as late by another road: the replicas reach the shim but not each other, and the third vote comes when they meet again. So a replica
+that has applied no tick for a whole deadline says so, and no longer counts toward holding an epoch. A shorter stall must cost no epoch, as on slow disks.
+So a call that was bound late in its order's time can still leave after the deadline, by less than one more.
 
-**Cost.** A shim that was paused for over `timing.silence` always opens a new epoch.
+**Test.** `TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing` and `TestAThirdVoteThatComesAfterTheCellHasLongStoodStillForwardsNothing`, and `TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs`. The reproduction holds.
+
+**Cost.** A shim that was paused for over `timing.silence` always opens a new epoch. So do the shims of a cell that has stood still for a deadline.

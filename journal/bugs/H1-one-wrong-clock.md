@@ -26,3 +26,4 @@ Two machines that reboot while two others are down now leave a gap, where the fi
 
 **Tests replaced.** The planted bug "a new leader asks the wall clocks for the time" patched the timebase. "A restart is taken for a reboot" takes its place.
 The simulator used to excuse a gap once three replicas had restarted. It now goes by the gaps that the cell had, and fails one that no reboot explains.
+Seeds now seldom catch the planted bug "one clock's word for an outage ages doses", so a scenario does.

@@ -107,7 +107,7 @@ func (r *Replica) vote(heartbeat bool) {
 			First: link.voted + 1, Votes: votes, Committed: link.committed, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(), Hashes: r.engine.HashesSince(link.toldIndex),
-			Fresh: r.fresh(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
+			Fresh: r.fresh(), Stalled: r.stalled(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
 			TakesReports: r.now-link.heardAt <= r.timeout() && r.serving(),
 		}})
 		link.voted += uint64(len(votes))

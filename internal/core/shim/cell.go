@@ -36,6 +36,7 @@ type cell struct {
 type replica struct {
 	heard   bool
 	heardAt time.Duration
+	stalled bool
 	leading bool
 	term    uint64
 	// recognized says that its history includes all that the shim has seen.
@@ -50,7 +51,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	recognized := c.check(id, message)
 	c.replicas[id] = replica{
 		heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized,
-		takesReports: message.TakesReports, echo: c.replicas[id].echo,
+		takesReports: message.TakesReports, echo: c.replicas[id].echo, stalled: message.Stalled,
 	}
 	c.replicas[id].echo.Hear(message.StampUs, s.now)
 	c.outbox.forget(message.Committed, s.now)
@@ -77,6 +78,12 @@ func (c *cell) hears(id uint64) bool {
 
 func (c *cell) hearsQuorum() bool { return c.quorumOf(c.hears) }
 
+// keepsTime reports whether three replicas are heard and have not stalled. A cell that stands
+// still fails no task at its deadline, so the calls that it had bound must not outlast that.
+func (c *cell) keepsTime() bool {
+	return c.quorumOf(func(id uint64) bool { return c.hears(id) && !c.replicas[id].stalled })
+}
+
 func (c *cell) heeds(id uint64) bool { return c.hears(id) && c.replicas[id].recognized }
 
 func (c *cell) quorumOf(counts func(id uint64) bool) bool {
@@ -97,7 +104,7 @@ func (c *cell) able() bool {
 // tendEpoch closes an epoch that can't go on, and opens one when none is open.
 func (c *cell) tendEpoch() {
 	s, latest := c.shim, c.latest
-	able := c.able()
+	able := c.able() && c.keepsTime()
 	if e := c.epoch; e != nil {
 		superseded := latest.number > e.number || latest.number == e.number && (latest.nonce != e.nonce || !latest.open)
 		if able && !superseded {

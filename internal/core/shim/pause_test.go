@@ -21,3 +21,15 @@ func TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing(t *testing.T) {
 		t.Errorf("the shim reported %v, and not that it closed its epoch with no call forwarded", closes)
 	}
 }
+
+// Replicas that reach the shim and not each other can't fail an order at its deadline.
+func TestAThirdVoteThatComesAfterTheCellHasLongStoodStillForwardsNothing(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "late", 1, 2)
+	r.stalled = true
+	r.wait(40 * silence)
+	r.stalled = false
+	r.vote(1, "late", 3)
+	r.wait(heartbeat)
+	r.wantForwarded()
+}

@@ -127,7 +127,7 @@ func (s *Shim) Advance(now time.Duration) {
 	// Silence is judged before any message is taken. After a pause the sockets hold old votes,
 	// which would make the replicas seem heard, and send a call out long after its deadline.
 	for _, c := range s.cells {
-		if c.epoch != nil && !c.hearsQuorum() {
+		if c.epoch != nil && !c.keepsTime() {
 			c.closeEpoch(true)
 		}
 	}

@@ -176,3 +176,18 @@ func TestACellThatWasLeftBehindAdmitsOrdersDatedByTheTrueTimeAndNeverJumps(t *te
 		s.expect((s.cell.time.lead+50*time.Minute).Abs() < time.Second, "the cell's time is off by %v", s.cell.time.lead)
 	})
 }
+
+func TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		three := s.cell.leaderFirst()[:3]
+		s.cell.switchOff(time.Second)
+		setClocks(three[:2], -day)
+		three[2].setClock(30 * time.Minute)
+		for _, r := range three {
+			r.start()
+		}
+		s.await("the cell serves", func() bool { return s.cell.leader() != nil && s.cell.leader().status().Serving })
+		e := s.cell.leader().core.Engine()
+		s.expect(e.WindowStartMS(e.NowMS()) <= s.clock().Add(-s.setup.window).UnixMilli(), "the window has moved on by more than the outage")
+	})
+}

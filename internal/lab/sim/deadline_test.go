@@ -85,3 +85,16 @@ func (s scene) expectAFullDeadline(o *order) {
 	s.expect(o.record.State == engine.Failed, "it ended as %+v", o.record)
 	s.expect(s.setup.deadline <= waited && waited < s.setup.deadline+2*time.Second, "it failed after %v", waited)
 }
+
+func TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs(t *testing.T) {
+	setup := defaultSetup()
+	setup.deadline = 3 * time.Second
+	play(t, setup, func(s scene) {
+		replicas := processesOf(s.cell.replicas...)
+		mend := s.cut(replicas, replicas)
+		s.wait(setup.deadline + 200*ms)
+		mend()
+		s.awaitDispensed(s.placed(plainDrug))
+		s.expect(s.cell.furthest().Epoch("cabinet").Number > 1, "the cabinet's first epoch could still carry a late call")
+	})
+}

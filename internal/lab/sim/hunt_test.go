@@ -35,7 +35,6 @@ var habitats = map[string]func(setup) bool{
 	"a second reply is not relayed as one":                                   func(s setup) bool { return s.retrying && s.moving.moves > 0 },
 	"a moved hospital's incidents are left behind":                           provesAndMoves,
 	"proof that comes after a move is not relayed":                           provesAndMoves,
-	"one clock's word for an outage ages doses":                              hidesJumps,
 	"the middle one of three clocks measures an outage":                      hidesJumps,
 	"a replica that remembers a lost history is heeded":                      func(s setup) bool { return s.restore },
 	"any build may decide an entry":                                          changesBuilds,
@@ -59,6 +58,7 @@ var scenarios = map[string]string{
 	"a badly placed leader holds on":                  "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
 	"time that a slow machine held back ages doses":   "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
 	"a restart is taken for a reboot":                 "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
+	"one clock's word for an outage ages doses":       "TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose",
 	"a lane is settled oldest first":                  "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 	"a new machine goes on with the old one's life":   "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
 }
