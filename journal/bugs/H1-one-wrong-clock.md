@@ -7,7 +7,7 @@ eight days erased an order. With all five up, a leader that ran fast, or ran slo
 
 **Fix.** The shared timebase is gone. A tick carries each machine's own uptime, named by its boot, and the time moves by the third longest claim (`engine/uptime.go`).
 
-- A claim is remembered to within 200 ms. That absorbs jitter, and keeps machines that were wrong at different times from making a majority.
+- A machine is remembered to be up to 200 ms ahead of the cell, or 500 ms behind. That absorbs jitter, and keeps machines that were wrong at different times from making a majority.
 - While fewer than three machines go on from before, there is a gap, which the wall clocks measure as they did.
 - A machine that is silent is expected to have counted all that the cell has counted or may owe, so it claims nothing twice.
 - A slow machine among the only three holds the time back. The cell notes the debt, and takes requests dated by the other two meanwhile. It pays the

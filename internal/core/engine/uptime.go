@@ -15,10 +15,13 @@ import (
 // that the others have counted, and makes it up once three wall clocks bear it out.
 
 const (
-	// playMS is how far an uptime is remembered to be ahead of the cell or behind it. Without
-	// that, the jitter of the readings would add up. With much more, machines that were wrong
-	// in different weeks would make a majority.
+	// playMS is how far an uptime is remembered to be ahead of the cell. Without that, the
+	// jitter of the readings would add up. With much more, machines that were wrong in different
+	// weeks would make a majority.
 	playMS = 200
+	// arrearsMS is how far one is remembered to be behind. A jump of the leader's clock that is too
+	// short to pass for a pause is in all five readings of one tick, and the next must take it back.
+	arrearsMS = 500
 	// minMakeUpMS is the least debt that is worth a correction. The slew sees to a smaller one.
 	minMakeUpMS = 1000
 )
@@ -83,9 +86,9 @@ func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, owedMS int
 			expected.Boot, expected.Ms, expected.Unknown = boot, uptimeMS, false
 		case k.Gap != wire.Timekeeping_NONE:
 			// It keeps its claim to the gap, for a third may yet come and bear that out.
-			expected.Ms = min(expected.Ms+elapsedMS, uptimeMS+playMS)
+			expected.Ms = min(expected.Ms+elapsedMS, uptimeMS+arrearsMS)
 		default:
-			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+playMS)
+			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+arrearsMS)
 		}
 		expected.HeardMs = uptimeMS
 	}

@@ -108,6 +108,19 @@ func TestJitterInTheUptimesDoesNotAddUp(t *testing.T) {
 	}
 }
 
+func TestShortJumpsOfTheLeadersClockAreTakenBack(t *testing.T) {
+	const jump = 390 * time.Millisecond
+	c := et.New(t)
+	for range 20 {
+		c.MonotonicError = jump
+		c.Tick(0)
+		c.MonotonicError = 0
+		c.Tick(0)
+		c.Tick(time.Second)
+	}
+	wantLead(t, c, 0, "")
+}
+
 func TestALongStopIsBelievedOnceThreeUptimesBearItOut(t *testing.T) {
 	c := withTwoDown(t)
 	c.Dispense(c.Order("o1", "ann", "aspirin"))

@@ -736,8 +736,10 @@ type ToShim struct {
 	// The log's hashes, from the index in the last message to this one's. See HashAt.
 	Hashes []byte `protobuf:"bytes,13,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// The replica has applied a tick lately.
-	Fresh  bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	Fenced bool `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fresh bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// It has applied no tick for a whole deadline, so the calls that it has voted for must not leave.
+	Stalled bool `protobuf:"varint,143,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Fenced  bool `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Unless zero, the roll call that waits for this shim's testimony.
 	RollCall uint64   `protobuf:"fixed64,55,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Relays   []*Relay `protobuf:"bytes,60,rep,name=relays,proto3" json:"relays,omitempty"`
@@ -894,6 +896,13 @@ func (x *ToShim) GetHashes() []byte {
 func (x *ToShim) GetFresh() bool {
 	if x != nil {
 		return x.Fresh
+	}
+	return false
+}
+
+func (x *ToShim) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
 	}
 	return false
 }
@@ -1309,7 +1318,7 @@ const file_messages_proto_rawDesc = "" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\xc6\x04\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xe1\x04\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1329,7 +1338,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"parent_end\x184 \x01(\x04R\tparentEnd\x12\x16\n" +
 	"\x06hashes\x18\r \x01(\fR\x06hashes\x12\x14\n" +
-	"\x05fresh\x185 \x01(\bR\x05fresh\x12\x16\n" +
+	"\x05fresh\x185 \x01(\bR\x05fresh\x12\x19\n" +
+	"\astalled\x18\x8f\x01 \x01(\bR\astalled\x12\x16\n" +
 	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x1b\n" +
 	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
 	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\x12#\n" +

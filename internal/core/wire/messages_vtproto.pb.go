@@ -437,6 +437,9 @@ func (this *ToShim) EqualVT(that *ToShim) bool {
 	if this.StampUs != that.StampUs {
 		return false
 	}
+	if this.Stalled != that.Stalled {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1288,6 +1291,18 @@ func (m *ToShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.StampUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampUs))
 		i--
@@ -2083,6 +2098,9 @@ func (m *ToShim) SizeVT() (n int) {
 	}
 	if m.StampUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StampUs))
+	}
+	if m.Stalled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4262,6 +4280,26 @@ func (m *ToShim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6987,6 +7025,26 @@ func (m *ToShim) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
