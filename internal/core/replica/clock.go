@@ -9,7 +9,7 @@ import (
 // The leader only measures: each tick has the wall clock and the uptime of every replica that
 // it hears. The engine is what turns them into the cell's time: see engine/clock.go.
 
-// maxReadingAge, beyond an election timeout, is how old a reading may be for all that the
+// maxReadingAge, beyond what the cell allows its links, is how old a reading may be for all that the
 // leader knows. It is well below what the engine lets two clocks differ by.
 const maxReadingAge = 4 * time.Second
 
@@ -40,7 +40,7 @@ func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 // toldTheTime reports whether a peer's last heartbeat is recent for certain. One from before a
 // pause of this process says nothing of how long that was, or whether it was a jump of our clock.
 func (r *Replica) toldTheTime(p *peer) bool {
-	return p.knowsUs && p.uptime.after >= r.resumedAt && r.now-p.uptime.after <= r.Election+maxReadingAge
+	return p.knowsUs && p.uptime.after >= r.resumedAt && r.now-p.uptime.after <= r.timeout()+r.farTime()+maxReadingAge
 }
 
 // addTick makes the entry a tick. It reports false unless three replicas have given
