@@ -15,3 +15,6 @@ voids.
 
 **Cost.** A register that voids every call gets one more dose about every three minutes. One that drops only its probe's drug holds back controlled
 doses for that long, since the cell can't tell the two apart.
+
+**Still open:** While nearly all orders are for the drug that billing drops, they take its turns on probation, and other orders' bills are late. Their
+doses are released. Over HTTP, calls that are always dropped also take their share of the sockets.

@@ -29,14 +29,19 @@ func (e *Engine) amend(incident *wire.Incident) {
 	tenant, id, _ := ParseCall(incident.Call)
 	claims := program.Plan().Claims
 	for _, claim := range claims {
-		if history := e.stored(tenant, claim); claim.History && history != nil {
-			e.setStored(tenant, claim, e.appendWanted(nil, history, func(entry Entry) bool { return entry.incident != incident.Id }))
+		if !claim.History {
+			continue
+		}
+		shelf := e.shelfOf(tenant, claim)
+		for _, tag := range shelf.tags() {
+			shelf.keep(tag, func(entry Entry) bool { return entry.incident != incident.Id })
 		}
 	}
 	for _, change := range changes {
 		claim := claims[change.Claim]
 		entry := Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, incident: incident.Id}
-		e.setStored(tenant, claim, e.withEntry(tenant, claim, entry))
+		entry.rank = uint64(e.state.NowMs) // After those that a move has brought.
+		e.addEntry(tenant, claim, entry)
 		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil {
 			for reader := range set.lanes[0].all() {
 				reader.task.StaleReads = true

@@ -93,7 +93,7 @@ func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
 		}
-		value, err := e.reading(t.Tenant, claim, t.Position, t.AdmittedMs).with(tags)
+		value, err := e.reading(t.Tenant, claim, tags, t.Position, t.AdmittedMs).Value()
 		if err != nil {
 			e.table.fail(err)
 		}
@@ -135,11 +135,13 @@ func (t *Task) store(changes []Change) {
 	e := t.engine
 	for i := 0; t.HoldsClaims && i < len(changes); i++ {
 		claim := t.plan.Claims[changes[i].Claim]
-		value := changes[i].Value
 		if claim.History {
-			value = e.withEntry(t.Tenant, claim, t.entryOf(changes[i]))
+			entry := t.entryOf(changes[i])
+			entry.rank = uint64(i)
+			e.addEntry(t.Tenant, claim, entry)
+		} else {
+			e.setStored(t.Tenant, claim, changes[i].Value)
 		}
-		e.setStored(t.Tenant, claim, value)
 	}
 }
 
@@ -169,11 +171,12 @@ func appendStateKey(key []byte, tenant string, claim Claim) []byte {
 // valuesPrefix begins the keys of a tenant's plain values, and no others.
 func valuesPrefix(tenant string) string { return "s" + tenant + "/" }
 
-func (e *Engine) stored(tenant string, claim Claim) []byte {
-	return e.table.getRecent(e.stateKey(tenant, claim))
-}
-
+// setStored replaces a value, or a whole history.
 func (e *Engine) setStored(tenant string, claim Claim, value []byte) {
+	if claim.History {
+		e.shelfOf(tenant, claim).replace(value)
+		return
+	}
 	if len(value) == 0 {
 		value = nil
 	}

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -11,7 +13,7 @@ import (
 // commutes, a task waits only for earlier ones whose tags it reads. Later tasks may
 // pass it, and it overlooks their entries.
 //
-// It is an encoded wire.History, which is taken an entry at a time and never decoded whole.
+// Readers and moves get it as an encoded wire.History. For how it is stored, see shelf.go.
 
 // Entry is one line of a history.
 type Entry struct {
@@ -24,6 +26,8 @@ type Entry struct {
 	// position is zero for an entry that counts for every task: one from another cell,
 	// or one that an incident proves.
 	position uint64
+	// rank orders the entries of one position.
+	rank     uint64
 	incident string
 }
 
@@ -34,12 +38,12 @@ func CutEntry(history []byte) (entry Entry, rest []byte, err error) {
 	if err == nil {
 		err = decoded.UnmarshalVTUnsafe(field.Content)
 	}
-	return Entry{decoded.Id, decoded.AdmittedMs, decoded.Tag, decoded.Value, decoded.Position, decoded.Incident}, rest, err
+	return Entry{decoded.Id, decoded.AdmittedMs, decoded.Tag, decoded.Value, decoded.Position, decoded.Rank, decoded.Incident}, rest, err
 }
 
 func appendEntry(history []byte, e Entry) []byte {
 	return wire.AppendField(history, wire.HistoryEntries, &wire.HistoryEntry{
-		Id: e.ID, AdmittedMs: e.AdmittedMS, Tag: e.Tag, Value: e.Value, Position: e.position, Incident: e.incident,
+		Id: e.ID, AdmittedMs: e.AdmittedMS, Tag: e.Tag, Value: e.Value, Position: e.position, Rank: e.rank, Incident: e.incident,
 	})
 }
 
@@ -47,27 +51,37 @@ func (t *Task) entryOf(change Change) Entry {
 	return Entry{ID: t.Id, AdmittedMS: t.AdmittedMs, Tag: t.plan.Claims[change.Claim].Tag, Value: change.Value, position: t.Position}
 }
 
-// appendWanted copies those of a history's entries that are wanted.
-func appendWanted(to, history []byte, wanted func(Entry) bool) ([]byte, error) {
+// appendWanted adds those of a history's entries that are wanted. They point into it.
+func appendWanted(entries []Entry, history []byte, wanted func(Entry) bool) ([]Entry, error) {
 	for len(history) > 0 {
 		entry, rest, err := CutEntry(history)
 		if err != nil {
 			return nil, fmt.Errorf("decoding a history: %w", err)
 		}
-		if wanted(entry) {
-			to = append(to, history[:len(history)-len(rest)]...)
+		if history = rest; wanted(entry) {
+			entries = append(entries, entry)
 		}
-		history = rest
 	}
-	return to, nil
+	return entries, nil
 }
 
-func (e *Engine) appendWanted(to, history []byte, wanted func(Entry) bool) []byte {
-	to, err := appendWanted(to, history, wanted)
-	if err != nil {
-		e.table.fail(err)
+func anyEntry(Entry) bool { return true }
+
+// merge makes one history, in order, of the entries that are wanted from some of its parts.
+func merge(parts [][]byte, wanted func(Entry) bool) (history []byte, err error) {
+	var entries []Entry
+	for _, part := range parts {
+		if entries, err = appendWanted(entries, part, wanted); err != nil {
+			return nil, err
+		}
 	}
-	return to
+	slices.SortStableFunc(entries, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.rank, b.rank), cmp.Compare(a.Tag, b.Tag))
+	})
+	for _, entry := range entries {
+		history = appendEntry(history, entry)
+	}
+	return history, nil
 }
 
 // outlivedMS is the latest admission whose entries no task can find recent any more, if it can
@@ -88,35 +102,19 @@ func (e *Engine) outlivedIn(tenant string, history Claim) int64 {
 	return outlivedMS
 }
 
-// withEntry returns a stored history with one more entry, and without those that are outlived.
-func (e *Engine) withEntry(tenant string, claim Claim, added Entry) []byte {
-	const entryOverheadBytes = 32
-	history, outlivedMS := e.stored(tenant, claim), e.outlivedIn(tenant, claim)
-	var later bool
-	longer := make([]byte, 0, len(history)+len(added.ID)+len(added.Tag)+len(added.Value)+entryOverheadBytes)
-	longer = e.appendWanted(longer, history, func(entry Entry) bool {
-		later = later || entry.position > added.position
-		return !later && entry.AdmittedMS > outlivedMS
-	})
-	if added.AdmittedMS > outlivedMS {
-		longer = appendEntry(longer, added)
-	}
-	if !later {
-		return longer
-	}
-	return e.appendWanted(longer, history, func(entry Entry) bool { return entry.position > added.position })
+// addEntry also drops the entries of the same tag that are outlived.
+func (e *Engine) addEntry(tenant string, claim Claim, added Entry) {
+	outlivedMS := e.outlivedIn(tenant, claim)
+	e.shelfOf(tenant, claim).keep(added.Tag, func(entry Entry) bool { return entry.AdmittedMS > outlivedMS }, added)
 }
 
 // pruneHistories follows the expiry of a record. Retention outlasts the window, so a
 // history is gone with the last record that claimed it.
 func (e *Engine) pruneHistories(tenant string, plan *Plan) {
 	for _, claim := range plan.Claims {
-		if !claim.History {
-			continue
-		}
-		if history := e.stored(tenant, claim); history != nil {
+		if claim.History {
 			outlivedMS := e.outlivedIn(tenant, claim)
-			e.setStored(tenant, claim, e.appendWanted(nil, history, func(entry Entry) bool { return entry.AdmittedMS > outlivedMS }))
+			e.shelfOf(tenant, claim).prune(claim.Tag, func(entry Entry) bool { return entry.AdmittedMS > outlivedMS })
 		}
 	}
 }

@@ -3,8 +3,9 @@ package engine
 // A Reading is a stored value as one reader should see it. It shares nothing that the
 // engine will change, so a long history can be decoded without holding up any task.
 type Reading struct {
-	stored  []byte
-	history bool
+	// A plain value is in stored, and the tags of a history that were asked for in parts.
+	stored []byte
+	parts  [][]byte
 	// A history's entries count if a task up to position added them, and was admitted
 	// after sinceMS. They count from that admission and not from the date in the request,
 	// which is only the sender's word and may be a whole window before the task ran.
@@ -12,20 +13,20 @@ type Reading struct {
 	sinceMS  int64
 }
 
-func (e *Engine) reading(tenant string, claim Claim, position uint64, atMS int64) Reading {
-	return Reading{e.stored(tenant, claim), claim.History, position, e.WindowStartMS(atMS)}
+// reading takes nil tags for all of a history's.
+func (e *Engine) reading(tenant string, claim Claim, tags []string, position uint64, atMS int64) Reading {
+	if !claim.History {
+		return Reading{stored: e.table.getRecent(e.stateKey(tenant, claim))}
+	}
+	return Reading{parts: e.shelfOf(tenant, claim).parts(tags), position: position, sinceMS: e.WindowStartMS(atMS)}
 }
 
 // Value returns the value, or the recent entries of a history. It is empty if there is none.
-func (r Reading) Value() ([]byte, error) { return r.with(nil) }
-
-func (r Reading) with(tags []string) ([]byte, error) {
-	if !r.history {
+func (r Reading) Value() ([]byte, error) {
+	if r.parts == nil {
 		return r.stored, nil
 	}
-	return appendWanted(nil, r.stored, func(entry Entry) bool {
-		return entry.position <= r.position && entry.AdmittedMS > r.sinceMS && hasTag(tags, entry.Tag)
-	})
+	return merge(r.parts, func(entry Entry) bool { return entry.position <= r.position && entry.AdmittedMS > r.sinceMS })
 }
 
 // Read is a client's read. It is not ready while a task up to the position may still
@@ -38,5 +39,5 @@ func (e *Engine) Read(tenant string, claim Claim, position uint64) (reading Read
 			return Reading{}, false
 		}
 	}
-	return e.reading(tenant, claim, position, e.state.NowMs), true
+	return e.reading(tenant, claim, nil, position, e.state.NowMs), true
 }

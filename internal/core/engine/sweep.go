@@ -50,7 +50,12 @@ func (v *View) addValue(page *wire.Page, claim Claim) int {
 	}) {
 		return 0
 	}
-	value := v.get(string(appendStateKey(nil, page.Move.Tenant, claim)))
+	var value []byte
+	if claim.History {
+		value = v.shelfOf(page.Move.Tenant, claim).whole()
+	} else {
+		value = v.get(string(appendStateKey(nil, page.Move.Tenant, claim)))
+	}
 	page.Values = append(page.Values, &wire.StoredValue{State: claim.State, Key: []byte(claim.Key), History: claim.History, Value: value})
 	return len(claim.Key) + len(value)
 }
@@ -89,12 +94,12 @@ func (e *Engine) adoptValues(page *wire.Page) (sound bool) {
 // withoutPositions is for another cell's history. Its positions mean nothing here, and
 // all its entries come before any of this cell's tasks.
 func withoutPositions(history []byte) (adopted []byte, sound bool) {
-	for len(history) > 0 {
+	for rank := uint64(0); len(history) > 0; rank++ {
 		entry, rest, err := CutEntry(history)
 		if err != nil {
 			return nil, false
 		}
-		entry.position = 0
+		entry.position, entry.rank = 0, rank
 		adopted, history = appendEntry(adopted, entry), rest
 	}
 	return adopted, true

@@ -1675,6 +1675,7 @@ type HistoryEntry struct {
 	Tag           string                 `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`
 	Value         []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	Incident      string                 `protobuf:"bytes,6,opt,name=incident,proto3" json:"incident,omitempty"`
+	Rank          uint64                 `protobuf:"varint,7,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1749,6 +1750,13 @@ func (x *HistoryEntry) GetIncident() string {
 		return x.Incident
 	}
 	return ""
+}
+
+func (x *HistoryEntry) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
 }
 
 // Settled is an attempt whose true reply may yet arrive.
@@ -2689,7 +2697,7 @@ const file_state_proto_rawDesc = "" +
 	"\vSYSTEM_AWAY\x10\x02\x12\x0f\n" +
 	"\vSYSTEM_FULL\x10\x03\":\n" +
 	"\aHistory\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.unidose.HistoryEntryR\aentries\"\x9f\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.unidose.HistoryEntryR\aentries\"\xb3\x01\n" +
 	"\fHistoryEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -2697,7 +2705,8 @@ const file_state_proto_rawDesc = "" +
 	"admittedMs\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\tR\x03tag\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
-	"\bincident\x18\x06 \x01(\tR\bincident\"\x96\x01\n" +
+	"\bincident\x18\x06 \x01(\tR\bincident\x12\x12\n" +
+	"\x04rank\x18\a \x01(\x04R\x04rank\"\x96\x01\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +

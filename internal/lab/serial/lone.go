@@ -12,12 +12,14 @@ import (
 )
 
 // A lone machine runs one task at a time. Each task gets a new engine, whose clock stands
-// at the task's admission, so nothing passes from one to the next but the stored state.
-// No lane, wait, checkpoint or move comes into play.
+// at the task's admission, so nothing passes from one to the next but the stored state
+// and the count of positions. No lane, wait, checkpoint or move comes into play.
 type lone struct {
 	app    *app.Definition
 	window time.Duration
 	disk   disk
+	// lastPosition counts the tasks that it has run. A history is in the order of their positions.
+	lastPosition uint64
 	// forgetful says that replies are decoded anew for each run of the rules, as after a restart.
 	forgetful bool
 }
@@ -40,7 +42,7 @@ func (disk) Next(string) (string, error) { return "", errors.New("a lone machine
 
 func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) {
 	const centuryMS = 100 * 365 * 24 * 3_600_000
-	e, err := engine.Restore("lone", rules, l.disk, nil)
+	e, err := engine.Restore("lone", rules, l.disk, wire.Marshal(&wire.EngineState{LastPosition: l.lastPosition}))
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +80,7 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 		e.Apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: reply}}})
 	}
 	e.End()
+	l.lastPosition = e.LastPosition()
 	_, writes := e.Save()
 	for _, write := range writes {
 		l.disk[write.Key] = write.Value
@@ -102,7 +105,7 @@ func (l *lone) stored(tenant string, claim engine.Claim, now time.Time) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	reading, _ := e.Read(tenant, claim, 1) // Every task has had position 1.
+	reading, _ := e.Read(tenant, claim, l.lastPosition)
 	return reading.Value()
 }
 

@@ -145,7 +145,7 @@ var plantedBugs = []plantedBug{
 		"History: stored.History}, values[i])", "History: stored.History}, values[i][:0])"},
 	{"the doses of a hospital that comes back are charted again", "internal/core/engine/sweep.go",
 		"History: stored.History}, values[i])",
-		"History: stored.History}, slices.Concat(e.stored(page.Move.Tenant, Claim{State: stored.State, Key: string(stored.Key), History: true}), values[i]))"},
+		"History: stored.History}, slices.Concat(e.shelfOf(page.Move.Tenant, Claim{State: stored.State, Key: string(stored.Key), History: true}).whole(), values[i]))"},
 	{"a cell answers reads for a hospital that has left", "internal/core/replica/clients.go",
 		"if request.OwnedOnly {", "if false {"},
 	{"a late offer restarts a move that was undone", "internal/core/engine/move.go",
