@@ -1,15 +1,10 @@
-# N13. A site that read an order's date or id from the header dispensed its resend again
+# N13. A site may read an order's date or id from the header: no bug
 
-**Showed.** Found while looking for other cases of [F1](F1-undated-resend.md). With `fields.ordered_at = ["MSH-7"]`, a resend with a fresh MSH-7 was refused as
-taken, and after retention it was a new order. With `fields.order_id = ["MSH-10"]`, a resend with a fresh control id was a new order at once.
+**Showed.** Found while looking for other cases of [F1](F1-undated-resend.md). With `fields.ordered_at = ["MSH-7"]`, a message that is sent again with a fresh MSH-7 is refused as
+taken, and after retention it is a new order. With `fields.order_id = ["MSH-10"]`, one with a fresh control id is a new order at once.
 
-**Cause.** A resend may change MSH-7, MSH-8 and MSH-10, and a site could still make them what an order is known by.
+**Tried.** Such orders were refused for a while, and that was undone. It turned away every sender that repeats its bytes, and for one with no ORC-9 this
+setting is the way to go on ordering after F1. The door guesses nothing here: the site has said which field is the id or the date, so a message
+with another value there is another order, as it would be with another ORC-2. The guide to integration says what the site vouches for.
 
-**Fix.** An order whose id or date would come from one of those is refused, and the answer names the site's field. The file still loads, so one
-site's setting stops no other's orders.
-
-**Test.** `TestNoOrderIsKnownByAFieldThatAResendMayChange`.
-
-**Cost.** Such a site is turned away until its `fields` change, even if its sender repeats every byte.
-
-**Tests replaced.** `TestAFieldOfTheHeaderThatASiteReadsStillTellsDosesApart` dated its order by MSH-7. It now reads the patient there, and asks the same.
+**Test.** `TestAFieldOfTheHeaderThatASiteReadsStillTellsDosesApart` holds that such a message never gets the first one's AA.

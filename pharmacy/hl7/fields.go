@@ -24,8 +24,6 @@ func (r *reading) findFields() *problem {
 			return final(missingField, "malformed", from.name+" is required")
 		case f.repeated && name != "patient":
 			return final(badField, "malformed", from.name+" must not be repeated")
-		case (name == "order_id" || name == "ordered_at") && f.isRenewed():
-			return final(badField, "malformed", from.name+" must not be read from a field that a resend may change, or the resend would be another dose: change the site's fields")
 		case f.path.Subcomponent == 1 && !f.Part(f.path.Component).Simple():
 			return final(badField, "malformed", from.name+` must not have subcomponents: an & in a name is written \T\`)
 		}

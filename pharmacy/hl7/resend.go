@@ -14,8 +14,6 @@ import (
 // renewed are the fields of MSH that a resend may change: its time, token and control id.
 var renewed = []int{7, 8, 10}
 
-func (f field) isRenewed() bool { return f.path.Segment == "MSH" && slices.Contains(renewed, f.number) }
-
 // digest keeps a renewed field if the site reads a part of the order from it. Otherwise a
 // second dose that differed only there would get the first one's AA.
 func (s *site) digest(segments er7.Message) string {

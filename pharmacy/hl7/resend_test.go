@@ -105,22 +105,10 @@ func TestNoOrderIsRefusedForGoodUntilTheCellHasBeenAsked(t *testing.T) {
 }
 
 func TestAFieldOfTheHeaderThatASiteReadsStillTellsDosesApart(t *testing.T) {
-	d, tables := newCellDesk(t), siteOf(settings.Site{Fields: map[string][]string{"patient": {"MSH-7"}, "cabinet": {"MSH-10"}}})
+	d, tables := newCellDesk(t), siteOf(settings.Site{Fields: map[string][]string{"ordered_at": {"MSH-7"}, "cabinet": {"MSH-10"}}})
 	d.want(t, tables, message("d1"), "AA")
 	d.want(t, tables, edit(message("d1"), "083100", "083200"), "AE o1:taken")
 	d.want(t, tables, edit(message("d1"), "|m1|", "|m2|"), "AE o1:taken")
-}
-
-func TestNoOrderIsKnownByAFieldThatAResendMayChange(t *testing.T) {
-	undated := edit(message("d1"), "20270104083000", "")
-	for named, fields := range map[string]map[string][]string{
-		"ordered_at (MSH-7)":           {"ordered_at": {"MSH-7"}},
-		"ordered_at (MSH-99 or MSH-7)": {"ordered_at": {"MSH-99", "MSH-7"}},
-		"order_id (MSH-10)":            {"order_id": {"MSH-10"}, "ordered_at": {"ZDT-1"}},
-	} {
-		f := newConfiguredFixture(t, siteOf(settings.Site{Fields: fields}))
-		f.wantRefusal(t, undated+"ZDT|20270104083000", named+" must not be")
-	}
 }
 
 func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {

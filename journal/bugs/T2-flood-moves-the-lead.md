@@ -1,0 +1,13 @@
+# T2. A flood moved the lead
+
+**Showed.** `unidose-lab chaos --floods 30s` failed with one election, and often with 503 from the flooded replica's `/readyz`.
+
+**Cause.** The floods keep thousands of goroutines ready to run, and the loop waits among them, since Go has no priorities. The leader then looked far slower than its peers and handed over, or was given up after 120 ms. `/readyz` tells anyone who leads, so a flood can follow the lead.
+
+**Fix.** The floods of [A3](A3-unpaid-http2-requests.md), [A4](A4-unpaid-hl7-messages.md), [S2](S2-wordy-hl7-message.md), [S6](S6-nested-brackets.md) and [S7](S7-unread-stream.md) are mended, and were added to the test. A stream's bad lines wait in a list, and not in up to 8,192 goroutines. And a replica counts as flooded for 3 s after a port was full of strangers or throttled a connection. It is then let off half an election timeout of delay, and its peers wait the whole timeout for it. If it is slower than that, it gives way like any other.
+
+**Test.** `TestAFloodMovesNeitherTheLeadNorTheClientsUnlessItCripplesTheLeader`. The limits of `chaos --floods` are unchanged.
+
+**Cost.** Heartbeats have a new field. Honest orders stay with a slower leader during a flood, and its death then takes 400 ms to notice, and not 120.
+
+**Reviewed.** A second engineer read the change, and found nothing.
