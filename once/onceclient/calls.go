@@ -22,7 +22,7 @@ type CallAttempt struct {
 	Stage string `json:"stage"`
 	// Why is a person's reason, if it was a person who gave the answer.
 	Why string `json:"why"`
-	// Performed says that one which is still out has had a reply, which was of no use.
+	// Performed says that one which is still out has had a reply that proves it, though it could not answer the call.
 	Performed bool `json:"performed"`
 	// These are zero for a void. The times are by the leader's clock.
 	Epoch      uint64 `json:"epoch"`

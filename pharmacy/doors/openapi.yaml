@@ -751,7 +751,7 @@ components:
               call: {type: string}
               stage: {type: string, enum: [sent, answered, void]}
               why: {type: string, description: "A person's reason, if a person gave the answer."}
-              performed: {type: boolean, description: "It is still out, and has had a reply that was of no use."}
+              performed: {type: boolean, description: "It is still out, and has had a reply that proves it."}
               epoch: {type: integer}
               sent_us: {type: integer}
               answered_us: {type: integer}

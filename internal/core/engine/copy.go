@@ -46,6 +46,9 @@ func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte, parkedA
 	if move.GetFrom() != e.cell || after > e.state.LastSlot {
 		return nil
 	}
+	if !again && (e.state.Fence != nil || queue.BeforeFence > queue.Live) {
+		return nil // Its queue may still have tasks that a replay has ended, whose records they would hide.
+	}
 	page := &wire.Page{
 		Move: move, After: after, SweptAfter: sweptAfter, Last: last, AsOf: e.state.Lineage.Index, Incarnation: e.state.Incarnation,
 		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.WindowStartMS(e.state.NowMs),

@@ -201,7 +201,7 @@ func (e *Engine) wakeAll() {
 // saved state alone and not on who was woken why. That is what lets a restored
 // replica number its calls exactly as its peers do.
 func (e *Engine) runWoken() {
-	for e.Halt() == "" || e.Replaying() {
+	for e.runs() {
 		var next *Task
 		if len(e.woken) > 0 {
 			next = e.woken[0]

@@ -116,7 +116,7 @@ func (e *Engine) liftFence(incarnation uint64, lifted *wire.Fence) error {
 // client may have been told that it failed. Any other makes the calls that the logs lack.
 func (t *Task) endReplay() {
 	for i := range t.calls {
-		if call := &t.calls[i]; call.Stage == wire.Call_BOUND && !call.Binding.Performed {
+		if call := &t.calls[i]; call.Stage == wire.Call_BOUND && !call.lacksOnlyAReply() {
 			call.void()
 		}
 	}

@@ -17,6 +17,8 @@ func (e *Engine) Halt() string {
 	return e.state.Halts[0]
 }
 
+func (e *Engine) runs() bool { return e.Halt() == "" || e.Replaying() }
+
 // setHalt adds or removes one reason to be halted.
 func (e *Engine) setHalt(reason string, halted bool) {
 	switch i := slices.Index(e.state.Halts, reason); {

@@ -107,7 +107,7 @@ func (e *Engine) reviewParked() {
 // resumeParked ends each entry. It takes the tenants in turn.
 func (e *Engine) resumeParked() {
 	p := e.state.Parking
-	for turns := 0; turns < stepsPerEntry && p.StepsLeft > 0 && len(p.Queues) > 0 && e.Halt() == ""; turns++ {
+	for turns := 0; turns < stepsPerEntry && p.StepsLeft > 0 && len(p.Queues) > 0 && e.runs(); turns++ {
 		p.Next = (p.Next + 1) % uint32(len(p.Queues))
 		if queue := p.Queues[p.Next]; queue.Head < queue.Live || e.mayResume(queue) {
 			p.StepsLeft--

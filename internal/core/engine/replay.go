@@ -108,7 +108,7 @@ func (e *Engine) beginReplay(step *wire.ReplayStep) error {
 // hasPerformed reports whether a call has changed something outside, though it lacks a reply.
 func (t *Task) hasPerformed() bool {
 	for i := range t.calls {
-		if call := &t.calls[i]; !call.spec.Harmless && call.Binding.GetPerformed() {
+		if call := &t.calls[i]; !call.spec.Harmless && call.lacksOnlyAReply() {
 			return true
 		}
 	}

@@ -183,18 +183,20 @@ func (t *Task) placeAsLogged(call string) {
 func (t *Task) takeLogged(attempt *wire.Evidence) bool {
 	e := t.engine
 	call, reply := &t.calls[e.specOf(attempt).index], attempt.Replies[0]
-	if !call.unfinished() || call.Binding.GetPerformed() && call.attemptID() != attempt.Call {
+	if !call.unfinished() || call.lacksOnlyAReply() && call.attemptID() != attempt.Call {
 		return false
 	}
+	heard := call.Binding.GetHeard()
 	call.change(func() { call.Stage, call.Binding = wire.Call_NEEDED, nil })
 	call.LoggedCell, call.LoggedNumber = ParseOrigin(attempt.Call)
-	call.LoggedRequest, call.Voids, call.RequestMark = attempt.Request, attemptNumber(attempt.Call)-1, 0
+	call.LoggedAttempt, call.LoggedRequest = attemptNumber(attempt.Call), attempt.Request
+	call.Voids, call.RequestMark = call.LoggedAttempt-1, 0
 	t.ending, t.mayDiffer = pending, true
 	if t.program.Understands(call.spec.index, reply) {
 		call.answer(reply)
 	} else if !call.spec.Harmless {
 		call.doubtUnsent() // A person must say how it ended.
-		call.Binding.Performed = true
+		call.Binding.Performed, call.Binding.Heard = true, heard
 	} else {
 		call.Voids++
 		return true
@@ -211,13 +213,22 @@ func (t *Task) takeLogged(attempt *wire.Evidence) bool {
 	return true
 }
 
-func (c *call) isReplayed() bool { return c.LoggedCell != "" && c.Stage == wire.Call_ANSWERED }
+// isLogged reports whether the call's latest attempt came from an action log.
+func (c *call) isLogged() bool { return c.made() && c.LoggedAttempt == c.Voids+1 }
+
+func (c *call) isReplayed() bool { return c.isLogged() && c.Stage == wire.Call_ANSWERED }
+
+// lacksOnlyAReply reports whether the attempt that is out is proven to have been performed. A bad
+// reply alone is no proof, since it may be a gateway's error.
+func (c *call) lacksOnlyAReply() bool {
+	return c.Stage == wire.Call_BOUND && (len(c.Binding.Heard) > 0 || c.isLogged())
+}
 
 // Logged returns the request that an action log has for a call which was replayed. The program
 // must not change the bytes.
 func (t *Task) Logged(index int) (request []byte, replayed bool) {
 	call := &t.calls[index]
-	return call.LoggedRequest, call.LoggedCell != "" && call.made()
+	return call.LoggedRequest, call.isLogged()
 }
 
 // allowForUnreached follows a pass that ran to its end. Each logged call that it left out is an

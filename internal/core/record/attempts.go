@@ -14,7 +14,7 @@ type Attempt struct {
 	Stage string `json:"stage"`
 	// Why is a person's reason, if it was a person who gave the answer.
 	Why string `json:"why,omitempty"`
-	// Performed says that one which is still out has had a reply, which was of no use.
+	// Performed says that one which is still out has had a reply that proves it, though it could not answer the call.
 	Performed bool `json:"performed,omitempty"`
 	// These are left out for a void. The times are by the leader's clock.
 	Epoch      uint64 `json:"epoch,omitempty"`
@@ -54,7 +54,7 @@ func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attem
 	}
 	latest := Attempt{
 		Call: engine.AttemptID(task, name, call.Voids+1), Stage: stages[call.Stage],
-		Performed: call.Binding.GetPerformed(), Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
+		Performed: len(call.Binding.GetHeard()) > 0, Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
 	}
 	if call.Stage == wire.Call_ANSWERED {
 		latest.AnsweredUS = task.StampUs + call.AnsweredAfterUs

@@ -343,3 +343,20 @@ func TestAnOwedCallThatArrivedAndWasMadeInTheLostTimeIsNotMadeAgain(t *testing.T
 		})
 	}
 }
+
+// Two cells may each await a hospital from the other, so neither may need the other to be serving.
+func TestAHospitalIsCopiedAgainFromASourceThatIsItselfInAReplay(t *testing.T) {
+	d := deploy(t, deferBilling)
+	d.owe("a", "owed")
+	a, b := d.byName["a"].Backup(), d.byName["b"].Backup()
+	d.move("b")
+	d.restore(a)
+	d.restore(b)
+	d.begin("a", &wire.Fence{Homes: []*wire.Home{{Tenant: et.Hospital, Cell: "b", Version: 1, From: "a", Arrived: 1}}})
+	if d.tick("a"); !a.Page(et.Hospital, 0).Last {
+		t.Fatal("the copy would never end")
+	}
+	d.unfence("b")
+	b.Tick(100 * time.Millisecond)
+	b.WantSent("billing", "owed")
+}

@@ -73,10 +73,7 @@ func TestALineWhoseRecordHasExpiredIsNoIncident(t *testing.T) {
 
 // parkMany leaves more doses unbilled than one page lists.
 func parkMany(w *ward) (count int) {
-	w.Close("billing")
-	for range 5 {
-		w.Tick(100 * time.Millisecond)
-	}
+	w.takeBillingAway()
 	for ; count < 1100; count++ {
 		w.dispense(fmt.Sprint("o", count), fmt.Sprint("p", count), et.Priced)
 	}

@@ -131,10 +131,7 @@ func TestCallsThatTheLogsLackAreMadeInTheirOrderUnderNewAttemptsAndOnlyOnceTheFe
 
 func TestAParkedOrderTakesItsBillHoweverOldThatIs(t *testing.T) {
 	w := newWard(t, deferBilling)
-	w.Close("billing")
-	for range 5 {
-		w.Tick(100 * time.Millisecond)
-	}
+	w.takeBillingAway()
 	for _, id := range []string{"billed", "owed"} {
 		w.dispense(id, id, et.Priced)
 	}
@@ -154,10 +151,7 @@ func TestAParkedOrderTakesItsBillHoweverOldThatIs(t *testing.T) {
 func TestForgottenOrdersThatWereNotBilledWaitOnTheDisk(t *testing.T) {
 	w := newWard(t, deferBilling)
 	backup := w.Backup()
-	w.Close("billing")
-	for range 5 {
-		w.Tick(100 * time.Millisecond)
-	}
+	w.takeBillingAway()
 	w.dispense("o", "ann", et.Priced)
 	w.restore(backup)
 	if err := w.newReplay().Run(t.Context()); err != nil || w.Parked() != 1 || w.InFlight() != 0 {
@@ -339,4 +333,27 @@ func TestACellOnEmptyDisksNeedsNoWitnessButOneThatServesIsLeftAlone(t *testing.T
 	w.unfence()
 	w.Want("o", "dispensed")
 	w.wantCounted("ann", 1, 0)
+}
+
+func TestAnErrorInPlaceOfAReplyIsNoSignThatTheLogLacksACall(t *testing.T) {
+	w := newWard(t)
+	w.Offer(w.Order("o", "ann", "saline"))
+	w.answer("formulary", et.Free)
+	w.Reply("cabinet", "o", `{"error":"busy"}`)
+	w.restore(w.Backup())
+	w.unfence()
+	w.Want("o", "failed fenced")
+}
+
+func TestAHospitalsQueueIsNotCopiedWhileItHoldsAnOrderThatTheReplayHasEnded(t *testing.T) {
+	w := newWard(t, deferBilling)
+	w.takeBillingAway()
+	w.dispense("owed", "ann", et.Priced)
+	w.dispense("billed", "bob", et.Priced)
+	w.logs["billing"] = []string{`{"call":"a:2:h1:billed:billing:1","reply":{"ref":"r"}}` + "\n"}
+	w.Commit(&wire.Command{Kind: &wire.Command_Move{Move: &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: &wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "b"}}}}})
+	w.restore(w.Backup())
+	if err := w.newReplay().Run(t.Context()); err != nil || w.Page(et.Hospital, 0) != nil {
+		t.Errorf("the page is %v (%v)", w.Page(et.Hospital, 0), err)
+	}
 }

@@ -46,6 +46,13 @@ func newWard(t *testing.T, edits ...func(*wire.Settings)) *ward {
 
 func deferBilling(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 10_000 }
 
+func (w *ward) takeBillingAway() {
+	w.Close("billing")
+	for range 5 {
+		w.Tick(100 * time.Millisecond)
+	}
+}
+
 // perform has a system perform the calls that it has been sent, and returns their replies by call.
 func (w *ward) perform(system, reply string) (replies [][2]string) {
 	epoch := w.Epoch(system)
