@@ -87,12 +87,19 @@ func TestReconcileSeesEveryParkedOrderThoughSomeAreResumedAndEndBetweenItsPages(
 	w.reconcile("cabinet")
 	w.wantCounted(fmt.Sprint("p", last), 2, 1)
 
-	w.Open("billing", et.Ordered|et.Settle)
-	w.submitted, w.beforePage = 0, func() {
-		w.Tick(100 * time.Millisecond)
-		w.answer("billing", billed)
-	}
-	if w.reconcile("cabinet"); w.submitted != 1 {
-		t.Errorf("the cell had to be shown %d calls", w.submitted)
+	for name, between := range map[string]func(){
+		"some are resumed": func() { w.Open("billing", et.Ordered|et.Settle) },
+		"some end too":     func() { w.Open("billing", et.Ordered|et.Settle); w.answer("billing", billed) },
+	} {
+		parked, pages := w.Backup(), 0
+		w.submitted, w.beforePage = 0, func() {
+			if pages++; pages == 2 {
+				between()
+			}
+		}
+		if w.reconcile("cabinet"); w.submitted != 1 || w.Parked() == parked.Parked() {
+			t.Errorf("%s: the cell had to be shown %d calls, with %d parked", name, w.submitted, w.Parked())
+		}
+		w.Cell = parked
 	}
 }
