@@ -517,6 +517,8 @@ clocks say that the date is too far ahead. So with two replicas down and a fast 
 
 ## A stranded task made calls that it had started side by side
 
+The [replay](bugs/R1-replay.md) has since replaced this mechanism and its tests.
+
 The test kit found this, with rules that start three calls at once. After a restore, a person said that one stranded call had never been
 made. The engine took that to mean that no later one had been either, which is true only if the rules waited for its reply. The other
 calls were still in doubt, so the task could not fail, and it made the call afresh, though the lost history had told its client that it had failed.
@@ -882,6 +884,8 @@ A third run, at a load of about 35, failed the same two checks, and its logs loo
 The likely cause is that a leader is now given up after 120 ms of silence, which the first second of the floods can cause. The check is unchanged.
 
 ## A payment that was stuck for good after a restore
+
+The [replay](bugs/R1-replay.md) has since replaced this mechanism and its tests.
 
 A payment had no position in the backup. In the lost history it came after another, admitted later and wholly forgotten, which paid its payer. After the
 restore the rules rejected it as over the limit, though its card had been charged. It was set aside as a fault, as designed. But closing the incident

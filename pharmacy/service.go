@@ -24,15 +24,6 @@ type Record struct {
 // Released reports whether the cabinet has released the dose, even if the order has not ended.
 func (r *Record) Released() bool { return saysReleased(r.cabinetReply) }
 
-// WhatLeft returns a door's words for an order that ended without a dose, unless they are untrue.
-// After a restore, an order may end as rejected though the cabinet had released it.
-func (r *Record) WhatLeft(nothing string) string {
-	if r.Released() {
-		return "the dose WAS released before a restore, so do not order it anew"
-	}
-	return nothing
-}
-
 func recordOf(r *once.Record[order], err error) (*Record, error) {
 	if err != nil {
 		return nil, err

@@ -18,4 +18,4 @@ such a cell failed stays failed, and its lost release is an incident that counts
 **Test.** `TestAnOrderInFlightTakesTheFormularysLoggedReply`, `TestAReleasedOrderIsDispensedThoughTheChartWouldNowRejectIt`,
 `TestATaskWhoseRulesDoNotReachItsLoggedCallIsAnIncidentAndIsNotRejected` and `TestACellThatServedBeforeItWasFencedUsesNoPositionTwiceAndCountsEveryDose`.
 
-**Cost.** As for R1. No order is `rejected` for the reason `fenced` any more.
+**Cost.** As for R1. No order is `rejected` for the reason `fenced` any more, so the doors' words for one are gone, with their test.

@@ -63,7 +63,7 @@ func withIDInUse(refusal error) error {
 }
 
 func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error {
-	o := refuse(status, code, "the order is "+record.State+" for good, and "+record.WhatLeft("released nothing")+": "+record.Reason)
+	o := refuse(status, code, "the order is "+record.State+" for good, and released nothing: "+record.Reason)
 	o.issues[0].Details = reason(record)
 	return o
 }

@@ -116,7 +116,7 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 	case pharmacy.Dispensed:
 		return nil
 	case pharmacy.Rejected, pharmacy.Failed:
-		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Reason, record.WhatLeft("no dose was or will be released")))
+		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): no dose was or will be released", record.State, record.Reason))
 	default:
 		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")
 	}

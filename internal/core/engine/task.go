@@ -67,11 +67,11 @@ func (t *Task) Expect(index int, needed bool) {
 	t.endStep()
 }
 
-// mayLeaveOut reports whether a call is at most expected, and has never been made. A stranded
-// task skips some attempts at each harmless call, so their count says nothing.
+// mayLeaveOut reports whether a call is at most expected, and has never been made. A lifted
+// fence skips attempts, so their count says nothing.
 func (t *Task) mayLeaveOut(index int) bool {
 	call := &t.calls[index]
-	return call.Stage == wire.Call_PLANNED || call.Stage == wire.Call_NEEDED && !t.hasMade(index) && (call.Voids == 0 || call.spec.Harmless)
+	return call.Stage == wire.Call_PLANNED || call.Stage == wire.Call_NEEDED && !t.hasMade(index) && call.Epoch == 0
 }
 
 // MayDiffer is false only if these same rules have run the task since its admission.

@@ -360,3 +360,16 @@ func TestAHospitalIsCopiedAgainFromASourceThatIsItselfInAReplay(t *testing.T) {
 	b.Tick(100 * time.Millisecond)
 	b.WantSent("billing", "owed")
 }
+
+func TestAHandOverThatCameBeforeTheCopyFencesNoCellThatWasNeverRestored(t *testing.T) {
+	d := deploy(t)
+	d.dispense("a", "o1")
+	move := &wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "b", Stage: wire.Move_COPIED}
+	for _, step := range []*wire.MoveStep{{Kind: &wire.MoveStep_Offer{Offer: move}}, {Kind: &wire.MoveStep_Freeze{Freeze: move}}, {Kind: &wire.MoveStep_HandOver{HandOver: move}}} {
+		if err := d.Step(t.Context(), "a", et.Hospital, step); err != nil {
+			t.Fatal(err)
+		}
+	}
+	d.move("b")
+	d.wantDispensed("b", "o1")
+}
