@@ -133,7 +133,6 @@ func (e *Engine) dateMS(record *wire.Task, program Program) int64 {
 // expire forgets up to limit records that are past their retention.
 func (e *Engine) expire(limit int) {
 	state := e.state
-	state.GoneMs = max(state.GoneMs, e.expiredMS())
 	for ; limit > 0 && state.ExpiredSlot < state.LastSlot; limit-- {
 		slot := slotKey(state.ExpiredSlot + 1)
 		if e.oldest.program == nil {
@@ -153,6 +152,7 @@ func (e *Engine) expire(limit int) {
 		}
 		e.table.set(slot, nil)
 		state.ExpiredSlot++
+		state.GoneMs = max(state.GoneMs, record.EndedMs)
 		recordMarks.expired(e.table, state.ExpiredSlot)
 		forgottenMS := &state.ForgottenMs
 		if tenant := e.tenancy(record.Tenant); record.Cell != e.cell && tenant != nil {

@@ -42,7 +42,7 @@ func (e *Engine) mayHaveExpired(tenant string, attempt *wire.Evidence) bool {
 	if atMS == 0 || atMS > e.state.NowMs+maxSkewMS {
 		return e.forgottenMS(tenant) != 0
 	}
-	goneMS := e.state.GoneMs
+	goneMS := max(e.state.GoneMs, e.expiredMS())
 	if dateMS := e.tenancy(tenant).GetForgottenMs(); dateMS != 0 { // Its last cell may have had a shorter retention.
 		goneMS = max(goneMS, min(dateMS+settings.GetWindowMs(), e.WindowStartMS(e.state.NowMs)))
 	}

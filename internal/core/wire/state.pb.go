@@ -1865,7 +1865,8 @@ type Call struct {
 	// Unless empty, the call was replayed from an action log, and its ids begin with these.
 	LoggedCell   string `protobuf:"bytes,50,opt,name=logged_cell,json=loggedCell,proto3" json:"logged_cell,omitempty"`
 	LoggedNumber uint64 `protobuf:"varint,51,opt,name=logged_number,json=loggedNumber,proto3" json:"logged_number,omitempty"`
-	// The request that the log has for it. A record has none.
+	// The number of the attempt that the log has, and its request. A record has no request.
+	LoggedAttempt uint32 `protobuf:"varint,53,opt,name=logged_attempt,json=loggedAttempt,proto3" json:"logged_attempt,omitempty"`
 	LoggedRequest []byte `protobuf:"bytes,52,opt,name=logged_request,json=loggedRequest,proto3" json:"logged_request,omitempty"`
 	// The number of the epoch that the latest attempt was bound to.
 	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1981,6 +1982,13 @@ func (x *Call) GetLoggedCell() string {
 func (x *Call) GetLoggedNumber() uint64 {
 	if x != nil {
 		return x.LoggedNumber
+	}
+	return 0
+}
+
+func (x *Call) GetLoggedAttempt() uint32 {
+	if x != nil {
+		return x.LoggedAttempt
 	}
 	return 0
 }
@@ -2713,7 +2721,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04shim\x18\x03 \x01(\tR\x04shim\x12\x1a\n" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
 	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
-	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\"\x85\x05\n" +
+	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\"\xac\x05\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -2726,6 +2734,7 @@ const file_state_proto_rawDesc = "" +
 	"\vlogged_cell\x182 \x01(\tR\n" +
 	"loggedCell\x12#\n" +
 	"\rlogged_number\x183 \x01(\x04R\floggedNumber\x12%\n" +
+	"\x0elogged_attempt\x185 \x01(\rR\rloggedAttempt\x12%\n" +
 	"\x0elogged_request\x184 \x01(\fR\rloggedRequest\x12\x14\n" +
 	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12#\n" +
 	"\rsettled_voids\x18< \x01(\rR\fsettledVoids\x12\x14\n" +

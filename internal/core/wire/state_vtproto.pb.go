@@ -919,6 +919,9 @@ func (this *Call) EqualVT(that *Call) bool {
 	if string(this.LoggedRequest) != string(that.LoggedRequest) {
 		return false
 	}
+	if this.LoggedAttempt != that.LoggedAttempt {
+		return false
+	}
 	if this.SettledVoids != that.SettledVoids {
 		return false
 	}
@@ -2759,6 +2762,13 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LoggedAttempt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedAttempt))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.LoggedRequest) > 0 {
 		i -= len(m.LoggedRequest)
 		copy(dAtA[i:], m.LoggedRequest)
@@ -4005,6 +4015,9 @@ func (m *Call) SizeVT() (n int) {
 	l = len(m.LoggedRequest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LoggedAttempt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedAttempt))
 	}
 	if m.SettledVoids != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledVoids))
@@ -8828,6 +8841,25 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				m.LoggedRequest = []byte{}
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedAttempt", wireType)
+			}
+			m.LoggedAttempt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedAttempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledVoids", wireType)
@@ -14743,6 +14775,25 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LoggedRequest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedAttempt", wireType)
+			}
+			m.LoggedAttempt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedAttempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SettledVoids", wireType)
