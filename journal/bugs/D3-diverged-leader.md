@@ -9,6 +9,8 @@ that were right.
 treated as behind, and sends no snapshot. It does not stop.
 - A snapshot's checkpoint is chosen last. So the sender then waits four heartbeats for its peers' digests, asks again, and only then tells the receiver to
   install. No peer has to confirm it.
+- Its heartbeats say so, and no leader hands over to it, or two such replicas would pass the lead between them
+  (`TestTwoOutvotedReplicasDoNotPassTheLeadBetweenThem`).
 - The verdict outlasts the silence of those who gave it, and is saved with the next checkpoint, so it outlasts a restart too. It ends with a later poll that
   includes them or has three on its side, or when they come back with empty disks, as in the runbook's recovery from one disk.
 
@@ -19,4 +21,4 @@ checkpoint.
 sound", `TestAnOutvotedReplicaSendsNoSnapshotWhileThoseWhoOutvotedItAreSilent` and `TestACellGoesOnFromOneDiskThatWasOutvoted`. In the core,
 `TestALeaderThatIsOutvotedDuringASnapshotDoesNotStandByIt`.
 
-**Cost.** A snapshot takes a quarter of an election timeout longer, and one more message. A checkpoint has one more field.
+**Cost.** A snapshot takes a quarter of an election timeout longer, and one more message. A checkpoint and a heartbeat each have one more field.

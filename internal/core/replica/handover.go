@@ -159,7 +159,7 @@ func (r *Replica) handOver() {
 	successor, longest, cheapest := raft.None, uint64(0), time.Duration(0)
 	for id, peer := range r.heard() {
 		length, price := min(matches[id], commit), r.price(id, decodeRange(peer.heartbeat.Cost))
-		fit := peer.heartbeat.Trusted && !peer.heartbeat.Leaving && matches[id] > 0 && (mustGo || better[id] && length == commit)
+		fit := peer.heartbeat.Trusted && !peer.heartbeat.Leaving && !peer.heartbeat.Outvoted && matches[id] > 0 && (mustGo || better[id] && length == commit)
 		if fit && (successor == raft.None || length > longest || length == longest && price < cheapest) {
 			successor, longest, cheapest = id, length, price
 		}

@@ -285,6 +285,8 @@ type Heartbeat struct {
 	Acted *Digest `protobuf:"bytes,130,opt,name=acted,proto3" json:"acted,omitempty"`
 	// From a leader that has committed an entry: the index after its latest takeover, or 1.
 	AfterTakeover uint64 `protobuf:"varint,131,opt,name=after_takeover,json=afterTakeover,proto3" json:"after_takeover,omitempty"`
+	// The sender's state is in doubt, and it should not be made leader. See replica/divergence.go.
+	Outvoted      bool `protobuf:"varint,132,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +557,13 @@ func (x *Heartbeat) GetAfterTakeover() uint64 {
 		return x.AfterTakeover
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetOutvoted() bool {
+	if x != nil {
+		return x.Outvoted
+	}
+	return false
 }
 
 // Majority is how slow the quickest two peers of a replica are, as it finds them.
@@ -1273,7 +1282,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\x86\b\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xa3\b\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
@@ -1310,7 +1319,8 @@ const file_messages_proto_rawDesc = "" +
 	"\bstopping\x18\x1a \x01(\bR\bstopping\x12\x18\n" +
 	"\aflooded\x18@ \x01(\bR\aflooded\x12&\n" +
 	"\x05acted\x18\x82\x01 \x01(\v2\x0f.unidose.DigestR\x05acted\x12&\n" +
-	"\x0eafter_takeover\x18\x83\x01 \x01(\x04R\rafterTakeover\">\n" +
+	"\x0eafter_takeover\x18\x83\x01 \x01(\x04R\rafterTakeover\x12\x1b\n" +
+	"\boutvoted\x18\x84\x01 \x01(\bR\boutvoted\">\n" +
 	"\bMajority\x12\x19\n" +
 	"\blapse_us\x18\x01 \x01(\rR\alapseUs\x12\x17\n" +
 	"\atrip_us\x18\x02 \x01(\rR\x06tripUs\";\n" +

@@ -249,6 +249,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.AfterTakeover != that.AfterTakeover {
 		return false
 	}
+	if this.Outvoted != that.Outvoted {
+		return false
+	}
 	if this.RepeatsLife != that.RepeatsLife {
 		return false
 	}
@@ -869,6 +872,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe1
+	}
+	if m.Outvoted {
+		i--
+		if m.Outvoted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.AfterTakeover != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterTakeover))
@@ -1959,6 +1974,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.AfterTakeover != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterTakeover))
+	}
+	if m.Outvoted {
+		n += 3
 	}
 	if m.RepeatsLife != 0 {
 		n += 10
@@ -3438,6 +3456,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outvoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outvoted = bool(v != 0)
 		case 140:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsLife", wireType)
@@ -6182,6 +6220,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outvoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outvoted = bool(v != 0)
 		case 140:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsLife", wireType)

@@ -205,3 +205,26 @@ func TestACellGoesOnFromOneDiskThatWasOutvoted(t *testing.T) {
 		s.keepOneDisk()
 	})
 }
+
+func TestTwoOutvotedReplicasDoNotPassTheLeadBetweenThem(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.readClocks(1, 2, 3, 3)
+		outvoted := s.cell.replicas[:2]
+		s.await("two are outvoted", func() bool { return !outvoted[0].status().Serving && !outvoted[1].status().Serving })
+		s.wait(200 * ms)
+		// Some of these elections go to an outvoted one, which must then choose a successor.
+		for range 4 {
+			leader, term := s.cell.leader(), s.term()
+			for _, r := range s.cell.replicas[2:4] {
+				r.slowDisk = 5 * ms // So an outvoted one would be the cheapest.
+			}
+			if leader != nil {
+				leader.crash()
+				leader.start()
+			}
+			s.wait(time.Second)
+			s.expect(s.term() <= term+4, "the term rose from %d to %d", term, s.term())
+		}
+		s.keepOneDisk()
+	})
+}
