@@ -18,13 +18,21 @@ type byHand struct {
 	hospital string
 }
 
-// byHand must follow grow.
+// byHand must follow grow. It waits for the two cells to be ready for each other, since a freeze soon ends.
 func (c *cell) byHand(token, hospital string) byHand {
 	grown, err := config.Load(c.deployment.App, c.deployment.Dir)
 	must(c.t, err)
 	caller := c.as(token)
 	caller.cell = &cell{t: c.t, deployment: grown}
-	return byHand{c.t, caller, hospital}
+	eventually(c.t, func() error {
+		if got := c.caller.send("a1", http.MethodGet, "/v1/placement", nil); !strings.Contains(string(got.body), `"b":`) {
+			return fmt.Errorf("a1 has not heard of cell b: %v", got)
+		}
+		return nil
+	})
+	h := byHand{c.t, caller, hospital}
+	h.ask("b1", http.MethodGet, "", "", http.StatusOK)
+	return h
 }
 
 func (h byHand) ask(replica, method, path, body string, want int) string {
@@ -90,6 +98,7 @@ func TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace(t *testing.T) {
 	thief.step("b1", "copy", with(t, page, "forgottenMs", "9000000000000"), http.StatusBadRequest)
 	thief.step("b1", "copy", with(t, page, "seal", nil), http.StatusBadRequest)
 	thief.step("b1", "copy", page, http.StatusConflict) // It is true, and would leave a gap.
+	thief.step("a1", "handOver", thief.moveTo("b"), http.StatusConflict)
 
 	var standing struct {
 		Tenant struct{ Home json.RawMessage }
@@ -108,11 +117,13 @@ func TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace(t *testing.T) {
 
 func TestAMoveWhoseMoverDiedAfterTheLastPageEndsByItself(t *testing.T) {
 	c := startCell(t)
+	c.caller.place("a1", newOrder("o1", "bob", "d0003", 1)) // A cell that has had none passes for one that was emptied.
 	c.grow()
 	token := c.issue(c.deployment.Dir, "mover", "admin")
 	for hospital, owner := range map[string]string{"h900": "a", "h901": "b"} {
 		mover := c.byHand(token, hospital)
 		mover.step("b1", "copy", mover.lastPage(0), http.StatusNoContent)
+		mover.step("b1", "undo", mover.moveTo("b"), http.StatusConflict) // That is for the source to say.
 		if owner == "b" {
 			mover.step("a1", "handOver", mover.moveTo("b"), http.StatusNoContent)
 		} else {

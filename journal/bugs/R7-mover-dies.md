@@ -4,7 +4,7 @@
 
 **Cause** A destination that has the last page answers 503 until it is told the outcome, and only the mover told it.
 
-**Fix** Meanwhile each of its replicas asks one of the source's, once a second, over mutual TLS (`internal/node/replicad/arrivals.go`). An answer
+**Fix** Meanwhile each of its replicas asks the source's, once a second, over mutual TLS (`internal/node/replicad/arrivals.go`). An answer
 that shows the move to be over is proposed as `learn`.
 
 **Test** `TestAMoveWhoseMoverDiedAfterTheLastPageEndsByItself`.

@@ -6,10 +6,11 @@
 
 **Fix** The door refuses an offer or a hand-over to a cell that its configuration lacks, or that has other systems. Homes are sealed as
 [pages](S3-forged-page.md) are, so a `learn` can only repeat what some cell has said. `unfence` used to make up the home that ends a move which its cell
-had forgotten. It now sends that move's destination an `undo`.
+had forgotten. It now sends that move's destination an `undo`, which that takes only if the source says that it is fenced.
+A hand-over needs the destination's word that it has the last page, by its seal or else by asking it, since records that are copied again can fence a cell.
 
 **Test** `TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace`.
 
-**Cost** Such steps get 400. An admin can still hand over a hospital that has not been copied, which `move` then mends. SECURITY.md says so.
+**Cost** Such steps get 400 or 409. To end a forgotten move, `unfence` needs its destination to reach the fenced cell's peer ports.
 
 **Tests replaced** `TestAnswersAreAsOpenAPIDescribesThem` offered a hospital to a cell that did not exist, and wanted 204. It now wants 400, adds the cell, and goes on as before.

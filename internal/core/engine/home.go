@@ -51,8 +51,10 @@ func (e *Engine) Tenancies() []byte {
 	return wire.Marshal(&wire.Tenancies{List: e.state.Tenants, Fenced: e.isFencedOrBlank()})
 }
 
-// Home returns the tenant's, as an encoded wire.Home.
-func (e *Engine) Home(tenant string) []byte { return wire.Marshal(e.tenancyOrFounding(tenant).Home) }
+// TenancyOf is Tenancies for just one tenant, which need not have moved.
+func (e *Engine) TenancyOf(tenant string) []byte {
+	return wire.Marshal(&wire.Tenancies{List: []*wire.Tenancy{e.tenancyOrFounding(tenant)}, Fenced: e.isFencedOrBlank()})
+}
 
 // Arrivals returns the moves of which this cell has the last page, and has not heard the end.
 func (e *Engine) Arrivals() (moves []*wire.Move) {

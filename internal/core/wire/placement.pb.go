@@ -292,10 +292,12 @@ type Move struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The version that the tenant's home has once this move is done or undone.
-	Version       uint64     `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	From          string     `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	To            string     `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	Stage         Move_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=unidose.Move_Stage" json:"stage,omitempty"`
+	Version uint64     `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	From    string     `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	To      string     `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Stage   Move_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=unidose.Move_Stage" json:"stage,omitempty"`
+	// That of the destination's replica which gave this out as COPIED. It never enters a log.
+	Seal          *Seal `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *Move) GetStage() Move_Stage {
 		return x.Stage
 	}
 	return Move_NONE
+}
+
+func (x *Move) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 // Tenancy is what a cell knows of a tenant that has been part of a move.
@@ -1163,13 +1172,14 @@ const file_placement_proto_rawDesc = "" +
 	"\x04seal\x18\a \x01(\v2\r.unidose.SealR\x04seal\"9\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcc\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xef\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12)\n" +
-	"\x05stage\x18\x05 \x01(\x0e2\x13.unidose.Move.StageR\x05stage\"C\n" +
+	"\x05stage\x18\x05 \x01(\x0e2\x13.unidose.Move.StageR\x05stage\x12!\n" +
+	"\x04seal\x18\x06 \x01(\v2\r.unidose.SealR\x04seal\"C\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aOFFERED\x10\x01\x12\n" +
@@ -1285,26 +1295,27 @@ var file_placement_proto_depIdxs = []int32{
 	3,  // 1: unidose.Home.departures:type_name -> unidose.Departure
 	11, // 2: unidose.Home.seal:type_name -> unidose.Seal
 	0,  // 3: unidose.Move.stage:type_name -> unidose.Move.Stage
-	2,  // 4: unidose.Tenancy.home:type_name -> unidose.Home
-	4,  // 5: unidose.Tenancy.move:type_name -> unidose.Move
-	2,  // 6: unidose.Tenancy.awaited:type_name -> unidose.Home
-	5,  // 7: unidose.Tenancies.list:type_name -> unidose.Tenancy
-	4,  // 8: unidose.Page.move:type_name -> unidose.Move
-	8,  // 9: unidose.Page.values:type_name -> unidose.StoredValue
-	12, // 10: unidose.Page.incidents:type_name -> unidose.Incident
-	11, // 11: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 12: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 13: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 14: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 15: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	7,  // 16: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 17: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 18: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 4: unidose.Move.seal:type_name -> unidose.Seal
+	2,  // 5: unidose.Tenancy.home:type_name -> unidose.Home
+	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
+	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
+	5,  // 8: unidose.Tenancies.list:type_name -> unidose.Tenancy
+	4,  // 9: unidose.Page.move:type_name -> unidose.Move
+	8,  // 10: unidose.Page.values:type_name -> unidose.StoredValue
+	12, // 11: unidose.Page.incidents:type_name -> unidose.Incident
+	11, // 12: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 13: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 14: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 15: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 16: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	7,  // 17: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 18: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 19: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }

@@ -2,6 +2,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strings"
 
@@ -31,6 +32,8 @@ type Node interface {
 	Identity() *keys.Identity
 	// NowMS returns the cell's time, or zero while the replica is not serving.
 	NowMS() int64
+	// AskCell returns nil if the other cell does not answer.
+	AskCell(ctx context.Context, cell, tenant string) (_ *wire.Tenancy, fenced bool)
 }
 
 type api struct {

@@ -30,7 +30,7 @@ func (a *api) getStanding(w http.ResponseWriter, r *http.Request, grant access.G
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(a.sealHome(standing.Tenant.Home), a.sealHome(standing.Tenant.Awaited)); err != nil {
+	if err := errors.Join(a.sealHome(standing.Tenant.Home), a.sealHome(standing.Tenant.Awaited), a.sealCopied(standing.Tenant.Move)); err != nil {
 		return err
 	}
 	return writeMessage(w, standing)
@@ -73,7 +73,7 @@ func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err != nil || protojson.Unmarshal(body, step) != nil {
 		return errNotStep
 	}
-	if err := a.vetStep(step); err != nil {
+	if err := a.vetStep(r.Context(), step); err != nil {
 		return err
 	}
 	if err := a.service.Step(r.Context(), grant, tenant, step); err != nil {

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"cmp"
+	"context"
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
@@ -14,7 +14,7 @@ import (
 // it, and the door that takes it in checks the seal. The engine can't, since replicas would
 // differ about which keys are good.
 
-// statementOf is for a page or a home that has no seal. kind keeps one from passing for the other.
+// statementOf is for a message that has no seal. kind keeps one from passing for another.
 func statementOf(kind string, encoded []byte) []byte {
 	return append([]byte("unidose "+kind+"\x00"), encoded...)
 }
@@ -31,8 +31,15 @@ func (a *api) sealHome(home *wire.Home) (err error) {
 	return err
 }
 
+func (a *api) sealCopied(move *wire.Move) (err error) {
+	if move.GetStage() == wire.Move_COPIED {
+		move.Seal, err = a.node.Identity().Seal(statementOf("move", wire.Marshal(move)))
+	}
+	return err
+}
+
 // vetStep refuses a step that no honest mover would take, and takes off the seal of any other.
-func (a *api) vetStep(step *wire.MoveStep) error {
+func (a *api) vetStep(ctx context.Context, step *wire.MoveStep) error {
 	var seal *wire.Seal
 	if page := step.GetCopy(); page != nil {
 		seal, page.Seal = page.Seal, nil
@@ -47,15 +54,53 @@ func (a *api) vetStep(step *wire.MoveStep) error {
 		_, err := a.sealingCell(statementOf("home", wire.Marshal(home)), seal)
 		return err
 	}
-	if move := cmp.Or(step.GetOffer(), step.GetHandOver()); move != nil {
-		deployment := a.node.Deployment()
-		if _, err := deployment.Cell(move.To); err != nil {
-			return &app.FieldError{Field: "to", Problem: "names a cell that this replica's configuration lacks"}
-		}
-		// Other systems would know nothing of the tenant's earlier calls.
-		if !deployment.ShareSystems(a.cell, move.To) {
-			return &app.FieldError{Field: "to", Problem: "names a cell that has different outside systems"}
-		}
+	switch offer, handOver, undo := step.GetOffer(), step.GetHandOver(), step.GetUndo(); {
+	case offer != nil:
+		return a.vetDestination(offer.To)
+	case handOver != nil:
+		return a.vetHandOver(ctx, handOver)
+	case undo.GetTo() == a.cell:
+		// Only a source that has been restored is unable to say for itself how the move ended.
+		source, fenced := a.node.AskCell(ctx, undo.From, undo.Tenant)
+		return believeIf(source, fenced)
+	}
+	return nil
+}
+
+func (a *api) vetDestination(cell string) error {
+	deployment := a.node.Deployment()
+	if _, err := deployment.Cell(cell); err != nil {
+		return &app.FieldError{Field: "to", Problem: "names a cell that this replica's configuration lacks"}
+	}
+	// Other systems would know nothing of the tenant's earlier calls.
+	if !deployment.ShareSystems(a.cell, cell) {
+		return &app.FieldError{Field: "to", Problem: "names a cell that has different outside systems"}
+	}
+	return nil
+}
+
+// vetHandOver wants the destination's word that it has the last page. A cell that is handed a tenant
+// without it takes itself to have forgotten the records, and may be fenced.
+func (a *api) vetHandOver(ctx context.Context, move *wire.Move) error {
+	if err := a.vetDestination(move.To); err != nil {
+		return err
+	}
+	seal := move.Seal
+	move.Seal = nil
+	if cell, err := a.sealingCell(statementOf("move", wire.Marshal(move)), seal); err == nil && cell == move.To {
+		return nil
+	}
+	destination, _ := a.node.AskCell(ctx, move.To, move.Tenant)
+	return believeIf(destination, move.EqualVT(destination.GetMove()))
+}
+
+// believeIf judges a step by another cell's answer, which is nil if there was none.
+func believeIf(answer *wire.Tenancy, bearsItOut bool) error {
+	switch {
+	case answer == nil:
+		return service.ErrUnavailable
+	case !bearsItOut:
+		return service.ErrOutOfStep
 	}
 	return nil
 }

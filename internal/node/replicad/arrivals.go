@@ -1,13 +1,14 @@
 package replicad
 
 import (
-	"math/rand/v2"
+	"context"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
@@ -27,7 +28,8 @@ func (n *Node) followArrivals() {
 		var moves []*wire.Move
 		n.loop.Call(func() { moves = n.core.Engine().Arrivals() })
 		for _, move := range moves {
-			if home := n.askSource(move); home.GetTenant() == move.Tenant && home.Version >= move.Version {
+			source, _ := n.AskCell(n.ctx, move.From, move.Tenant)
+			if home := source.GetHome(); home.GetTenant() == move.Tenant && home.Version >= move.Version {
 				step := &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: home}, By: n.ownName()}
 				// If this gets nowhere, the move is still among the arrivals next time.
 				n.Do(n.ctx, &replica.Request{Tenant: arrivalsShare, Command: &wire.Command{Kind: &wire.Command_Move{Move: step}}}, arrivalsGap)
@@ -36,22 +38,36 @@ func (n *Node) followArrivals() {
 	}
 }
 
-// askSource returns the tenant's home as one of the source's replicas has it, or nil.
-func (n *Node) askSource(move *wire.Move) *wire.Home {
-	source, err := n.Deployment().Cell(move.From)
+// AskCell returns what another cell knows of a tenant, and whether that cell is fenced. It returns
+// nil if none of its replicas answers.
+func (n *Node) AskCell(ctx context.Context, name, tenant string) (_ *wire.Tenancy, fenced bool) {
+	cell, err := n.Deployment().Cell(name)
 	if err != nil {
-		return nil
+		return nil, false
 	}
-	peer, home := source.Replicas[rand.IntN(len(source.Replicas))], &wire.Home{}
-	conn, err := transport.Dial(n.ctx, n.identity, peer.Name, peer.Peer, transport.Homes)
+	answers := make(chan *wire.Tenancies, len(cell.Replicas))
+	for _, peer := range cell.Replicas {
+		go func() { answers <- n.askReplica(ctx, peer, tenant) }()
+	}
+	for range cell.Replicas {
+		if answer := <-answers; len(answer.GetList()) == 1 {
+			return answer.List[0], answer.Fenced
+		}
+	}
+	return nil, false
+}
+
+func (n *Node) askReplica(ctx context.Context, peer config.Replica, tenant string) *wire.Tenancies {
+	conn, err := transport.Dial(ctx, n.identity, peer.Name, peer.Peer, transport.Homes)
 	if err != nil {
 		return nil
 	}
 	defer conn.Close()
-	if conn.Send(&wire.Home{Tenant: move.Tenant}); conn.Receive(home) != nil {
+	answer := &wire.Tenancies{}
+	if conn.Send(&wire.Home{Tenant: tenant}); conn.Receive(answer) != nil {
 		return nil
 	}
-	return home
+	return answer
 }
 
 // tellHome answers a replica of any cell, one question at a time.
@@ -63,17 +79,17 @@ func (n *Node) tellHome(conn *transport.Conn) {
 		return
 	}
 	defer n.askingForHomes.Delete(conn.Name)
-	var question, home wire.Home
+	var question wire.Home
 	if conn.Receive(&question) != nil {
 		return
 	}
 	var encoded []byte
 	// A hand-over stands even if this cell has halted since.
 	answer := n.Do(n.ctx, &replica.Request{Tenant: arrivalsShare, EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
-		encoded = e.Home(question.Tenant)
+		encoded = e.TenancyOf(question.Tenant)
 		return true
 	}}, arrivalsGap)
-	if !answer.Unavailable && answer.Refusal == engine.Accepted && home.UnmarshalVT(encoded) == nil {
-		conn.Send(&home)
+	if known := (&wire.Tenancies{}); !answer.Unavailable && answer.Refusal == engine.Accepted && known.UnmarshalVT(encoded) == nil {
+		conn.Send(known)
 	}
 }
