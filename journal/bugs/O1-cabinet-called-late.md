@@ -14,6 +14,7 @@ admission can't tell which will need it, and the others must not be turned away.
 
 **Test.** `TestAnOrderBeyondTheWindowWaitsInTheCellWhereItsDeadlineReachesIt`, `TestAFloodAtANarrowSystemIsRefusedInTimeAndStarvesNoOtherHospital`,
 `TestAQueueAtASystemThatFewOrdersNeedGetsNoneRefused`, `TestCellsShareTheSocketsByTheirDemand`. The reproduction holds: the last dose left after 20 s, and no order failed.
+So do the scenarios `burst-formulary` and `burst-cabinet`. On a quiet machine the cell still carries 3,000 orders a second, with the stand-ins on `lines` and on `http`.
 
 **Cost.** A socket is idle while its reply is committed and the next call voted for, so an HTTP system carries somewhat less on the same `sockets`, and much less on slow disks.
 The first set of sockets is now two short, like the later ones. Billing's calls are deferred whenever its window is full. New fields in epochs, bindings and a system's health.
