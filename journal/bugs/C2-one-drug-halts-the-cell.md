@@ -10,7 +10,10 @@ calls are all read-only, since first attempts about that drug would otherwise ta
 three voids, or 16 such calls would stop the drain for good. If it is the register that drops its probe's call, the probe gives up its turn after 16
 voids.
 
-**Test.** `TestOthersAreServedWhileASystemDropsEveryCallAboutOneDrug` in the simulator, for each system.
+The tenants' queues of parked orders now take turns from the one that was last served. With two queues the same one got every probe.
+
+**Test.** `TestAHospitalWhoseCallsBillingDropsDoesNotTakeEveryProbe`.
+`TestOthersAreServedWhileASystemDropsEveryCallAboutOneDrug` in the simulator, for each system.
 `TestCallsThatBillingAlwaysDropsDoNotStopTheDrain` and `TestAProbeWhoseCallNeverGetsThroughGivesUpItsTurnInTheEnd`.
 
 **Cost.** A register that voids every call gets one more dose about every three minutes. One that drops only its probe's drug holds back controlled

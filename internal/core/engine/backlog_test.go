@@ -46,12 +46,15 @@ func (b *backlog) answer(system, reply string) {
 // order takes one more task as far as the hung system lets it go.
 func (b *backlog) order() *pharmacytest.Record {
 	b.orders++
-	hospital := "h" + strconv.Itoa(b.orders)
-	admit, _ := pharmacytest.Admit(pharmacy.Order{Hospital: hospital, OrderID: "o", Patient: "p", Cabinet: "c", Drug: "d", Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"})
+	return b.orderAs("h"+strconv.Itoa(b.orders), "o")
+}
+
+func (b *backlog) orderAs(hospital, id string) *pharmacytest.Record {
+	admit, _ := pharmacytest.Admit(pharmacy.Order{Hospital: hospital, OrderID: id, Patient: id, Cabinet: "c", Drug: "d", Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"})
 	b.apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 	b.answer("formulary", `{"listed":true,"max_daily":4,"interacts":[],"controlled":false,"price_cents":1}`)
 	b.answer("cabinet", `{"released":true,"remaining":1}`)
-	record, err := pharmacytest.DecodeRecord(b.Record(hospital, "o"))
+	record, err := pharmacytest.DecodeRecord(b.Record(hospital, id))
 	if err != nil {
 		b.t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -143,6 +144,24 @@ func TestCallsThatBillingAlwaysDropsDoNotStopTheDrain(t *testing.T) {
 	}
 	if q.unbilled() != 112 {
 		t.Errorf("billing drops the calls of 112 orders, and %d are unbilled", q.unbilled())
+	}
+}
+
+func TestAHospitalWhoseCallsBillingDropsDoesNotTakeEveryProbe(t *testing.T) {
+	for _, hospital := range []string{"ahead", "later"} { // Queues are in the order of their names.
+		q := awayFrom(t, 0)
+		for n := range 50 {
+			q.orderAs("dropped", strconv.Itoa(n))
+		}
+		q.orderAs(hospital, "o")
+		q.drops = ":dropped:"
+		q.comeBack(true)
+		for range 300 {
+			q.work(1000)
+		}
+		if q.unbilled() > 50 {
+			t.Errorf("the order of %s is unbilled after 30 s", hospital)
+		}
 	}
 }
 

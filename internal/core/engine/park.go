@@ -106,14 +106,18 @@ func (e *Engine) reviewParked() {
 
 // resumeParked ends each entry. It takes the tenants in turn.
 func (e *Engine) resumeParked() {
-	p := e.state.Parking
+	p, served := e.state.Parking, -1
 	for turns := 0; turns < stepsPerEntry && p.StepsLeft > 0 && len(p.Queues) > 0 && e.runs(); turns++ {
 		p.Next = (p.Next + 1) % uint32(len(p.Queues))
 		if queue := p.Queues[p.Next]; queue.Head < queue.Live || e.mayResume(queue) {
-			p.StepsLeft--
+			p.StepsLeft, served = p.StepsLeft-1, int(p.Next)
 			e.step(queue)
 			e.runWoken()
 		}
+	}
+	if served >= 0 {
+		// On probation there is room for one task at a time, and the same tenant must not always get it.
+		p.Next = uint32(served)
 	}
 }
 
