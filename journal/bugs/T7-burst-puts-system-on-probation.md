@@ -15,3 +15,5 @@ suffices. The five seeds that showed the bug pass.
 
 **Tests replaced.** `TestManyUnansweredCallsShowSoonerThanOneThatASystemIsAway` wanted 15 calls to raise the alarm at their second tick, when they may
 be 0.1 s old. It now holds the new counts of ticks, as exactly.
+Seeds no longer catch the planted bug "a silent system is never found to be away", since its shim soon gives up on such a system too. The scenario
+`TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp` catches it.

@@ -26,7 +26,7 @@ type Entry struct {
 	// position is zero for an entry that counts for every task: one from another cell,
 	// or one that an incident proves.
 	position uint64
-	// rank orders the entries of one position.
+	// rank sorts the entries of one position.
 	rank     uint64
 	incident string
 }

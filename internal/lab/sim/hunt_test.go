@@ -42,7 +42,6 @@ var habitats = map[string]func(setup) bool{
 	"a late offer restarts a move that was undone":                           movesOften,
 	"a frozen hospital still admits orders":                                  movesOften,
 	"the leader's uptime alone measures the time":                            func(s setup) bool { return s.dwellsOn(counterGoesWrong.name) },
-	"a silent system is never found to be away":                              func(s setup) bool { return s.dwellsOn(longHang.name) },
 	"a dose counts twice when its proof comes in time":                       func(s setup) bool { return s.guessing },
 	"a reply that differs in its ref is an incident":                         func(s setup) bool { return s.guessing },
 	"only the latest shim that was asked to settle is believed": func(s setup) bool {
@@ -53,6 +52,7 @@ var habitats = map[string]func(setup) bool{
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"a silent system is never found to be away":       "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
 	"a replica that replays begins a new note":        "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
 	"an outvoted replica goes on as if it were sound": "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
 	"a badly placed leader holds on":                  "TestALeaderThatStrandsAShimsThirdVoterGivesWay",

@@ -67,3 +67,15 @@ func TestAStandbyShimDoesNotEndAProbationAndTheSystemsReturnDoes(t *testing.T) {
 		}
 	})
 }
+
+func TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.system("formulary").pause()
+		for range 40 {
+			s.placedApart(0, plainDrug)
+		}
+		s.wait(s.setup.silence * 3 / 4)
+		epoch := s.cell.leader().core.Engine().Epoch("formulary")
+		s.expect(epoch.Open && epoch.Health.Probation, "its epoch is %v", epoch.Health)
+	})
+}
