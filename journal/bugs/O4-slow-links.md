@@ -11,3 +11,4 @@ timeout ends a handover that has failed, and nothing is proposed until then.
 **Test.** `TestOrdersAreServedWhileEveryLinkIsSlow`, at 250 ms and at 1.2 s each way, with a change of leader.
 
 **Cost.** Where the round trip to a majority is over 50 ms, a silent leader is given up and replaced later, by a few round trips. A heartbeat has one field more.
+A round trip of over 4.4 s still stops the cell, since a leader uses no clock's reading that may be older than that.

@@ -72,7 +72,12 @@ func (m majority) min(other *wire.Majority) majority {
 }
 
 // timeout is the longest that a peer may be silent. It is Config.Election unless most are slow.
-func (r *Replica) timeout() time.Duration { return max(r.Election, 2*r.majority.lapse) }
+func (r *Replica) timeout() time.Duration { return max(r.Election, r.stallAllowance()) }
+
+// shimTimeout is the same for a shim, which a replica that stalls hears as seldom as it does its peers.
+func (r *Replica) shimTimeout() time.Duration { return max(r.Silence, r.stallAllowance()) }
+
+func (r *Replica) stallAllowance() time.Duration { return 2 * r.majority.lapse }
 
 // farTime is how long two round trips to a majority take, beyond what the timeouts allow for anyway.
 func (r *Replica) farTime() time.Duration {

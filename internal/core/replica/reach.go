@@ -6,7 +6,9 @@ package replica
 // So a leader gives way to a peer that has a greater reach: see handover.go.
 
 // linked reports whether this replica hears the shim, and is heard by it.
-func (r *Replica) linked(link *shimLink) bool { return link.hearsUs && r.now-link.heardAt <= r.Silence }
+func (r *Replica) linked(link *shimLink) bool {
+	return link.hearsUs && r.now-link.heardAt <= r.shimTimeout()
+}
 
 func (r *Replica) linkedShims() (shims uint32) {
 	for _, link := range r.shims {

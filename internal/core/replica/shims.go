@@ -108,6 +108,7 @@ func (r *Replica) vote(heartbeat bool) {
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(), Hashes: r.engine.HashesSince(link.toldIndex),
 			Fresh: r.fresh(), Stalled: r.stalled(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
+			PatienceMs:   uint32(r.stallAllowance().Milliseconds()),
 			TakesReports: r.now-link.heardAt <= r.timeout() && r.serving(),
 		}})
 		link.voted += uint64(len(votes))

@@ -28,7 +28,7 @@ func (r *Replica) shimPatience(holder *shimLink, epoch *wire.Epoch) time.Duratio
 		return link != holder && link.system == holder.system && link.able && r.now-link.heardAt <= least
 	}
 	if !epoch.Settle || !slices.ContainsFunc(r.shims, standsBy) {
-		return r.Silence
+		return r.shimTimeout()
 	}
-	return min(max(least, 2*holder.gaps.Longest()), r.Silence)
+	return min(max(least, 2*holder.gaps.Longest()), r.shimTimeout())
 }

@@ -7,6 +7,9 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
+// maxPatience is the most that a replica can add to the wait for it.
+const maxPatience = 10 * time.Second
+
 // A cell is what a shim knows of one cell, and has to tell it. Each has its own quorum
 // and epoch.
 type cell struct {
@@ -37,8 +40,10 @@ type replica struct {
 	heard   bool
 	heardAt time.Duration
 	stalled bool
-	leading bool
-	term    uint64
+	// patience is how long it has said that it may be silent, while most of its cell keeps stalling.
+	patience time.Duration
+	leading  bool
+	term     uint64
 	// recognized says that its history includes all that the shim has seen.
 	recognized   bool
 	takesReports bool
@@ -52,6 +57,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	c.replicas[id] = replica{
 		heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized,
 		takesReports: message.TakesReports, echo: c.replicas[id].echo, stalled: message.Stalled,
+		patience: min(time.Duration(message.PatienceMs)*time.Millisecond, maxPatience),
 	}
 	c.replicas[id].echo.Hear(message.StampUs, s.now)
 	c.outbox.forget(message.Committed, s.now)
@@ -73,7 +79,7 @@ func (s *Shim) ReplicaLost(cellIndex int, id uint64) {
 }
 
 func (c *cell) hears(id uint64) bool {
-	return c.replicas[id].heard && c.shim.now-c.replicas[id].heardAt <= c.shim.Silence
+	return c.replicas[id].heard && c.shim.now-c.replicas[id].heardAt <= max(c.shim.Silence, c.replicas[id].patience)
 }
 
 func (c *cell) hearsQuorum() bool { return c.quorumOf(c.hears) }

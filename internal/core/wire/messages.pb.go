@@ -744,6 +744,8 @@ type ToShim struct {
 	ParentEnd uint64 `protobuf:"varint,52,opt,name=parent_end,json=parentEnd,proto3" json:"parent_end,omitempty"`
 	// The log's hashes, from the index in the last message to this one's. See HashAt.
 	Hashes []byte `protobuf:"bytes,13,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	// Unless zero, most of the cell's replicas keep stalling, and may be silent for this long.
+	PatienceMs uint32 `protobuf:"varint,140,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// The replica has applied a tick lately.
 	Fresh bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// It has applied no tick for a whole deadline, so the calls that it has voted for must not leave.
@@ -900,6 +902,13 @@ func (x *ToShim) GetHashes() []byte {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *ToShim) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
 }
 
 func (x *ToShim) GetFresh() bool {
@@ -1328,7 +1337,7 @@ const file_messages_proto_rawDesc = "" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\xe1\x04\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\x83\x05\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1347,7 +1356,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x06parent\x183 \x01(\x06R\x06parent\x12\x1d\n" +
 	"\n" +
 	"parent_end\x184 \x01(\x04R\tparentEnd\x12\x16\n" +
-	"\x06hashes\x18\r \x01(\fR\x06hashes\x12\x14\n" +
+	"\x06hashes\x18\r \x01(\fR\x06hashes\x12 \n" +
+	"\vpatience_ms\x18\x8c\x01 \x01(\rR\n" +
+	"patienceMs\x12\x14\n" +
 	"\x05fresh\x185 \x01(\bR\x05fresh\x12\x19\n" +
 	"\astalled\x18\x8f\x01 \x01(\bR\astalled\x12\x16\n" +
 	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x1b\n" +

@@ -440,6 +440,9 @@ func (this *ToShim) EqualVT(that *ToShim) bool {
 	if this.StampUs != that.StampUs {
 		return false
 	}
+	if this.PatienceMs != that.PatienceMs {
+		return false
+	}
 	if this.Stalled != that.Stalled {
 		return false
 	}
@@ -1318,6 +1321,13 @@ func (m *ToShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.PatienceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.StampUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampUs))
 		i--
@@ -2116,6 +2126,9 @@ func (m *ToShim) SizeVT() (n int) {
 	}
 	if m.StampUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StampUs))
+	}
+	if m.PatienceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
 	}
 	if m.Stalled {
 		n += 3
@@ -4314,6 +4327,25 @@ func (m *ToShim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StampUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PatienceMs", wireType)
+			}
+			m.PatienceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PatienceMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7079,6 +7111,25 @@ func (m *ToShim) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StampUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PatienceMs", wireType)
+			}
+			m.PatienceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PatienceMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -205,7 +205,7 @@ func (w *world) place(j *job) {
 }
 
 func (w *world) patience() time.Duration {
-	if w.setup.slowDisksOnly || w.setup.slowLinks {
+	if w.setup.slowDisksOnly || w.setup.patientClients {
 		return 10 * time.Second // The API's default. A client that won't wait for one commit hears nothing.
 	}
 	return oneOf(w.random, 50*ms, 500*ms, time.Second, time.Second)

@@ -47,8 +47,8 @@ type setup struct {
 	badRepliesOnly, slowDisksOnly bool
 	// slowLeaderOnly has one replica turn slow for good, and no other fault.
 	slowLeaderOnly bool
-	// slowLinks says that every link will turn slow.
-	slowLinks bool
+	// patientClients wait for as long as a commit takes in a cell that is slow.
+	patientClients bool
 	// guessing adds a person who resolves calls in doubt at random.
 	guessing bool
 	// retrying has the decisive system perform some calls twice.

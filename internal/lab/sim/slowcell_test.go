@@ -27,7 +27,7 @@ func (s scene) expectOrdersServed(count int) {
 
 func TestOrdersAreServedWhileEveryLinkIsSlow(t *testing.T) {
 	setup := defaultSetup()
-	setup.slowLinks = true
+	setup.patientClients = true
 	for _, late := range []time.Duration{250 * ms, 1200 * ms} {
 		t.Run(late.String(), func(t *testing.T) {
 			play(t, setup, func(s scene) {
@@ -46,13 +46,18 @@ func TestOrdersAreServedWhileEveryLinkIsSlow(t *testing.T) {
 }
 
 func TestOrdersAreServedWhileMostProcessorsAreSlow(t *testing.T) {
-	for _, slow := range []int{3, 5} {
-		t.Run(fmt.Sprint(slow), func(t *testing.T) {
-			play(t, defaultSetup(), func(s scene) {
-				for i, r := range shuffled(s.random, s.cell.replicas)[:slow] {
-					r.drag.stall = 480*ms + time.Duration(i)*7*ms
+	setup := defaultSetup()
+	setup.patientClients = true
+	for _, test := range []struct {
+		slow  int
+		stall time.Duration
+	}{{3, 480 * ms}, {5, 480 * ms}, {5, 1500 * ms}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			play(t, setup, func(s scene) {
+				for i, r := range shuffled(s.random, s.cell.replicas)[:test.slow] {
+					r.drag.stall = test.stall + time.Duration(i)*7*ms
 				}
-				s.wait(10 * time.Second)
+				s.wait(20 * test.stall)
 				s.expectOrdersServed(5)
 
 				// The timeouts are soon as short as they were.
