@@ -70,7 +70,8 @@ func (c *cell) checkProbation(e *engine.Engine) {
 			if unfinished(call) && staking.Taken == 0 && made(staking) && (i != decisive || staking.SettledVoids == 0) {
 				stake := c.w.attemptID(task.Task, decisive)
 				stakes[stake] = true
-				if quiet.before != nil && s.cannotBeProbedBy(call, staking, e.Epoch(s.name).Number) {
+				young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
+				if quiet.before != nil && !young && s.cannotBeProbedBy(call, staking, e.Epoch(s.name).Number) {
 					quiet.before[stake] = true
 				}
 			}
