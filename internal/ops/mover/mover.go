@@ -143,7 +143,7 @@ func (m Mover) follow(ctx context.Context, cell string) (*wire.Standing, error) 
 		}
 		switch home := standing.GetTenant().GetHome(); {
 		case standing.Tenant.GetAwaited() != nil:
-			err := m.CopyAgain(ctx, cell)
+			err := m.copyIfAwaited(ctx, cell)
 			if errors.Is(err, ErrOutOfStep) && m.isFenced(ctx, cell) {
 				err = fmt.Errorf("cell %s has lost the records of %s: %w", cell, m.Tenant, ErrNeedsReplay)
 			}

@@ -130,7 +130,18 @@ func (m Mover) compareHomes(ctx context.Context) error {
 // CopyAgain brings a cell the records of a tenant that it awaits, and then the receipt. A cell that
 // has been restored takes them only at the start of a replay. At any other time they fence it,
 // since its lost history's calls for that tenant have yet to be replayed.
+//
+// A mover may be copying them too, and put this copy out of step. It then goes on from where they stand.
 func (m Mover) CopyAgain(ctx context.Context, cell string) error {
+	const tries = 5
+	err := m.copyIfAwaited(ctx, cell)
+	for try := 1; try < tries && errors.Is(err, ErrOutOfStep); try++ {
+		err = m.copyIfAwaited(ctx, cell)
+	}
+	return err
+}
+
+func (m Mover) copyIfAwaited(ctx context.Context, cell string) error {
 	destination, err := m.Cells.Standing(ctx, cell, m.Tenant)
 	if err == nil && destination.Tenant.Awaited != nil {
 		err = m.copyAgain(ctx, destination)

@@ -373,3 +373,21 @@ func TestAHandOverThatCameBeforeTheCopyFencesNoCellThatWasNeverRestored(t *testi
 	d.move("b")
 	d.wantDispensed("b", "o1")
 }
+
+func TestAReplayGoesOnIfAMoverFinishesItsCopyForIt(t *testing.T) {
+	d := deploy(t)
+	d.dispense("a", "o1")
+	backup := d.byName["b"].Backup()
+	d.move("b")
+	d.restore(backup)
+	overtaken := false
+	d.around = func(step *wire.MoveStep, take func()) {
+		if step.GetCopy() != nil && !overtaken {
+			overtaken = true
+			d.move("b")
+		}
+		take()
+	}
+	d.unfence("b")
+	d.wantDispensed("b", "o1")
+}
