@@ -24,7 +24,7 @@ func (c *cell[R]) replay(performed ...once.AnyCall) {
 		c.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run, Traces: []*wire.Trace{trace}}}})
 		run.Pages++
 	}
-	c.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: run}}}}})
+	c.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 2, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: run}}}}})
 	for _, system := range engine.Systems(c.rules) {
 		open := &wire.OpenEpoch{System: system, Number: c.engine.Epoch(system).Number + 1, Nonce: 2, Ordered: true}
 		c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
@@ -79,5 +79,45 @@ func TestAForgottenTaskThatCannotBeRebuiltIsAnIncidentAndKeepsItsID(t *testing.T
 	c.replay(debit)
 	if c.submit("1", transfer{"a", "b", 5}) != engine.Taken || c.engine.OpenIncidents() != 1 {
 		t.Errorf("a resend was not refused, or the incidents are %v", c.engine.Incidents())
+	}
+}
+
+func TestATaskThatEndsAsUnexplainedKeepsNoChangeThatItsRejectionWouldDrop(t *testing.T) {
+	c := start(t, once.App[transfer]{
+		Calls: []once.AnyCall{debit},
+		Plan:  func(p *once.Plan, r transfer) { balance.Claim(p, r.To) },
+		Run: func(t *once.Task, r transfer) error {
+			balance.Set(t, r.To, r.Cents)
+			return once.Reject("no_funds")
+		},
+		Recovery: once.Recovery{
+			Rebuild: func(string, json.RawMessage, time.Time) any { return transfer{"a", "b", 5} },
+		},
+	})
+	c.replay(debit)
+	c.want("1", "unexplained: no_funds")
+	reading, _ := c.engine.Read("t", engine.Claim{State: "balance", Key: "b"}, c.engine.LastPosition())
+	if value, err := reading.Value(); len(value) > 0 || err != nil {
+		t.Errorf("the balance is %q (%v)", value, err)
+	}
+}
+
+func TestARestoredTaskThatHadCommittedIsNotFailedAndMakesOnlyTheCallThatTheLogLacks(t *testing.T) {
+	for name, performed := range map[string][]once.AnyCall{"made": {notify}, "not made": nil} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithMailAway(t, mailing)
+			c.submit("1", transfer{"a", "b", 5})
+			c.ticks(10)
+			c.replay(performed...)
+			if c.ticks(1); performed == nil {
+				c.wantSent("mail", `{"Account":"b","Cents":5}`)
+				c.want("1", "pending")
+			} else {
+				c.wantSent("mail")
+				c.want("1", "done")
+			}
+			c.submit("2", transfer{"a", "b", 1})
+			c.wantNotes("2", `"before":5`)
+		})
 	}
 }

@@ -10,3 +10,5 @@ afterwards, up to the last page's newest slot. So a task that is resumed, parked
 **Test.** `TestReconcileSeesEveryParkedOrderThoughSomeAreResumedAndEndBetweenItsPages`.
 
 **Cost.** `reconcile` reads the parked orders too. The route has a parameter `parked`.
+
+**Reviewed.** A second engineer followed, by reading, a task that is resumed, parked again, ended or moved between any two pages, and found none that is missed.

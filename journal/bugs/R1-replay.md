@@ -13,7 +13,7 @@
 - **Lines are grouped by hospital and order id**, and split only where an id was used again after retention. Lines from another cell count too, if the hospital is ours.
 - **The logs must have every call that the cell knows to have been performed**, and each call that `Recovery.Follows` says came before another. A false sign
   would keep every ward waiting, so `--despite` passes over one that the operator names.
-- **A hospital that moved here is copied again at the start of the replay.** A copy at any other time fences a cell that has been restored, so it is never served without its lines.
+- **A hospital that moved here is copied again at the start of the replay.** A copy at any other time fences the cell, so it is never served without its lines.
 - **A cell that has never had an order counts as fenced.** That is how disks of an earlier format, or a loss of every witness, are recovered.
 
 **Can the resend of an order that was answered `failed` be prevented?** Not without a greater harm, so it is only said. An order can fail before any system has
@@ -34,3 +34,9 @@ A rebuilt record has the cabinet's time for `ordered_at` and `admitted_at`, and 
 **Tests replaced.** The tests of stranded and displaced orders, in `engine`, `once` and `operator`, asserted a mechanism that is gone, and one asserted that a released order ends as
 rejected. `fence_test.go`, both `replay_test.go` and `mover/restored_test.go` hold the same cases to the replay. `TestAMoveMendsADestinationThatWasUnfencedWithoutAsking` had a hospital
 served with its lost orders missing. The simulator's senders dropped their orders after a restore, which hid this bug. Four planted bugs of the old mechanism have become four of the new.
+
+**Reviewed.** A second engineer read the code against each trap, and followed the runbook on two cells of real processes, with parked orders and a move each way in the
+lost time: from a backup, from empty disks, and from disks of 4d6f7d2. No call was made twice. Tests of other cases found [N25](N25-copied-again-with-no-replay.md),
+[N27](N27-slow-clocks-shorten-a-replayed-dose.md), [N28](N28-expired-order-replayed.md), [N29](N29-replay-forgets-resends.md) and [N30](N30-bill-with-no-release-dropped.md). A task that had committed with no
+call made comes through whole. The replaced tests and the simulator's checks were compared with the old ones, and are as strict. Two limits were found by reading, and the runbook
+now says both: a forgotten order that is older than retention is not billed, and doses count for too long if the cell's time had to be corrected over the lost time.

@@ -9,3 +9,5 @@
 **Test.** `TestOnlyTheOwnerOfADataFolderMayVouchForIt`.
 
 **Cost.** That refusal. A running replica can still be vouched for by anybody with the token.
+
+**Reviewed.** A second engineer read it against the systemd units, and for a marker or a marker's folder that the owner can't write. Each of those ends in an error.

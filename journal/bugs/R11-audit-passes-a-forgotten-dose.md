@@ -9,3 +9,5 @@
 **Test.** A case of `TestLostRecordsAreCaught`, and `TestAReadThatLacksADoseWhoseAnswerWasLostIsCaught`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the changed checks. They demand all that they did before, and more.

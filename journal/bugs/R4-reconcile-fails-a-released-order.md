@@ -9,3 +9,6 @@
 **Test.** `TestAnOrderWhoseFirstAttemptWasVoidTakesItsSecond`.
 
 **Cost.** As for R1.
+
+**Reviewed.** A second engineer read which line the replay takes when several attempts or histories have one, and checked that the deleted tests of stranded calls have
+counterparts. Nothing was found.

@@ -169,7 +169,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	if string(page.SweptAfter) > string(swept) || page.ParkedAfter > parkedThrough || page.Again != (move.Version <= tenant.Awaited.GetVersion()) {
 		return OutOfStep
 	}
-	if page.Again && !e.Replaying() && e.state.Incarnation != 0 { // Otherwise it has forgotten nothing, and the hand-over came too early.
+	if page.Again && !e.Replaying() {
 		e.fenceForLostMove(tenant.Awaited)
 		return OutOfStep
 	}

@@ -113,7 +113,7 @@ func (t *Task) run() {
 	p := &e.pass
 	*p = pass{changes: p.changes[:0], notes: p.notes[:0], noteLengths: p.noteLengths[:0]}
 	outcome := t.program.Run(t)
-	finished := !t.Stopped()
+	finished, rejected := !t.Stopped(), outcome.Result == Rejected
 	if finished {
 		outcome = t.allowForUnreached(outcome)
 	}
@@ -136,7 +136,7 @@ func (t *Task) run() {
 	case p.fault != "":
 		t.takeFault(p.fault)
 	case !p.waiting:
-		if outcome.Result == Rejected {
+		if rejected {
 			p.changes = p.changes[:p.committed]
 		}
 		t.store(p.changes)

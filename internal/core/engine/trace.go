@@ -38,6 +38,8 @@ func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
 	switch {
 	case held == nil && lastMS <= e.expiredMS(), held != nil && e.precedes(lastMS, held):
 		return nil // Its record has expired.
+	case held == nil && e.wasKnownAndExpired(attempts[first].Call, lastMS):
+		return nil
 	case held == nil, held.Suspended:
 		return e.restart(task, attempts, attempts[first])
 	case held.Parked:
@@ -50,6 +52,13 @@ func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
 		}
 	}
 	return nil
+}
+
+// wasKnownAndExpired allows for a system's clock that is fast. Brought back, such a task would push
+// each forgotten one out of its position.
+func (e *Engine) wasKnownAndExpired(call string, lastMS int64) bool {
+	cell, position := ParseOrigin(call)
+	return cell == e.cell && position <= e.state.Fence.Position && lastMS <= max(e.state.GoneMs, e.expiredMS())+e.skewMS()
 }
 
 func (e *Engine) checkTrace(attempts []*wire.Evidence) error {
@@ -174,7 +183,7 @@ func (t *Task) dropCopiedEntries() {
 
 // takeOver keeps what a client may have seen of a suspended task, and the logs lack.
 func (t *Task) takeOver(suspended *Task) {
-	t.Request, t.PlacedBy, t.Door = suspended.Request, suspended.PlacedBy, suspended.Door
+	t.Request, t.PlacedBy, t.Door, t.Resends = suspended.Request, suspended.PlacedBy, suspended.Door, suspended.Resends
 	t.Admission, t.AdmittedMs, t.StampUs = suspended.Admission, suspended.AdmittedMs, suspended.StampUs
 	t.Position, t.Moves = suspended.Position, suspended.Moves
 }

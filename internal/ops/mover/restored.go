@@ -127,9 +127,9 @@ func (m Mover) compareHomes(ctx context.Context) error {
 	return nil
 }
 
-// CopyAgain brings a cell the records of a tenant that it awaits, and then the receipt. A cell that
-// has been restored takes them only at the start of a replay. At any other time they fence it,
-// since its lost history's calls for that tenant have yet to be replayed.
+// CopyAgain brings a cell the records of a tenant that it awaits, and then the receipt. The cell
+// takes them only at the start of a replay. At any other time they fence it, since its lost
+// history's calls for that tenant have yet to be replayed.
 //
 // A mover may be copying them too, and put this copy out of step. It then goes on from where they stand.
 func (m Mover) CopyAgain(ctx context.Context, cell string) error {

@@ -361,17 +361,20 @@ func TestAHospitalIsCopiedAgainFromASourceThatIsItselfInAReplay(t *testing.T) {
 	b.WantSent("billing", "owed")
 }
 
-func TestAHandOverThatCameBeforeTheCopyFencesNoCellThatWasNeverRestored(t *testing.T) {
-	d := deploy(t)
-	d.dispense("a", "o1")
-	move := &wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "b", Stage: wire.Move_COPIED}
-	for _, step := range []*wire.MoveStep{{Kind: &wire.MoveStep_Offer{Offer: move}}, {Kind: &wire.MoveStep_Freeze{Freeze: move}}, {Kind: &wire.MoveStep_HandOver{HandOver: move}}} {
-		if err := d.Step(t.Context(), "a", et.Hospital, step); err != nil {
-			t.Fatal(err)
-		}
-	}
+// The cell lost its witnesses with its disks, so the source is the only one to know that it has forgotten anything.
+func TestAMoveFencesADestinationThatLostAHospitalAndWasNeverFenced(t *testing.T) {
+	d := deploy(t, deferBilling)
+	d.owe("a", "owed")
+	backup := d.byName["b"].Backup()
 	d.move("b")
-	d.wantDispensed("b", "o1")
+	d.dispense("b", "forgotten")
+	d.byName["b"] = backup
+	if err := d.tryMove("b"); !errors.Is(err, mover.ErrNeedsReplay) {
+		t.Errorf("the move ended with %v", err)
+	}
+	d.tick("b")
+	backup.WantSent("billing")
+	d.wantServedBy()
 }
 
 func TestAReplayGoesOnIfAMoverFinishesItsCopyForIt(t *testing.T) {

@@ -25,7 +25,7 @@ const maxSubmitting = 32
 // submitDisputed shows the cells all that the log says of the disputed calls, and each performed
 // call that none of them has listed. It is the cell that decides whether there has been an incident,
 // as it does for a late reply. The survey can't: it misses the tasks that were moving meanwhile.
-func (r Reconciliation) submitDisputed(ctx context.Context, service Service, s *survey) error {
+func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitter, s *survey) error {
 	unlisted := slices.Contains(s.log.met, unmet) && slices.ContainsFunc(r.App.Rules.Calls(), func(spec engine.CallSpec) bool {
 		return engine.SystemOf(spec.Name) == r.System && !spec.Harmless
 	})
@@ -35,7 +35,7 @@ func (r Reconciliation) submitDisputed(ctx context.Context, service Service, s *
 	if _, err := r.Log.Seek(0, io.SeekStart); err != nil {
 		return fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
 	}
-	submitting, disputed, seen := r.newSubmitter(service), findings{}, map[uint64]bool{}
+	disputed, seen := findings{}, map[uint64]bool{}
 	_, err := readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
 		hash := xxhash.Sum64String(action.Call)
 		if s.disputed[hash] {
@@ -54,12 +54,12 @@ func (r Reconciliation) submitDisputed(ctx context.Context, service Service, s *
 			submitting.submit(ctx, evidence)
 		}
 	}
-	return errors.Join(err, submitting.Wait())
+	return err
 }
 
 // submitNeverPerformed holds a log's silence against the people who resolved a call as performed.
 // That is proof only if the log is whole, and the call was sent before the attested restart.
-func (r Reconciliation) submitNeverPerformed(ctx context.Context, service Service, log *reading, counts *laneCounts, s *survey) error {
+func (r Reconciliation) submitNeverPerformed(ctx context.Context, submitting *submitter, log *reading, counts *laneCounts, s *survey) error {
 	var never []onceclient.Doubt
 	for _, name := range slices.Sorted(maps.Keys(s.cells)) {
 		for _, attempt := range s.cells[name].onWord {
@@ -78,11 +78,10 @@ func (r Reconciliation) submitNeverPerformed(ctx context.Context, service Servic
 	if err := r.checkWhole(never, log, counts, s); err != nil {
 		return err
 	}
-	submitting := r.newSubmitter(service)
 	for _, doubt := range never {
 		submitting.submit(ctx, &onceclient.Evidence{Call: doubt.Call, Void: true})
 	}
-	return submitting.Wait()
+	return nil
 }
 
 // A submitter goes on after an error, since one tenant's full share must not stop the evidence of the others.
@@ -90,7 +89,7 @@ type submitter struct {
 	Reconciliation
 	errgroup.Group
 	service Service
-	// refused has the tenants whose evidence is not taken, for now or with this token.
+	// refused has the tenants whose evidence is not taken, for now (true) or with this token (false).
 	refused sync.Map
 }
 
@@ -116,12 +115,21 @@ func (s *submitter) submit(ctx context.Context, evidence *onceclient.Evidence) {
 		if err == nil {
 			return nil
 		}
-		s.refused.Store(tenant, true)
 		if problem, ok := errors.AsType[*onceclient.Problem](err); ok && problem.Status == http.StatusForbidden {
+			s.refused.LoadOrStore(tenant, false)
 			return nil // Like doubts, the calls of tenants that the token lacks are left out.
 		}
+		s.refused.Store(tenant, true)
 		return fmt.Errorf("%s: %w", call, err)
 	})
+}
+
+// holdsBack reports whether a void must wait for evidence that has yet to be taken. That of another
+// tenant, which may have moved to a cell that is down, can say nothing of its call.
+func (s *submitter) holdsBack(void verdict) bool {
+	tenant, _ := void.doubt.Task()
+	forNow, _ := s.refused.Load(tenant)
+	return forNow == true
 }
 
 func (r Reconciliation) countIncidents(ctx context.Context, service Service) (count int, err error) {

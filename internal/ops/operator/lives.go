@@ -95,7 +95,7 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 		if err != nil || taskOf(line.Call) != task {
 			return nil, errors.New("an action log has changed since it was first read: give copies of the files")
 		}
-		line.AtUS = cmp.Or(timeOf(&line), math.MaxInt64) // The cell takes that for now.
+		line.AtUS = s.cellTimeOf(&line)
 		lines = append(lines, line)
 	}
 	slices.SortStableFunc(lines, func(a, b outside.Action) int { return cmp.Compare(a.AtUS, b.AtUS) })
@@ -110,6 +110,15 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 		lives = append(lives, lines[start:])
 	}
 	return lives, nil
+}
+
+// cellTimeOf makes up for a slow clock, by which a task's entries would stop counting early.
+func (s *search) cellTimeOf(line *outside.Action) (us int64) {
+	_, _, system := engine.ParseCall(line.Call)
+	if us = timeOf(line); us == 0 || us > s.cell.nowUS {
+		return cmp.Or(us, math.MaxInt64) // The cell takes either for now.
+	}
+	return us + s.slowUS[system]
 }
 
 func hasCall(lines []outside.Action, name string) bool {
@@ -132,10 +141,13 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 		index, _ := engine.FindCall(s.App.Rules, engine.CallName(line.Call))
 		return s.App.Rules.Rebuild(index, line.Request, 0) != nil
 	}
-	if last := lines[len(lines)-1]; sound && s.App.Recovery.Rebuilds && !s.unfinished[task] && !s.onWord[task] && !slices.ContainsFunc(lines, rebuilds) {
-		s.suspect(last.Call, "%s", s.App.Say("no line of its {task} has a request from which that can be rebuilt"))
+	if s.unfinished[task] || slices.ContainsFunc(lines, rebuilds) {
+		return sound
 	}
-	return sound
+	if sound && s.App.Recovery.Rebuilds && !s.onWord[task] {
+		s.suspect(lines[len(lines)-1].Call, "%s", s.App.Say("no line of its {task} has a request from which that can be rebuilt"))
+	}
+	return true // No rules will run. Its lines become incidents, which keep a resend from acting again.
 }
 
 // trace lists a life's attempts in the order of the application's calls.

@@ -156,19 +156,22 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 	if err != nil {
 		return tally, err
 	}
-	if err := r.submitDisputed(ctx, service, s); err != nil {
-		return tally, err
+	submitting := r.newSubmitter(service)
+	if err = r.submitDisputed(ctx, submitting, s); err == nil {
+		err = r.submitNeverPerformed(ctx, submitting, log, counts, s)
 	}
-	if err := r.submitNeverPerformed(ctx, service, log, counts, s); err != nil {
-		return tally, err
+	untaken := submitting.Wait()
+	if err != nil {
+		return tally, errors.Join(err, untaken)
 	}
+	void = slices.DeleteFunc(void, submitting.holdsBack)
 	if tally.Void, err = r.apply(ctx, service, r.newestFirst(void)); err != nil {
 		return tally, err
 	}
 	tally.Left = len(doubts) - len(performed) - len(void)
 	tally.Meanwhile = len(doubts) - tally.Left - tally.Performed - tally.Void
 	tally.Incidents, err = r.countIncidents(ctx, service)
-	return tally, err
+	return tally, errors.Join(untaken, err)
 }
 
 func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex) (*survey, error) {

@@ -169,3 +169,23 @@ func FuzzFindInLog(f *testing.F) {
 		}
 	})
 }
+
+// movedAway is a fakeService whose hospital h2 has gone to a cell that is down.
+type movedAway struct{ *fakeService }
+
+func (movedAway) SubmitEvidence(context.Context, string, string, onceclient.Evidence) error {
+	return context.DeadlineExceeded
+}
+
+func TestEvidenceThatIsNotTakenHoldsBackOnlyItsOwnHospitalsVoids(t *testing.T) {
+	service := inDoubt(2)
+	service.doubts[1].Call = "a:2:h2:o2:cabinet:1"
+	log := `{"call":"a:1:h1:o1:cabinet:1","void":true}
+{"call":"a:2:h2:o2:cabinet:1","void":true}
+{"call":"a:3:h2:moved:cabinet:1","reply":{"ref":"r","released":false}}
+`
+	tally, err := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(log), Cells: []string{"a"}}.Run(t.Context(), movedAway{service})
+	if !errors.Is(err, context.DeadlineExceeded) || !slices.Equal(service.calls, []string{callAt(1)}) || tally != (Tally{Void: 1, Left: 1}) {
+		t.Errorf("it settled %q (%v), with error %v", service.calls, tally, err)
+	}
+}

@@ -47,6 +47,8 @@ type search struct {
 	// These are sets of tasks, by hashOfTask. A person has said that a task of onWord made a call
 	// which the log lacks.
 	unfinished, onWord, wanted map[uint64]bool
+	// slowUS has how far each system's clock is known to be behind the cell's.
+	slowUS map[string]int64
 	// signs are those that a log is not whole.
 	signs []error
 
@@ -64,7 +66,10 @@ func taskOf(call string) uint64 {
 }
 
 func (r Replay) search(ctx context.Context) (*search, error) {
-	s := &search{Replay: r, owned: map[string]bool{}, unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}}
+	s := &search{
+		Replay: r, owned: map[string]bool{}, slowUS: map[string]int64{},
+		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{},
+	}
 	for _, system := range r.App.Systems() {
 		if err := s.searchLog(ctx, system); err != nil {
 			return nil, err
@@ -182,8 +187,11 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 			}
 			return
 		}
-		if sent := s.cell.newest; action.Call == sent.Call && timeOf(action) != 0 && sent.SentUS-action.AtUS > maxClockLag.Microseconds() {
-			s.suspect(action.Call, "its line is dated over a day before it was sent, so what is recent would be passed over: correct the times in your copy")
+		if sent := s.cell.newest; action.Call == sent.Call && timeOf(action) != 0 {
+			if s.slowUS[system] = max(0, sent.SentUS-action.AtUS); s.slowUS[system] > maxClockLag.Microseconds() {
+				s.slowUS[system] = 0 // Whoever goes on despite this knows that the one line is wrong.
+				s.suspect(action.Call, "its line is dated over a day before it was sent, so what is recent would be passed over: correct the times in your copy")
+			}
 		}
 		// Somebody may have changed a count by hand long ago. Only a gap where a forgotten call would be matters.
 		if skipped(action, known) && (!known && s.cell.isRecent(action) || cell == s.Cell && position > s.cell.firstInFlight) {
