@@ -13,7 +13,7 @@
 | `TestAHealthyCellHoldsNoDoseBack` | The product: T7. | See T7. |
 | `TestAWrongGuessExcusesOnlyItsOwnHospitalFromTheAudit`, which has one seed | It hoped to escape the one reply in twenty that the simulated cabinet withholds. | Nothing is withheld from the order that it waits for. |
 
-**Test.** Those scenarios, on 120 seeds each.
+**Test.** The first four scenarios, which pass on 120 seeds each. T7 has the fifth.
 
 **Cost.** A leader that is only a little worse placed hands over up to a second later, and not at all while its quickest round trips are as good as its rival's usual best.
 
