@@ -11,11 +11,12 @@
 | `TestACellHaltsWhenNoThreeCanAgree…` | The client first tried the replica that was down, and a checkpoint fell during the formulary's call. The cell rightly halted before the dose that the test waited for. | The order starts just after a checkpoint, at a replica that is up. |
 | `TestJitterEverywhereMovesNothing` | The product. Chance kept the leader's best round trips a quarter above a peer's for two seconds, and it handed over. | A leader counts as a little worse than a peer only if it is so by its quickest round trips and sync. |
 | `TestAHealthyCellHoldsNoDoseBack` | The product: T7. | See T7. |
+| `TestAReplicaThatIsStoppedCleanlyLeavesNoFinishedOrder…`, found later | The follower was told to stop before it had applied the order's end. | It waits for that first. |
 | `TestAWrongGuessExcusesOnlyItsOwnHospitalFromTheAudit`, which has one seed | It hoped to escape the one reply in twenty that the simulated cabinet withholds. | Nothing is withheld from the order that it waits for. |
 
 **Test.** The first four scenarios, which pass on 120 seeds each. T7 has the fifth.
 
 **Cost.** A leader that is only a little worse placed hands over up to a second later, and not at all while its quickest round trips are as good as its rival's usual best.
 
-**Tests replaced.** Four of those now build the state that they had hoped for. None has another seed, limit or demand.
+**Tests replaced.** Five of those now build the state that they had hoped for. None has another seed, limit or demand.
 `TestAReplicaThatStopsForItsBuildIsNotTakenForDivergedInTheSameTurn` left the digests in the peers' notes true, and hoped that none would be used. It now spoils those too.

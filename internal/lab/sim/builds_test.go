@@ -157,6 +157,7 @@ func TestAReplicaThatIsStoppedCleanlyLeavesNoFinishedOrderForNewRulesToJudge(t *
 		s.system("billing").resume()
 		s.awaitDispensed(o)
 		upgraded := s.cell.leaderFirst()[1]
+		s.await("it has heard that the order ended", func() bool { return upgraded.core.Engine().InFlight() == 0 })
 		upgraded.stopCleanly(upgraded.crash)
 		s.await("it has stopped", func() bool { return !upgraded.up })
 
