@@ -144,7 +144,8 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	d.ask("POST /v1/incidents/closures", order, `{"call":"a:1:h900:o1:billing:1","why":"refunded"}`, 204)
 	d.ask("POST /v1/vouch", order, "", 204)
 	d.ask("POST /v1/replay", order, `{"after":{"run":1}}`, 409)
-	d.succeeded["POST /v1/replay"] = true // Only a fenced cell takes it, and its answer has no body.
+	unused := c.byHand(c.caller.token, "h900").caller // Cell b has never had an order, so it takes a replay.
+	d.check("POST /v1/replay", 204, insist(func() answer { return unused.send("b1", http.MethodPost, "/v1/replay", []byte(`{"after":{"run":1}}`)) }))
 	d.ask("POST /v1/acts", order, `{"id":1,"why":"it is of no kind"}`, 409)
 	d.ask("POST /v1/acts", order, `{"id":1,"why":"more room","changeSettings":`+protojson.Format(replicad.Settings(c.deployment))+`}`, 204)
 	d.ask("GET /v1/keys", order, "", 200)

@@ -40,3 +40,4 @@ lost time: from a backup, from empty disks, and from disks of 4d6f7d2. No call w
 [N27](N27-slow-clocks-shorten-a-replayed-dose.md), [N28](N28-expired-order-replayed.md), [N29](N29-replay-forgets-resends.md) and [N30](N30-bill-with-no-release-dropped.md). A task that had committed with no
 call made comes through whole. The replaced tests and the simulator's checks were compared with the old ones, and are as strict. Two limits were found by reading, and the runbook
 now says both: a forgotten order that is older than retention is not billed, and doses count for too long if the cell's time had to be corrected over the lost time.
+The OpenAPI test had marked `/v1/replay` as having succeeded. It now gets a real 204.
