@@ -9,12 +9,16 @@ others are not using, and at least an equal share among the busy ones. Further o
 still finds no socket in a third of `timing.call`, as when cells grow busy together, is handed back ([O2](O2-unsent-calls.md)).
 
 The engine also averages how long a call keeps its place. Once the orders that have yet to call a busy system need a third of the deadline, new ones get 429 `cell_full`
-(`engine/backlog.go`). Hospitals share that room as they share the cell. A system that under a quarter of the orders need, such as the register, gets none refused:
-admission can't tell which will need it, and the others must not be turned away. Those orders can still wait out their deadline.
+(`engine/backlog.go`). Hospitals share that room as they share the cell. A system that few orders need, such as the register, refuses only the hospitals
+that wait for it ([N23](N23-flood-at-a-system-that-few-need.md)).
 
 **Test.** `TestAnOrderBeyondTheWindowWaitsInTheCellWhereItsDeadlineReachesIt`, `TestAFloodAtANarrowSystemIsRefusedInTimeAndStarvesNoOtherHospital`,
-`TestAQueueAtASystemThatFewOrdersNeedGetsNoneRefused`, `TestCellsShareTheSocketsByTheirDemand`. The reproduction holds: the last dose left after 20 s, and no order failed.
+`TestAQueueAtASystemThatFewOrdersNeedGetsOnlyItsOwnHospitalRefused`, `TestCellsShareTheSocketsByTheirDemand`. The reproduction holds: the last dose left after 20 s, and no order failed.
 So do the scenarios `burst-formulary` and `burst-cabinet`. On a quiet machine the cell still carries 3,000 orders a second, with the stand-ins on `lines` and on `http`.
 
 **Cost.** A socket is idle while its reply is committed and the next call voted for, so an HTTP system carries somewhat less on the same `sockets`, and much less on slow disks.
 The first set of sockets is now two short, like the later ones. Billing's calls are deferred whenever its window is full. New fields in epochs, bindings and a system's health.
+
+**Reviewed.** A second engineer read the sharing among cells and the 429 after stalls and outages, and flooded a system that few orders need. That found [N23](N23-flood-at-a-system-that-few-need.md).
+
+**Still open:** orders that all come before a narrow system has grown busy are admitted, and may reach their deadline. `first_flood_test.go` shows it.

@@ -9,13 +9,12 @@ const (
 	// A backlog may take this share of the deadline to clear. An outage of half the deadline
 	// on top of that then still fails no task.
 	backlogShare = 3
-	// The one line of total ordering is standing once its first task has waited this share of that.
+	// The one line of total ordering is standing once it serves a task that has waited this share of that.
 	standingShare = 5
 	// Each sample moves an average by one part in this many.
 	turnSamples, skipSamples, serviceSamples = 16, 64, 128
 	million                                  = 1_000_000
-	// A system that more tasks than this do without gets no task refused. Which of them will
-	// need it is not known at admission, and its queue must not turn the others away.
+	// A system that more tasks than this do without is one that few need.
 	maxSkippedPPM = million * 3 / 4
 )
 
@@ -47,6 +46,9 @@ func (e *Engine) timeService(t *Task) {
 		tookMS := min(max(0, state.NowMs-max(state.ServedMs, t.AdmittedMs)), tickMS*int64(state.Settings.CallTicks))
 		state.ServedMs = state.NowMs
 		state.ServiceUs += (tookMS*1000 - state.ServiceUs) / serviceSamples
+		if (state.NowMs-t.AdmittedMs)*1000 > e.backlogUS()/standingShare {
+			state.StoodMs = state.NowMs
+		}
 	}
 }
 
@@ -57,30 +59,41 @@ func (e *Engine) isBacklogged(tenant string) bool {
 }
 
 // isLineTooLong is for total ordering, where each conflict stalls every task behind it. The
-// line's pace is known only while it is standing, since tasks otherwise overlap less than they
-// could. Nor does it say anything while the line is stopped, as by an outage.
+// line's pace is learnt only while it is standing, since tasks otherwise overlap less than they
+// could. It is believed for as long as a brief outage lasts, or a flood would be let in whenever
+// the line stopped or emptied.
 func (e *Engine) isLineTooLong(tenant string) bool {
-	state, first := e.state, e.tasks.first()
-	if !state.Settings.GetTotal() || first == nil {
-		return false
-	}
-	standing := (state.NowMs-first.AdmittedMs)*1000 > e.backlogUS()/standingShare
-	moving := state.NowMs <= state.ServedMs+tickMS*int64(state.Settings.CallTicks)
-	return standing && moving && int64(e.tasks.Len()+e.share.Held(tenant))*state.ServiceUs > e.backlogUS()
+	state := e.state
+	known := state.StoodMs != 0 && state.NowMs <= state.StoodMs+state.Settings.GetDeadlineMs()/2
+	return known && int64(e.tasks.Len()+e.share.Held(tenant))*state.ServiceUs > e.backlogUS()
 }
 
 func (e *Engine) isSystemBacklogged(tenant string) bool {
 	for _, s := range e.systems {
-		h := s.Health
 		// The tasks that have yet to call a system with room to spare wait for something else.
-		spare := e.hasRoom(s) && 2*s.awaited < e.window(s)
-		if spare || h.SkippedPpm > maxSkippedPPM || e.mayDefer(s) {
+		if spare := e.hasRoom(s) && 2*s.awaited < e.window(s); spare || e.mayDefer(s) {
 			continue
 		}
-		ahead := s.unmade + min(s.unmade, e.share.Held(tenant))
-		if int64(ahead/e.window(s))*h.TurnUs > e.backlogUS() {
+		if s.Health.SkippedPpm > maxSkippedPPM {
+			if e.overfills(tenant, s) {
+				return true
+			}
+		} else if e.turnsUS(s, s.unmade+min(s.unmade, e.share.Held(tenant))) > e.backlogUS() {
 			return true
 		}
 	}
 	return false
+}
+
+// overfills is for a system that few tasks need. Which will is not known at admission, and its
+// queue must not turn the others away. So it refuses only a tenant that has calls in that queue,
+// and only when they come near failing there. One that is away refuses nobody.
+func (e *Engine) overfills(tenant string, s *system) bool {
+	held := s.needers.Held(tenant)
+	return held > 0 && s.Open && !s.Health.Probation && e.turnsUS(s, s.needed+held) > (backlogShare-1)*e.backlogUS()
+}
+
+// turnsUS is how long the system needs for that many calls.
+func (e *Engine) turnsUS(s *system, calls int) int64 {
+	return int64(calls/e.window(s)) * s.Health.TurnUs
 }

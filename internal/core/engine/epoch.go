@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -20,6 +21,8 @@ type system struct {
 	// that will be parked if it defers its calls.
 	waiters, heldBack, parkable btree.Map[uint64, *Task]
 	totals
+	// needers counts its needed calls by their tenants.
+	needers fair.Share
 	// streamBytes is the length of the requests in its epoch's stream.
 	streamBytes int
 }

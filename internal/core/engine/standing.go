@@ -110,6 +110,11 @@ func (c *call) count(sign int) {
 	if c.counted.unsure {
 		c.claim.lane.unsure += sign
 	}
+	if c.counted.state == needed && sign > 0 {
+		c.system.needers.Take(c.task.Tenant)
+	} else if c.counted.state == needed {
+		c.system.needers.Release(c.task.Tenant)
+	}
 	if c.counted.stuck && sign > 0 {
 		e.stuck.Take(c.task.Tenant)
 	} else if c.counted.stuck {

@@ -56,11 +56,15 @@ func (e *Engine) verifyCalls() {
 	bound, stuck := 0, fair.Share{}
 	for _, system := range e.systems {
 		var recount totals
+		var needers fair.Share
 		for call := range e.callsTo(system) {
 			isBound := call.Stage == wire.Call_BOUND
 			e.assert(isBound == (call.Binding != nil), "a call has a binding just while it is out")
 			e.assert(call.counted == call.standing(), "a call is counted as what it is")
 			recount.add(call.counted, +1)
+			if call.counted.state == needed {
+				needers.Take(call.task.Tenant)
+			}
 			if call.counted.stuck {
 				stuck.Take(call.task.Tenant)
 			}
@@ -71,7 +75,7 @@ func (e *Engine) verifyCalls() {
 				e.assert(e.boundCall(call.attemptID()) == call, "a call that is out is found by its id")
 			}
 		}
-		e.assert(recount == system.totals, "a system's totals equal a recount")
+		e.assert(recount == system.totals && needers.Equal(&system.needers), "a system's totals equal a recount")
 		e.assert(system.streamBytes == requestBytes(system.Stream), "the length of a stream equals a recount")
 		e.assert(system.Open || len(system.Stream) == 0, "a closed epoch has no votes")
 	}

@@ -98,7 +98,7 @@ func (r *rush) step() {
 	for system := range r.Systems() {
 		epoch := r.Epoch(system)
 		for _, vote := range epoch.Stream {
-			body := et.Released
+			body := `{"ref":"r","released":true,"remaining":1,"entry":1}`
 			if system == "formulary" {
 				_, admission := engine.ParseOrigin(vote.Call)
 				body = r.listing(int(admission))
@@ -155,21 +155,28 @@ func TestAFloodAtANarrowSystemIsRefusedInTimeAndStarvesNoOtherHospital(t *testin
 	}
 }
 
-func TestAQueueAtASystemThatFewOrdersNeedGetsNoneRefused(t *testing.T) {
-	r := newRush(t, false, map[string]uint32{"register": 1})
-	r.listing = func(order int) string {
-		if order%10 == 0 {
-			return et.Controlled
+// Few of the orders that are served need the register, though a third of those that are offered do.
+func TestAQueueAtASystemThatFewOrdersNeedGetsOnlyItsOwnHospitalRefused(t *testing.T) {
+	r, refused := newRush(t, false, map[string]uint32{"register": 1}), map[string]int{}
+	r.listing = func(admission int) string {
+		if r.admitted[admission-1].Hospital == "uncontrolled" {
+			return et.Free
 		}
-		return et.Free
+		return et.Controlled
 	}
-	for range 200 {
-		for range 10 {
-			if !r.offer("h", fmt.Sprint(r.orders)) {
-				t.Fatalf("order %d was refused", r.orders)
+	for tick := range 600 {
+		for hospital, orders := range []int{10, 5, 1 - min(1, tick%20)} {
+			name := []string{"uncontrolled", "flood", "quiet"}[hospital]
+			for range orders {
+				if !r.offer(name, fmt.Sprint(r.orders)) {
+					refused[name]++
+				}
 			}
 		}
 		r.step()
+	}
+	if failures := r.failures(); len(failures) > 0 || refused["uncontrolled"] > 0 || refused["quiet"] > 0 {
+		t.Errorf("%v failed, and %v were refused", failures, refused)
 	}
 }
 
@@ -202,5 +209,41 @@ func TestUnderTotalOrderingABurstThatIsServedInTimeIsNotRefused(t *testing.T) {
 			}
 		}
 		r.step()
+	}
+}
+
+func TestUnderTotalOrderingAFloodIsStillRefusedDuringAShortOutage(t *testing.T) {
+	r := newRush(t, true, nil)
+	for tick := range 400 {
+		for range 2 + 18*min(1, tick/200) {
+			r.offer("h", fmt.Sprint("p", len(r.admitted)/4))
+		}
+		if tick < 200 || tick >= 280 {
+			r.step()
+			continue
+		}
+		// No reply comes, and the ticks lag, so no call goes into doubt.
+		r.nowMS += 100
+		r.Begin(&wire.Entry{TickMs: r.nowMS, Lagging: true})
+		r.End()
+	}
+	if failures := r.failures(); len(failures) > 0 {
+		t.Errorf("%d orders were admitted, and %v failed", len(r.admitted), failures)
+	}
+}
+
+func TestUnderTotalOrderingAFloodIsNotLetInAgainWhenItsFirstOrdersFail(t *testing.T) {
+	r, first := newRush(t, true, nil), 0
+	for tick := range 700 {
+		for range 30 {
+			r.offer("h", fmt.Sprint("p", len(r.admitted)/4))
+		}
+		if r.step(); tick == 100 {
+			first = len(r.admitted)
+		}
+	}
+	r.admitted = r.admitted[first:]
+	if failures := r.failures(); len(failures) > 0 || len(r.admitted) == 0 {
+		t.Errorf("%d more orders were admitted, and %v failed", len(r.admitted), failures)
 	}
 }

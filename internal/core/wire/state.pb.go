@@ -289,8 +289,10 @@ type EngineState struct {
 	Parking   *Parking    `protobuf:"bytes,30,opt,name=parking,proto3" json:"parking,omitempty"`
 	// Under total ordering: when a task last ended without failing, and a moving average of the
 	// time that each such task had the head of the line. See engine/backlog.go.
-	ServedMs      int64 `protobuf:"varint,130,opt,name=served_ms,json=servedMs,proto3" json:"served_ms,omitempty"`
-	ServiceUs     int64 `protobuf:"varint,131,opt,name=service_us,json=serviceUs,proto3" json:"service_us,omitempty"`
+	ServedMs  int64 `protobuf:"varint,130,opt,name=served_ms,json=servedMs,proto3" json:"served_ms,omitempty"`
+	ServiceUs int64 `protobuf:"varint,131,opt,name=service_us,json=serviceUs,proto3" json:"service_us,omitempty"`
+	// When it last served a task that had stood in the line.
+	StoodMs       int64 `protobuf:"varint,132,opt,name=stood_ms,json=stoodMs,proto3" json:"stood_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,13 @@ func (x *EngineState) GetServedMs() int64 {
 func (x *EngineState) GetServiceUs() int64 {
 	if x != nil {
 		return x.ServiceUs
+	}
+	return 0
+}
+
+func (x *EngineState) GetStoodMs() int64 {
+	if x != nil {
+		return x.StoodMs
 	}
 	return 0
 }
@@ -2551,7 +2560,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12\x1f\n" +
 	"\voutvoted_by\x18\x0f \x01(\rR\n" +
-	"outvotedBy\"\x85\t\n" +
+	"outvotedBy\"\xa1\t\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -2585,7 +2594,8 @@ const file_state_proto_rawDesc = "" +
 	"\aparking\x18\x1e \x01(\v2\x10.unidose.ParkingR\aparking\x12\x1c\n" +
 	"\tserved_ms\x18\x82\x01 \x01(\x03R\bservedMs\x12\x1e\n" +
 	"\n" +
-	"service_us\x18\x83\x01 \x01(\x03R\tserviceUs\"\xb2\x01\n" +
+	"service_us\x18\x83\x01 \x01(\x03R\tserviceUs\x12\x1a\n" +
+	"\bstood_ms\x18\x84\x01 \x01(\x03R\astoodMs\"\xb2\x01\n" +
 	"\aParking\x12,\n" +
 	"\x06queues\x18\x01 \x03(\v2\x14.unidose.ParkedQueueR\x06queues\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x16\n" +

@@ -228,6 +228,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.ServiceUs != that.ServiceUs {
 		return false
 	}
+	if this.StoodMs != that.StoodMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1284,6 +1287,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoodMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoodMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ServiceUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceUs))
@@ -3467,6 +3477,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.ServiceUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServiceUs))
 	}
+	if m.StoodMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoodMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5269,6 +5282,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServiceUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoodMs", wireType)
+			}
+			m.StoodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoodMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11119,6 +11151,25 @@ func (m *EngineState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServiceUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoodMs", wireType)
+			}
+			m.StoodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoodMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,17 @@
+# N23. A flood at a narrow register got no 429, and failed orders
+
+**Showed.** In a test of [O1](O1-cabinet-called-late.md)'s fix, a third of the orders needed a register with one socket. 1,328 failed at their deadline, and none was refused.
+
+**Cause.** A system that few orders need refused nobody. Its share is counted as orders end, so the more a system was overloaded, the fewer seemed to need it.
+
+**Fix.** Such a system now refuses a hospital that has calls waiting for it, once its queue and that hospital's part of it together need two thirds of the deadline (`engine/backlog.go`).
+Other hospitals are not refused, and nobody is while the system is away.
+
+**Test.** `TestAQueueAtASystemThatFewOrdersNeedGetsOnlyItsOwnHospitalRefused`.
+
+**Cost.** Admission can't tell which orders will need the system, so that hospital's other orders get 429 too.
+
+**Tests replaced.** `TestAQueueAtASystemThatFewOrdersNeedGetsNoneRefused` demanded that a hospital which offered twice what the register could take be refused nothing, and never
+looked at how its orders ended. Its successor demands that none fails, and that the other hospitals are refused nothing. The rig's replies also lacked the `ref` that billing and the register must give.
+
+**Still open:** orders that all come before a narrow system has grown busy are admitted, and may reach their deadline. `first_flood_test.go` shows it.
