@@ -12,3 +12,5 @@ harmless call gets its second chance too.
 **Cost.** A reply that is always endless is read again, up to 4 MiB of it, about every three minutes until a person resolves its call.
 
 **Tests replaced.** `TestABadReplyIsAskedForEverMoreRarelyAndAnEndlessOneNever` asserted the bug. Its successor demands the same waits of both kinds of reply.
+
+**Reviewed.** A second engineer compared the replaced test with the old one: it demands the same waits, and that the question is asked apart. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestAFloodAtANarrowSystemIsRefusedInTimeAndStarvesNoOtherHospital`. The reproduction holds, with all 26,917 served.
 
 **Cost.** As for O1.
+
+**Reviewed.** A second engineer read it with O1, and found nothing of its own.

@@ -19,3 +19,6 @@ takes to go into doubt, be listed, and the machine to come back. Closing that ga
 
 **Tests replaced.** `TestASetOfSocketsIsReplacedBeforeTheServerClosesAnyOfThem` demanded that an idle set wear out, which was the bug. Its successor keeps both of its bounds:
 no socket is used after four fifths of the keep-alive, and on average none is renewed before half of it.
+
+**Reviewed.** A second engineer traced renewal against a restart, a reset, and a pause of the shim at each step, by reading, and found no gap but the one above.
+The replaced test was compared with the old one, and keeps its bounds.

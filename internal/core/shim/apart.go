@@ -1,6 +1,7 @@
 package shim
 
 import (
+	"math/bits"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -10,14 +11,29 @@ import (
 // whose answer is suspect goes on a connection of its own, which the shell closes after one
 // answer or a call's time. What comes there says nothing of the calls' connection, which may be dead.
 
-// maxAsking bounds those connections.
-const maxAsking = 16
+const (
+	// maxAsking bounds those connections.
+	maxAsking = 16
+	// maxUnheardTries is the most tries apart between two with the calls.
+	maxUnheardTries = 16
+)
 
 // questions are those that are asked apart, each only once at a time.
 type questions struct {
 	// askers has the cell of each that waits or is out.
 	askers  map[string]*cell
 	waiting []string
+	// unheard counts each one's tries that got not a byte. returning has those that go with the calls next.
+	unheard   map[string]int
+	returning []string
+}
+
+// couldStopCalls reports whether a suspect question must be kept from the calls. Where each has a
+// socket to itself, that is so once it has hung on an old one: it could take the last of every set.
+func (s *Shim) couldStopCalls(call string) bool {
+	return s.Sockets == 0 || slices.ContainsFunc(s.outside.connections, func(conn *connection) bool {
+		return conn != s.outside.current && conn.unanswered[call].questions > 0
+	})
 }
 
 func (q *questions) add(c *cell, call string) {
@@ -29,15 +45,36 @@ func (q *questions) add(c *cell, call string) {
 
 func (s *Shim) ask() {
 	q := &s.questions
+	for _, call := range q.returning {
+		if s.outside.current != nil {
+			s.write(q.askers[call], ticket{vote: &wire.Vote{Call: call}})
+		}
+		delete(q.askers, call)
+	}
+	q.returning = nil
 	out := len(q.askers) - len(q.waiting)
 	turn := min(maxAsking-out, len(q.waiting))
 	s.effects.Ask, q.waiting = slices.Clone(q.waiting[:turn]), q.waiting[turn:]
 }
 
-// Answered ends an Ask, with a reply or a void, with a bad reply, or with neither.
+// Unheard ends an Ask to which not a byte came. The system may serve only one connection, or
+// be slower than a call's time, and so can answer only with the calls. But the question may also
+// be one that stops any connection, so it goes there ever more rarely.
+func (s *Shim) Unheard(call string) {
+	q := &s.questions
+	q.unheard[call]++
+	if tries := q.unheard[call]; tries%maxUnheardTries == 0 || tries > 1 && bits.OnesCount(uint(tries)) == 1 {
+		q.returning = append(q.returning, call)
+	} else {
+		delete(q.askers, call)
+	}
+}
+
+// Answered ends an Ask, with a reply or a void, with a bad reply, or with bytes that were neither.
 func (s *Shim) Answered(call string, reply *wire.Reply, bad *wire.BadReply) {
 	c := s.questions.askers[call]
 	delete(s.questions.askers, call)
+	delete(s.questions.unheard, call)
 	if reply != nil {
 		c.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
 	} else if bad != nil {

@@ -38,3 +38,50 @@ func TestAnAnswerOnAnotherSocketDoesNotKeepADeadOneInUse(t *testing.T) {
 		t.Error("it still uses the connection")
 	}
 }
+
+func TestAQuestionThatGetsNoByteApartGoesWithTheCallsEverMoreRarely(t *testing.T) {
+	r := newRig(t)
+	var withCalls []uint64
+	for try := uint64(1); try <= 50; try++ {
+		before := len(r.forwarded)
+		r.ask(try, &wire.Vote{Call: "dose", Apart: true})
+		r.Unheard("dose")
+		if r.flush(); len(r.forwarded) > before {
+			withCalls = append(withCalls, try)
+		}
+	}
+	if !slices.Equal(withCalls, []uint64{2, 4, 8, 16, 32, 48}) {
+		t.Errorf("it went with the calls after the tries %v", withCalls)
+	}
+	r.FromOutside(r.connection, &wire.Reply{Call: "dose"})
+	if r.wait(heartbeat); r.replies() != 1 {
+		t.Errorf("it reported %d answers", r.replies())
+	}
+}
+
+func TestAQuestionWhoseAnswerNeverEndsStaysApart(t *testing.T) {
+	r := newRig(t)
+	for try := range uint64(50) {
+		r.ask(try+1, &wire.Vote{Call: "dose", Apart: true})
+		r.Answered("dose", nil, nil)
+	}
+	r.flush()
+	r.wantForwarded()
+}
+
+// It would otherwise take the one socket of every new set.
+func TestOverHTTPAQuestionThatStillHoldsAnOldSocketIsAskedApart(t *testing.T) {
+	r := newRig(t)
+	r.Sockets = 1
+	for number := range uint64(2) {
+		r.ask(number+1, &wire.Vote{Call: "dose", Apart: true})
+	}
+	r.Worn(r.connection)
+	r.wait(heartbeat)
+	r.commit()
+	r.reopen()
+	r.ask(1, &wire.Vote{Call: "dose", Apart: true})
+	if len(r.forwarded) != 2 || len(r.asked) != 1 {
+		t.Errorf("it asked %d times with the calls, and %d times apart", len(r.forwarded), len(r.asked))
+	}
+}

@@ -17,6 +17,16 @@ const (
 	maxHeldSockets = 2048
 )
 
+// hasGoneSilent also looks at a connection that has been replaced, unless the system has replied
+// on another meanwhile. Over HTTP an overdue call wears its connection before that is silent.
+func (s *Shim) hasGoneSilent(conn *connection) bool {
+	if o := &s.outside; conn.unheard == 0 || conn.silent || conn != o.current && o.repliedAt > conn.unheardSince {
+		return false
+	}
+	quiet := s.now - conn.unheardSince
+	return quiet > s.Call || quiet > s.Silence && conn.unheard >= busyCalls
+}
+
 // probeGap is how long a hung system is left alone, so that no connection on which it may yet
 // reply has to be closed. A reply or a restart ends the wait. If it can settle, no reply is lost
 // with its connection.

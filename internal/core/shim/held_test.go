@@ -74,3 +74,28 @@ func TestTheFirstProbesOfAHangAreNotSpacedOutWhateverEarlierHangsHaveLeft(t *tes
 		r.reopen()
 	}
 }
+
+// Over HTTP an overdue call wears its connection a moment before the shim would find that silent.
+func TestEveryReplyIsHeardAfterAnHourOfConnectionsThatWoreBeforeTheyWentSilent(t *testing.T) {
+	r := newRig(t)
+	r.Sockets = 60
+	sentOn := map[string]uint64{}
+	for r.now < time.Hour {
+		call, connection := fmt.Sprint("probe", r.now), r.connection
+		sentOn[call] = connection
+		r.vote(1, call, 1, 2, 3)
+		r.wait(r.Call)
+		r.Worn(connection)
+		for r.connection == connection {
+			r.wait(heartbeat)
+			r.commit()
+		}
+		r.reopen()
+	}
+	for call, connection := range sentOn {
+		r.FromOutside(connection, &wire.Reply{Call: call, Body: []byte("{}")})
+	}
+	if r.flush(); r.replies() != len(sentOn) {
+		t.Errorf("%d replies of %d were heard", r.replies(), len(sentOn))
+	}
+}

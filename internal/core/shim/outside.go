@@ -33,8 +33,8 @@ type outside struct {
 	// hung says that the system has gone silent, and wokeAt is when that last ended.
 	hung   bool
 	wokeAt time.Duration
-	// silentAt is when a connection last went silent.
-	silentAt time.Duration
+	// silentAt is when a connection last went silent, and repliedAt when any last had a reply.
+	silentAt, repliedAt time.Duration
 }
 
 type connection struct {
@@ -135,10 +135,16 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 	c.epoch.sent++
 	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")
 	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
-	if settling && vote.Apart && s.Sockets == 0 {
+	if settling && vote.Apart && s.couldStopCalls(vote.Call) {
 		s.questions.add(c, vote.Call)
 		return
 	}
+	s.write(c, ticket{vote, c.epoch.secret, number})
+}
+
+// write puts a call or a question on the current connection.
+func (s *Shim) write(c *cell, t ticket) {
+	conn, vote, settling := s.outside.current, t.vote, len(t.vote.Request) == 0
 	call, owed := conn.unanswered[vote.Call]
 	if settling && owed {
 		conn.askedTwice++
@@ -146,7 +152,7 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 	if settling {
 		call.questions++
 	} else {
-		call.ticket = ticket{vote, c.epoch.secret, number}
+		call.ticket = t
 	}
 	call.cell, call.sentAt, call.repliedBadly = c, s.now, false
 	conn.unanswered[vote.Call] = call
@@ -172,7 +178,8 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 		return false
 	}
 	delete(conn.unanswered, reply.Call)
-	conn.unheard = 0
+	delete(s.questions.unheard, reply.Call)
+	conn.unheard, s.outside.repliedAt = 0, s.now
 	if s.now-call.sentAt > s.Call {
 		conn.keepUntil = s.now + 2*s.Call
 	}
@@ -277,9 +284,11 @@ func (o *outside) find(number uint64, id string) (conn *connection, call sentCal
 // Every further call would end in doubt, where one held back is merely late.
 func (s *Shim) watchOutside() {
 	o := &s.outside
-	if conn := o.current; conn != nil && conn.unheard > 0 {
-		if quiet := s.now - conn.unheardSince; quiet > s.Call || quiet > s.Silence && conn.unheard >= busyCalls {
-			o.hung, o.silentAt, conn.silent = true, s.now, true
+	for _, conn := range o.connections {
+		if !s.hasGoneSilent(conn) {
+			continue
+		}
+		if o.hung, o.silentAt, conn.silent = true, s.now, true; conn == o.current {
 			s.retireCurrent(false)
 		}
 	}

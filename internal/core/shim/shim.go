@@ -51,7 +51,7 @@ type Effects struct {
 	On      uint64
 	Forward []*wire.Vote
 	// Ask has the calls to settle, each on a connection of its own. The shell calls Answered
-	// once for each, within a call's time.
+	// or Unheard once for each, within a call's time.
 	Ask []string
 	// Retire has the connections that will get no more calls, and HangUp those to close.
 	Retire, HangUp []uint64
@@ -101,7 +101,7 @@ type Shim struct {
 // is reported again. What it lacks proves nothing.
 func New(config Config, journal []*wire.Journal_Cell) *Shim {
 	s := &Shim{Config: config, random: rand.New(rand.NewPCG(config.Incarnation[0], config.Incarnation[1])), journaled: len(journal) > 0}
-	s.questions.askers = map[string]*cell{}
+	s.questions = questions{askers: map[string]*cell{}, unheard: map[string]int{}}
 	for i, name := range config.Cells {
 		c := &cell{shim: s, index: i}
 		for _, saved := range journal {

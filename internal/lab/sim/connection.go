@@ -98,10 +98,15 @@ func (c *connection) takeBad(bad *wire.BadReply) {
 }
 
 func (c *connection) endQuestion(reply *wire.Reply, bad *wire.BadReply) {
-	if c.question != "" {
+	switch {
+	case c.question == "":
+		return
+	case reply == nil && bad == nil:
+		c.shim.core.Unheard(c.question)
+	default:
 		c.shim.core.Answered(c.question, reply, bad)
-		c.question, c.closed = "", true
 	}
+	c.question, c.closed = "", true
 }
 
 func (c *connection) tellShim(input func()) {

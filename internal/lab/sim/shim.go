@@ -138,7 +138,7 @@ func (s *shimNode) ask(call string) {
 	s.w.reached["settled on a connection of its own"]++
 	s.whileAlive(s.w.hop(), func() {
 		if !s.system.up {
-			s.after(s.w.hop(), func() { s.core.Answered(call, nil, nil) })
+			s.after(s.w.hop(), func() { s.core.Unheard(call) })
 			return
 		}
 		c := s.system.accept(s, 0)

@@ -3,25 +3,54 @@ package connector
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
+	"sync/atomic"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // Ask settles one call on a connection of its own, and gives up after CallTime. It returns
 // the answer, or else a bad reply if one came. Nothing else was asked, so that is the call's.
+// heard says whether any byte came at all.
 //
 // It may reach a system that has restarted, since a question performs nothing.
-func (c *Connector) Ask(ctx context.Context, call string) (*wire.Reply, *BadReply) {
+func (c *Connector) Ask(ctx context.Context, call string) (reply *wire.Reply, bad *BadReply, heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.CallTime)
 	defer cancel()
-	connection, err := c.Dial(ctx)
+	dial, err := newDialer(c.System)
 	if err != nil {
-		return nil, nil
+		return nil, nil, false
+	}
+	var anyByte atomic.Bool
+	system := *c.System
+	system.Sockets = 1
+	single := &Connector{Application: c.Application, System: &system, CallTime: c.CallTime}
+	connection, err := single.dialWith(ctx, func(ctx context.Context) (net.Conn, error) {
+		socket, err := dial(ctx)
+		return listening{socket, &anyByte}, err
+	})
+	if err != nil {
+		return nil, nil, false
 	}
 	context.AfterFunc(ctx, connection.Close)
 	connection.Send([]*wire.Vote{{Call: call}})
-	return awaitAnswer(connection, call)
+	reply, bad = awaitAnswer(connection, call)
+	return reply, bad, anyByte.Load()
+}
+
+// listening is a socket that notes whether anything has been read from it.
+type listening struct {
+	net.Conn
+	heard *atomic.Bool
+}
+
+func (l listening) Read(buffer []byte) (int, error) {
+	n, err := l.Conn.Read(buffer)
+	if n > 0 {
+		l.heard.Store(true)
+	}
+	return n, err
 }
 
 func awaitAnswer(connection Connection, call string) (*wire.Reply, *BadReply) {

@@ -3,6 +3,7 @@ package connector
 import (
 	"bufio"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +33,7 @@ func TestAQuestionAskedApartEndsWhateverComesOfIt(t *testing.T) {
 		}()
 		connector := &Connector{System: &config.System{Address: listener.Addr().String()}, CallTime: c.callTime}
 		got := "nothing"
-		switch reply, bad := connector.Ask(t.Context(), "c"); {
+		switch reply, bad, _ := connector.Ask(t.Context(), "c"); {
 		case reply != nil && reply.Call == "c":
 			got = "reply"
 		case bad != nil && bad.Performed:
@@ -43,5 +44,31 @@ func TestAQuestionAskedApartEndsWhateverComesOfIt(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%.40q gave %s, want %s", c.sent, got, c.want)
 		}
+	}
+}
+
+func TestAQuestionAskedApartTellsSilenceFromHalfAnAnswer(t *testing.T) {
+	for _, sent := range []string{"", `{"reply":`} {
+		listener := listenAnywhere(t)
+		go func() {
+			if socket, err := listener.Accept(); err == nil {
+				defer socket.Close()
+				_, _ = bufio.NewReader(socket).ReadString('\n')
+				_, _ = io.WriteString(socket, sent)
+			}
+		}()
+		connector := &Connector{System: &config.System{Address: listener.Addr().String()}, CallTime: time.Minute}
+		if reply, bad, heard := connector.Ask(t.Context(), "c"); reply != nil || bad != nil || heard != (sent != "") {
+			t.Errorf("%q gave %v and %v, and heard is %v", sent, reply, bad, heard)
+		}
+	}
+}
+
+func TestAQuestionAskedApartOverHTTPOpensOneSocket(t *testing.T) {
+	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"call":"c","void":true}`) })
+	connector := &Connector{System: &config.System{Protocol: config.ProtocolHTTP, Address: system.Listener.Addr().String(), Sockets: 64}, CallTime: time.Minute}
+	reply, bad, heard := connector.Ask(t.Context(), "c")
+	if reply.GetCall() != "c" || len(reply.Body) > 0 || !heard || system.sockets.Load() != 1 {
+		t.Errorf("it got %v and %v on %d sockets", reply, bad, system.sockets.Load())
 	}
 }

@@ -66,6 +66,10 @@ func (c *Connector) Dial(ctx context.Context) (Connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.dialWith(ctx, dial)
+}
+
+func (c *Connector) dialWith(ctx context.Context, dial dialer) (Connection, error) {
 	if c.System.Protocol == config.ProtocolHTTP {
 		return c.dialHTTP(ctx, dial)
 	}

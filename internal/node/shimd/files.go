@@ -9,7 +9,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-// spareFiles is for canaries, sockets that are being renewed or replaced, and the shim's own files.
+// spareFiles is for canaries, HTTP sockets that are being renewed or replaced or carry one question, and the shim's own files.
 const spareFiles = 128
 
 // checkFileLimit refuses a limit under which the sockets that wait for late replies could leave

@@ -67,7 +67,11 @@ func (n *node) takeBadReply(number uint64, bad *connector.BadReply) {
 // ask settles a call on a connection of its own.
 func (n *node) ask(call string) {
 	var report *wire.BadReply
-	reply, bad := n.connector.Ask(n.ctx, call)
+	reply, bad, heard := n.connector.Ask(n.ctx, call)
+	if !heard {
+		n.loop.Post(func() { n.core.Unheard(call) })
+		return
+	}
 	if bad != nil {
 		n.complaints.add(bad.Why, call)
 		report = bad.Reports(n.deployment.App)[0]
