@@ -58,8 +58,8 @@ func (r *Replica) outvoted() bool { return r.applier.outvotedBy.count() > 0 }
 // compareDigests decides whether this replica has diverged or is outvoted.
 //
 // The silence of those who outvoted it changes nothing, or one pause would let its state out. A later
-// poll must include them, or have three on its side. A peer that has no checkpoint left is past asking:
-// the last disk of a cell must be able to feed four empty ones.
+// poll must have three on its side, or include them and have two. A peer that has no checkpoint left is
+// past asking: the last disk of a cell must be able to feed four empty ones.
 func (r *Replica) compareDigests() {
 	a := &r.applier
 	for id, peer := range r.heard() {
@@ -73,7 +73,7 @@ func (r *Replica) compareDigests() {
 			r.fail(fmt.Errorf("%w: digest %016x at entry %d, where three peers have %016x", ErrDiverged, own.Value, own.Index, p.commonest))
 		case p.commonest != own.Value:
 			a.outvotedBy, a.outvotedAt = a.outvotedBy|p.holders, max(a.outvotedAt, own.Index)
-		case own.Index >= a.outvotedAt && (p.agreed() || a.outvotedBy&^p.known == 0):
+		case own.Index >= a.outvotedAt && (p.agreed() || p.holders.count() > 1 && a.outvotedBy&^p.known == 0):
 			a.outvotedBy = 0
 		}
 	}

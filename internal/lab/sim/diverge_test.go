@@ -197,6 +197,24 @@ func TestAnOutvotedReplicaSendsNoSnapshotWhileThoseWhoOutvotedItAreSilent(t *tes
 	}
 }
 
+// One against one is no reason to forget that it was one against two.
+func TestAnOutvotedReplicaStaysSoWhenOneOfThoseWhoOutvotedItLosesItsDisk(t *testing.T) {
+	play(t, shortLogSetup(), func(s scene) {
+		bad, away, sound := s.spoilLeader()
+		s.await("it stops serving", func() bool { return !bad.status().Serving })
+		s.wait(3 * time.Second)
+		sound[0].swapDisk(blankDisk())
+		sound[0].start()
+		s.wait(time.Second) // The other gives up the lead.
+		for _, r := range away {
+			r.start()
+		}
+		s.wait(80 * ms) // The blank one is heard, but no snapshot has yet arrived.
+		s.expect(!bad.core.StandsBySnapshot(), "%s would now copy its state to others", bad)
+		s.expectOnlyItStops(bad)
+	})
+}
+
 func TestACellGoesOnFromOneDiskThatWasOutvoted(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		s.readClocks(1, 2, 2, 3, 3)
