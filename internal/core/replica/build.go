@@ -107,18 +107,28 @@ func (r *Replica) running(build uint64) (replicas int) {
 	return replicas
 }
 
-// awaitedBuild returns the build of the next entry if nobody runs that build, or else zero.
+// awaitedBuild returns the build of the next entry if nobody runs that build and nobody has applied
+// the entry, or else zero. What a peer has applied comes with a digest or a snapshot, however slowly.
 func (r *Replica) awaitedBuild() uint64 {
 	if r.fresh() || r.now < r.Election { // It has not had time to hear its peers.
 		return 0
 	}
 	for index := r.applier.index + 1; index <= r.log.last().index; index++ {
 		if len(r.log.entry(index).Data) > 0 {
-			if build := r.log.decider(index); r.running(build) == 0 {
+			if build := r.log.decider(index); r.running(build) == 0 && !r.peerHasApplied(index) {
 				return build
 			}
 			break
 		}
 	}
 	return 0
+}
+
+func (r *Replica) peerHasApplied(index uint64) bool {
+	for _, peer := range r.heard() {
+		if peer.decided.GetIndex() >= index {
+			return true
+		}
+	}
+	return false
 }

@@ -79,3 +79,31 @@ func TestReplicasThatGoBackToTheOldBuildDuringATakeoverAgreeWithTheRest(t *testi
 		s.awaitDispensed(o)
 	})
 }
+
+// A replica that waits for a build goes back to it, which would break off its snapshot and undo its upgrade.
+func TestAReplicaThatMissedAnUpgradeWaitsForItsSnapshotAndNotForTheOldBuild(t *testing.T) {
+	play(t, shortLogSetup(), func(s scene) {
+		replicas, next := s.cell.leaderFirst(), s.newBuild(false)
+		late := replicas[4]
+		s.await("its log goes beyond its checkpoint", func() bool { return late.disk.head.LastIndex > late.disk.checkpoint.GetIndex()+2 && late.checkpointWrite == nil })
+		late.crash()
+		for _, r := range replicas[:4] {
+			r.crash()
+			r.build = next
+			r.start()
+			s.wait(2 * time.Second)
+		}
+
+		// The simulator's snapshots are quick, so this one gets a late start.
+		reconnect := s.isolate(late.process)
+		late.build = next
+		late.start()
+		s.wait(time.Second)
+		reconnect()
+		s.await("it has a leader", func() bool { return late.status().Leader != 0 })
+		s.wait(50 * ms)
+		s.expect(late.installs == 0, "its snapshot has already come")
+		s.expect(late.status().AwaitedBuild == 0, "it waits for the old build")
+		s.demandRest()
+	})
+}

@@ -1,0 +1,13 @@
+# N33. A replica that missed an upgrade waited for the old build while its snapshot was on its way
+
+**Showed.** In the simulator, while reviewing R6. A replica was down during an upgrade, and came back on the new build with old entries in its log. Until its
+snapshot came, it said that the cell was halted for `build`. From reading the shell, a snapshot that took over 3.2 to 8 s, by the replica's turn, was then
+broken off, and the replica went back to the old executable and stayed on it.
+
+**Cause.** A replica waited for a build whenever nobody ran the build of its next entry, even if its peers had long since applied that entry.
+
+**Fix.** It waits for a build only if no peer that it hears has applied the entry (`internal/core/replica/build.go`).
+
+**Test.** `TestAReplicaThatMissedAnUpgradeWaitsForItsSnapshotAndNotForTheOldBuild`.
+
+**Cost.** None.
