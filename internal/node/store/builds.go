@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 )
 
 // A cell that loses power during an upgrade needs the build that it was running, which the upgrade has
@@ -18,6 +19,10 @@ const (
 	buildsFolder = "builds"
 	keptBuilds   = 3
 )
+
+// roomForCopies is how many copies must fit on the disk for one to be made. The room that the log and the
+// state need comes first. It is a variable so that a test need not fill a disk.
+var roomForCopies uint64 = 10
 
 // BuildName spells a build as logs and files do.
 func BuildName(build uint64) string { return fmt.Sprintf("%016x", build) }
@@ -34,11 +39,19 @@ func HashBuild(path string) (uint64, error) {
 	return hash.Sum64(), err
 }
 
-// keptBuild returns the path of a build's copy, and whether a whole one is there.
-func (s *Store) keptBuild(build uint64) (path string, whole bool) {
-	path = s.path(buildsFolder, BuildName(build))
+// checkCopy fails unless the file is that build, and may be executed where it lies.
+func checkCopy(path string, build uint64) error {
 	found, err := HashBuild(path)
-	return path, err == nil && found == build
+	if err != nil {
+		return err
+	}
+	if found != build {
+		return fmt.Errorf("%s is damaged", path)
+	}
+	if err := unix.Access(path, unix.X_OK); err != nil {
+		return fmt.Errorf("%s may not be executed, as on a disk that is mounted noexec: %w", path, err)
+	}
+	return nil
 }
 
 // KeepBuild copies the executable, and drops the copies that have not run for longest. It syncs nothing.
@@ -47,25 +60,41 @@ func (s *Store) KeepBuild(build uint64, executable string) error {
 	if err := os.MkdirAll(s.path(buildsFolder), 0o700); err != nil {
 		return err
 	}
-	path, whole := s.keptBuild(build)
-	if !whole {
-		if err := copyExecutable(executable, path); err != nil {
-			return errors.Join(err, os.RemoveAll(path))
-		}
-	}
-	if err := os.Chtimes(path, time.Now(), time.Now()); err != nil {
+	if err := s.dropOldBuilds(BuildName(build)); err != nil {
 		return err
 	}
-	return s.dropOldBuilds(BuildName(build))
+	path := s.path(buildsFolder, BuildName(build))
+	if checkCopy(path, build) == nil {
+		return os.Chtimes(path, time.Now(), time.Now())
+	}
+	err := os.RemoveAll(path)
+	if err == nil {
+		err = s.copyExecutable(executable, path)
+	}
+	if err == nil {
+		err = checkCopy(path, build)
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(path))
+	}
+	return nil
 }
 
-func copyExecutable(from, to string) error {
+func (s *Store) copyExecutable(from, to string) error {
 	source, err := os.Open(from)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	copied, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o700)
+	var disk unix.Statfs_t
+	info, err := source.Stat()
+	if err := errors.Join(err, unix.Statfs(s.Dir, &disk)); err != nil {
+		return err
+	}
+	if free := disk.Bavail * uint64(disk.Bsize); free/roomForCopies < uint64(info.Size()) {
+		return fmt.Errorf("the disk has only %d MiB free", free>>20)
+	}
+	copied, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o700)
 	if err != nil {
 		return err
 	}
@@ -91,10 +120,10 @@ func (s *Store) dropOldBuilds(running string) error {
 // FallBack returns the path of the build's copy, for a replica that waits for it after that entry. It does
 // so only once for an entry, since a copy that hangs there would keep a mended build from ever running.
 func (s *Store) FallBack(build, applied uint64) (path string, err error) {
-	path, whole := s.keptBuild(build)
-	switch {
-	case !whole:
-		return "", fmt.Errorf("%s is missing, or is not that build", path)
+	path = s.path(buildsFolder, BuildName(build))
+	switch err := checkCopy(path, build); {
+	case err != nil:
+		return "", err
 	case s.marker.boot == nil:
 		return "", errors.New("no marker can be kept here, so the attempt could not be remembered")
 	case slices.Equal(s.marker.readNote(fallBackSuffix, 2), []uint64{build, applied}):

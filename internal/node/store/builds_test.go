@@ -43,6 +43,31 @@ func TestAKeptBuildIsTriedOnceForAnEntryAndOnlyIfItIsWhole(t *testing.T) {
 	must(t, err)
 }
 
+// The replica stops in order to execute the copy, and would stay down. A noexec mount is refused by the same call.
+func TestNoReplicaGoesBackToACopyThatMayNotBeExecuted(t *testing.T) {
+	d := newDisk(t)
+	build := d.run("old")
+	must(t, os.Chmod(filepath.Join(d.options.Dir, "builds", store.BuildName(build)), 0o600))
+	if _, err := d.FallBack(build, 7); err == nil {
+		t.Error("it would have stopped for nothing")
+	}
+	d.run("old")
+	_, err := d.FallBack(build, 7)
+	must(t, err)
+}
+
+func TestNoCopyTakesTheLastRoomOnADisk(t *testing.T) {
+	store.CrowdDisks(t)
+	d, executable := newDisk(t), filepath.Join(t.TempDir(), "unidose")
+	must(t, os.WriteFile(executable, []byte("old"), 0o700))
+	build, err := store.HashBuild(executable)
+	must(t, err)
+	err = d.KeepBuild(build, executable)
+	if copies, _ := os.ReadDir(filepath.Join(d.options.Dir, "builds")); err == nil || len(copies) > 0 {
+		t.Errorf("it made %d copies, and returned %v", len(copies), err)
+	}
+}
+
 func TestOnlyTheThreeBuildsThatRanLastAreKept(t *testing.T) {
 	d := newDisk(t)
 	var builds []uint64

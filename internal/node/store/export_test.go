@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,4 +46,11 @@ func (s *Store) ReopenState() error {
 		_, err := s.openState()
 		return err
 	}))
+}
+
+// CrowdDisks leaves no disk room enough for a copy of an executable.
+func CrowdDisks(t *testing.T) {
+	copies := roomForCopies
+	t.Cleanup(func() { roomForCopies = copies })
+	roomForCopies = math.MaxUint64
 }

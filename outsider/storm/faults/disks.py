@@ -73,8 +73,7 @@ class DiskFaults:
             self._machine.kill(*victims)
         for name in victims:
             files = [p for p in Path(self._deployment.nodes[name]["data"]).rglob("*")
-                     if p.is_file() and p.stat().st_size and not any(part.startswith("damaged") for part in p.parts)
-                     and p.parent.name != "builds"]  # A running cell never reads its copies of the executable.
+                     if p.is_file() and p.stat().st_size and not any(part.startswith("damaged") for part in p.parts)]
             folder = self._random.choice(sorted({p.parent for p in files}))
             path, how = self._random.choice([p for p in files if p.parent == folder]), self._random.choice(["flip", "flip", "zero", "cut", "delete"])
             with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
