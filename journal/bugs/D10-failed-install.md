@@ -11,3 +11,5 @@ once. A `Call` during which the core fails reports false, so what it read from a
 `TestACallDuringWhichTheCoreFailsReportsFalse`. The script holds.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the paths from a failed `Install` to the core, the shell and the next start, and found nothing.

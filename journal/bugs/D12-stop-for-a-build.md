@@ -10,3 +10,6 @@ disk.
 **Test.** `TestAReplicaThatStopsForItsBuildIsNotTakenForDivergedInTheSameTurn`. The seed passes.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the reasons to stop that can arise within a turn, in `apply`, `compareDigests` and `watchForks`. None can overwrite an
+earlier one.

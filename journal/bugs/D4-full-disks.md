@@ -12,3 +12,6 @@ damage.
 and `TestAFailedReadOfAStateThatIsOpenIsReturnedAndIsNoDamage`.
 
 **Cost.** A failure to remove an old file of Pebble's now stops the replica, where it was only logged.
+
+**Reviewed.** A second engineer read `stoppingFS` and the start of the store against the entry's traps, and found nothing there. The kept executable could
+itself fill a disk at the start: see [N34](N34-kept-build-on-a-small-or-noexec-disk.md).

@@ -9,3 +9,5 @@
 **Test.** `TestTheFailureOfAnEarlierSnapshotDoesNotStartAThird`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read what happens when transfers arrive out of order, or come from two leaders, and found no loop.

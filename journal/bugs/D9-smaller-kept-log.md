@@ -10,3 +10,5 @@ the excess lies beyond the checkpoint, as after checkpoints were stuck on every 
 **Test.** `TestACellThatStartsWithLogsBeyondTheirLimitServes`, with the excess on either side of the checkpoint.
 
 **Cost.** A replica whose checkpoints are stuck may hold 64 MiB more after each restart.
+
+**Reviewed.** A second engineer read how the limit behaves after a snapshot, after stuck checkpoints and over several restarts, and found nothing.

@@ -27,4 +27,10 @@ covers the order, so the test also accepts a 200, but only with the order still 
 was rightly fenced. It now lets those arrive first.
 
 **Still open:** if a machine reboots or loses its disk after the rules have hung, its note is gone and the old build can't join to make another. Nobody then
-knows what that replica had acted on, and the cell stays halted. To sync the note would add a sync to every step of every order.
+knows what that replica had acted on, and the cell stays halted. To sync the note would add a sync to every step of every order, and would not help a lost disk. Four notes
+bound the calls that were made, but not the answers, which one replica gives alone. `reboot_after_a_hang_test.go` shows it.
+
+**Reviewed.** A second engineer read the takeover against a return to the old build at each step, a second takeover, unsynced terms, new lives and vouched
+disks, and found no way to a second call or a changed answer. A leader that has restarted or taken a snapshot no longer names a takeover that its log has
+dropped. A replica on the old build that has the entries committed, but lacks the takeover, may then decide them. It is far behind by then, so it answers
+nobody, and a snapshot replaces its state. The three changed tests were checked: none accepts a rewritten order, and the wait in the third changes no assertion.

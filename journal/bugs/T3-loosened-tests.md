@@ -5,8 +5,11 @@
 
 **Cause.** Both changes rode in commits about something else.
 
-**Fix.** All three are as they were, and the switch that turned `Verify` off is gone.
+**Fix.** All three are as they were.
 
 **Test.** Those three tests, which pass in their stronger form.
 
 **Cost.** They take longer. To make up for that, `Verify` recounts a log only when one of its ends has moved.
+
+**Reviewed.** A second engineer compared the first two tests with their text before those commits, and they are the same. The switch that turns `Verify` off has
+come back for D6's new tests of a hung leader alone, which take 8 s with it and over 100 s without.

@@ -10,3 +10,5 @@ deadline that `init` writes.
 **Test.** `TestKillingTheLeaderUnderTheTimeoutsThatShipFailsNoOrder`, and the two tests in `e2e/fsync_linux_test.go`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read `.ci/run` and both tests. A missing `strace` fails under `CI`. One that the system does not let trace still skips.
