@@ -6,7 +6,7 @@ broken off, and the replica went back to the old executable and stayed on it.
 
 **Cause.** A replica waited for a build whenever nobody ran the build of its next entry, even if its peers had long since applied that entry.
 
-**Fix.** It waits for a build only if no peer that it hears has applied the entry (`internal/core/replica/build.go`).
+**Fix.** It waits for no build while it has a leader, and hears a peer that has applied the entry (`internal/core/replica/build.go`).
 
 **Test.** `TestAReplicaThatMissedAnUpgradeWaitsForItsSnapshotAndNotForTheOldBuild`.
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
+
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -107,15 +109,14 @@ func (r *Replica) running(build uint64) (replicas int) {
 	return replicas
 }
 
-// awaitedBuild returns the build of the next entry if nobody runs that build and nobody has applied
-// the entry, or else zero. What a peer has applied comes with a digest or a snapshot, however slowly.
+// awaitedBuild returns the build of the next entry if only that build can help and nobody runs it, or else zero.
 func (r *Replica) awaitedBuild() uint64 {
 	if r.fresh() || r.now < r.Election { // It has not had time to hear its peers.
 		return 0
 	}
 	for index := r.applier.index + 1; index <= r.log.last().index; index++ {
 		if len(r.log.entry(index).Data) > 0 {
-			if build := r.log.decider(index); r.running(build) == 0 && !r.peerHasApplied(index) {
+			if build := r.log.decider(index); r.running(build) == 0 && !r.willCatchUpTo(index) {
 				return build
 			}
 			break
@@ -124,10 +125,12 @@ func (r *Replica) awaitedBuild() uint64 {
 	return 0
 }
 
-func (r *Replica) peerHasApplied(index uint64) bool {
+// willCatchUpTo reports whether a peer has applied the entry, and there is a leader. A digest or a
+// snapshot is then on its way, however slowly.
+func (r *Replica) willCatchUpTo(index uint64) bool {
 	for _, peer := range r.heard() {
 		if peer.decided.GetIndex() >= index {
-			return true
+			return r.status.Lead != raft.None
 		}
 	}
 	return false

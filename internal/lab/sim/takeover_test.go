@@ -85,7 +85,9 @@ func TestAReplicaThatMissedAnUpgradeWaitsForItsSnapshotAndNotForTheOldBuild(t *t
 	play(t, shortLogSetup(), func(s scene) {
 		replicas, next := s.cell.leaderFirst(), s.newBuild(false)
 		late := replicas[4]
-		s.await("its log goes beyond its checkpoint", func() bool { return late.disk.head.LastIndex > late.disk.checkpoint.GetIndex()+2 && late.checkpointWrite == nil })
+		s.await("its log goes beyond its checkpoint", func() bool {
+			return late.disk.head.LastIndex > late.disk.checkpoint.GetIndex()+2 && late.checkpointWrite == nil
+		})
 		late.crash()
 		for _, r := range replicas[:4] {
 			r.crash()
