@@ -15,3 +15,6 @@ restored sees the fork. A point whose hash is no longer kept is judged by its in
 
 **Cost.** The state grows by up to 4 MiB. A message to a shim has 4 bytes more for each new entry. A shim that was away for over 256 entries
 may wait for one commit before it forwards again. If every shim stays away for a million entries, a day in an idle cell, such a restore still goes unnoticed.
+
+**Reviewed.** A second engineer read it for false fences and missed ones: the edges of pages, snapshots, lost messages, an old shim's disk and a lifted fence.
+Nothing was found, except that an entry which is damaged in one replica's memory, and still decodes, would pass for a fork. That was not played.

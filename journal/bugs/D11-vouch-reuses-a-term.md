@@ -15,3 +15,6 @@ three trusted peers does not leap, since no later term can have been won, and it
 **Cost.** Terms are large after a vouch. A needless vouch for a replica that is down costs one election when it starts. The marker has one byte more.
 
 **Tests replaced.** `TestAVoteGoesOnlyToTheIncarnationThatAskedForIt` asked a vouched replica for its vote in term 1, and now asks in that replica's next term.
+
+**Reviewed.** A second engineer read both ways to vouch, the exception and a backup that is restored twice, and looked for a term that is cut to 32 bits. Nothing
+was found. The replaced test demands the same as before.

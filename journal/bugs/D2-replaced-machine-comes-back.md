@@ -8,7 +8,7 @@ the three served without it. With `--both`, two leaders admitted orders.
 **Fix.** Each name's lives are numbered (internal/core/replica/life.go). A suspect that has heard three peers claims a higher life, syncs it,
 and counts for nothing until enough peers have synced and repeated it. Every message lists the latest lives. An earlier life is ignored,
 unless it shows a fork. When it hears of the later one it turns suspect as `rolled_back`, and rejoins. A leader or candidate that learns
-of a later life stops counting what that name has promised. A crashed process keeps its life, and so does one that is vouched for.
+of a later life stops counting what that name has promised. A crashed process keeps its life.
 
 `spec/lives.pml` was written first, as a model of its own, since `rejoin.pml` sorts its five replicas and has no room for a sixth machine.
 It refuted the first design, in which any three repeats were enough. If two machines are replaced at once, each new one repeats the other's
@@ -21,5 +21,9 @@ planted bug in which a new machine keeps the old life. 5,300 runs that dwelt on 
 
 **Cost.** A message between replicas has 42 bytes more, and the log's head too. A suspect is trusted two syncs and a round trip later, and
 must itself reach three peers, not just the leader. Until it has heard three, its peers show a blank replica as silent. Two machines that
-both run under one name, and both hear their peers, keep taking it from each other. A claim that only an absent replica heard can, when that
-replica returns, make a sound replica rejoin once. A clone that has the same marker as a running machine has the same life, and is not told apart.
+both run under one name, and both hear their peers, keep taking it from each other. After a power cut of the whole cell, each of the five must
+finish a sync before any is trusted, so one hung disk then calls for a vouch. A clone that has the same marker as a running machine has the same life, and is not told apart.
+
+**Reviewed.** A second engineer read the code against each trap, and reasoned through late votes and acknowledgments, several replacements, power cuts and
+rolled-back disks. Two cases failed in the simulator, and are fixed: [N41](N41-vouched-copy-shares-a-life.md) and [N44](N44-unheard-claim-stops-a-cell.md).
+The simulator's checks were read, and are as strict as before.

@@ -11,3 +11,5 @@ internal/core/replica/lag.go). It then hands over to any trusted peer, ready or 
 reproduction. `TestAClientThatWaitsIsAnsweredWhileMostDisksAreVerySlow` holds that the lead stays.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it with a second hung disk, a successor that reaches only the leader, and a hung store of checkpoints in mind, and found nothing.

@@ -10,3 +10,5 @@ before any had its turn to campaign. With no ticks no peer was ready, so none wa
 **Test.** `TestALeaderThatStallsForJustOverAnElectionTimeoutGivesUpTheLead`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it together with O5's longer timeouts, and found nothing.

@@ -10,3 +10,5 @@ then read the settings of the replica's old engine, and a blank replica's has no
 **Test.** `TestTheCheckOfDeadlinesBearsACallMadeWhileABlankReplicaRestoresASnapshot`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the change. With no settings the deadline is zero, so the check passes over nothing that it caught before.

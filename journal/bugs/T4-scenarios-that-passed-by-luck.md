@@ -20,3 +20,5 @@
 
 **Tests replaced.** Five of those now build the state that they had hoped for. None has another seed, limit or demand.
 `TestAReplicaThatStopsForItsBuildIsNotTakenForDivergedInTheSameTurn` left the digests in the peers' notes true, and hoped that none would be used. It now spoils those too.
+
+**Reviewed.** A second engineer read the change to each scenario. Each only builds its state, and none has lost a demand or has another limit or seed.

@@ -48,7 +48,8 @@ func (r *Replica) measureMajority() *wire.Majority {
 	best := majority{maxLapse, maxLapse}
 	for _, peer := range r.others() {
 		lapse := peer.lapses.recurring(r.now)
-		if peer.heartbeat == nil || r.now-peer.heartbeatAt > max(r.Election, 2*lapse) {
+		// A peer that is deaf makes no majority, however quick it was when it last answered.
+		if !peer.heartbeat.GetHearsYou() || r.now-peer.heartbeatAt > max(r.Election, 2*lapse) {
 			continue
 		}
 		lapses, trips = append(lapses, lapse), append(trips, peer.trips.Range().Best)

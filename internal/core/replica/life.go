@@ -17,7 +17,7 @@ import (
 // its sender knows of, so that one tells the others, and they ignore the earlier life. That life
 // hears of it too, and turns suspect.
 //
-// A process that only crashed keeps its life, and so does one that is vouched for.
+// A process that only crashed keeps its life.
 type lives struct {
 	// known has the latest life of each peer, and this replica's own, by id.
 	known, synced lifeList
@@ -25,11 +25,11 @@ type lives struct {
 
 type lifeList [Size + 1]uint64
 
-// A life is higher than the last by one to two steps. Chance keeps two claims apart. A disk that is
-// known to be lost takes the longer step, to pass any claims of the old machine that nobody heard.
 const (
-	lifeStep     = 1 << 24
-	lostLifeStep = 1 << 32
+	// A claim is higher than the last life by at least one step. Chance keeps two claims apart.
+	lifeStep = 1 << 20
+	// maxClockLife keeps a clock that is centuries ahead from using up the plausible lives.
+	maxClockLife = 1 << 55
 )
 
 // A claim is a suspect's progress toward a new life.
@@ -97,13 +97,20 @@ func (r *Replica) hearLives(from uint64, list []uint64) {
 	}
 }
 
+// claimLife also goes by the clock, to pass any earlier claim that only an absent replica has heard.
+// That one would otherwise turn this replica suspect when it returns. Safety needs no right clock.
 func (r *Replica) claimLife() {
-	c, step := &r.trust.claim, uint64(lifeStep)
-	if r.trust.loss != "" {
-		step = lostLifeStep
-	}
-	r.lives.known[r.ID] = max(r.lives.known[r.ID], c.rival) + step + r.random.Uint64N(step)
+	c, clock := &r.trust.claim, uint64(min(max(0, r.clockUS), maxClockLife))
+	r.lives.known[r.ID] = max(max(r.lives.known[r.ID], c.rival)+lifeStep+r.random.Uint64N(lifeStep), clock)
 	c.made, r.log.dirty = true, true
+}
+
+// takeVouchedLife is for a disk that may be a copy, whose first machine could come back. No three
+// peers may be there to repeat it, so it counts at once. It rises by less than a step, so that a
+// wrong vouch displaces no life that was claimed.
+func (r *Replica) takeVouchedLife() {
+	r.lives.known[r.ID] += 1 + r.random.Uint64N(lifeStep-1)
+	r.log.dirty = true
 }
 
 // takeRepeat reports whether a heartbeat repeats this suspect's claim, and notes it if so.

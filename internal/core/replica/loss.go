@@ -56,9 +56,13 @@ func (r *Replica) Vouch() error {
 	if r.trust.loss != "" {
 		return &LostDiskError{r.trust.loss}
 	}
-	if !r.trust.trusted && !r.termIsConfirmed() {
+	if r.trust.trusted {
+		return nil
+	}
+	if !r.termIsConfirmed() {
 		r.leapTerms()
 	}
+	r.takeVouchedLife()
 	r.becomeTrusted()
 	return nil
 }

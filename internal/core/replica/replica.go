@@ -159,6 +159,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 	r.lives = newLives(saved.Head.GetLives())
 	if r.trust = newTrust(saved); r.trust.inherited.GetVouched() {
 		r.leapTerms()
+		r.takeVouchedLife()
 	}
 	// The disk may be a sync ahead of its marker. Nothing may rest on that sync
 	// until a marker covers it, or the older disk would pass for current.

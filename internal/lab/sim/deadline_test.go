@@ -98,3 +98,19 @@ func TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs(t *testin
 		s.expect(s.cell.furthest().Epoch("cabinet").Number > 1, "the cabinet's first epoch could still carry a late call")
 	})
 }
+
+func TestNoDoseLeavesOnceMostDisksHaveHungForAWholeDeadline(t *testing.T) {
+	setup := defaultSetup()
+	setup.deadline = 15 * time.Second
+	play(t, setup, func(s scene) {
+		o := s.placed(plainDrug)
+		s.await("the formulary has replied", func() bool { return s.performed("formulary", o) == 1 })
+		slowDown(s.cell.replicas, slowness{log: 2 * setup.deadline})
+		s.wait(setup.deadline + time.Second)
+		inTime := s.performed("cabinet", o)
+		slowDown(s.cell.replicas, slowness{})
+		s.until(2*setup.deadline, func() bool { return o.final })
+		s.expect(o.final, "the order has not ended")
+		s.expectReleases(o, inTime)
+	})
+}

@@ -58,7 +58,7 @@ var plantedBugs = []plantedBug{
 	{"any marker proves a disk current", "internal/core/replica/loss.go",
 		" && onDisk.Syncs >= marker.Syncs", ""},
 	{"a new machine goes on with the old one's life", "internal/core/replica/life.go",
-		" + step + r.random.Uint64N(step)", " + step*0"},
+		"+lifeStep+r.random.Uint64N(lifeStep), clock)", ", 0*clock)"},
 	{"a blank disk can be vouched for", "internal/core/replica/loss.go",
 		`if r.trust.loss != "" {`, "if false {"},
 	{"a cell that has started serves before it has heard its shims", "internal/core/replica/witness.go",

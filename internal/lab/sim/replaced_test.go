@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 func (s scene) awaitRejoined(r *replicaNode) {
@@ -18,35 +19,83 @@ func TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined(t *test
 	// and one of them may have missed that altogether.
 	for name, missed := range map[string]int{"both heard of it": 0, "one missed it": 1} {
 		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) { s.replaceAndBringBack(missed, (*replicaNode).replace) })
+		})
+	}
+}
+
+func TestAMachineWhoseDiskWasCopiedAndVouchedForCountsForNothingWhenItComesBack(t *testing.T) {
+	for name, startVouched := range waysToVouch {
+		t.Run(name, func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {
-				replicas := shuffled(s.random, s.cell.replicas)
-				knowing, r, ignorant := replicas[:2], replicas[2], replicas[3:]
-				for _, away := range ignorant[:missed] {
-					away.crash()
-				}
-				old := r.replace()
-				s.awaitRejoined(r)
-				ignorant[0].crash()
-				ignorant[1].crash()
-				o := s.placed(plainDrug)
-				s.awaitDispensed(o)
-
-				knowing[0].crash()
-				knowing[1].crash()
-				r.bringBack(old)
-				ignorant[0].start()
-				ignorant[1].start()
-				s.wait(2 * time.Second)
-				s.expectNoService()
-				s.expect(!r.status().Trusted && r.status().DiskLoss == replica.RolledBack, "the old machine has %+v", r.status())
-
-				knowing[0].start()
-				s.awaitRejoined(r)
-				s.expectAnswer(o, r, http.StatusOK)
-				s.expectReleases(o, 1)
+				s.replaceAndBringBack(1, func(r *replicaNode) oldMachine {
+					r.crash()
+					old := oldMachine{r.disk.clone(), r.marker, r.acted}
+					r.losePower()
+					startVouched(r)
+					return old
+				})
 			})
 		})
 	}
+}
+
+// replaceAndBringBack has the new machine commit an order with two others alone, and then leaves
+// the old one with the remaining two. That many of those have missed the replacement.
+func (s scene) replaceAndBringBack(missed int, replace func(*replicaNode) oldMachine) {
+	replicas := shuffled(s.random, s.cell.replicas)
+	knowing, r, ignorant := replicas[:2], replicas[2], replicas[3:]
+	for _, away := range ignorant[:missed] {
+		away.crash()
+	}
+	old := replace(r)
+	s.awaitRejoined(r)
+	ignorant[0].crash()
+	ignorant[1].crash()
+	o := s.placed(plainDrug)
+	s.awaitDispensed(o)
+
+	knowing[0].crash()
+	knowing[1].crash()
+	r.bringBack(old)
+	ignorant[0].start()
+	ignorant[1].start()
+	s.wait(2 * time.Second)
+	s.expectNoService()
+	s.expect(!r.status().Trusted && r.status().DiskLoss == replica.RolledBack, "the old machine has %+v", r.status())
+
+	knowing[0].start()
+	s.awaitRejoined(r)
+	s.expectAnswer(o, r, http.StatusOK)
+	s.expectReleases(o, 1)
+}
+
+func TestAClaimThatOnlyAnAbsentReplicaHeardCostsNoTrustWhenThatReplicaReturns(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.wait(2 * time.Second)
+		replicas := s.cell.leaderFirst()
+		r, absent := replicas[3], replicas[4]
+		backup := r.disk.clone()
+		claimed := func(head *wire.LogHead) bool { return head.Lives[r.id-1] > backup.head.Lives[r.id-1] }
+		r.losePower()
+		r.slowness.log = 100 * ms
+		r.start()
+		s.await("it claims a life", func() bool { return r.logWrite != nil && claimed(r.logWrite.Head) })
+		mend := s.isolate(r.process, absent.process)
+		s.await("one peer has synced the claim", func() bool { return claimed(absent.disk.head) })
+		absent.crash()
+		r.swapDisk(backup)
+		s.wait(100 * ms)
+		mend()
+		s.expect(!claimed(replicas[0].disk.head), "the leader has heard the claim, which shows nothing")
+		r.start()
+		s.awaitRejoined(r)
+
+		replicas[0].crash()
+		replicas[1].crash()
+		absent.start()
+		s.awaitDispensed(s.placed(plainDrug))
+	})
 }
 
 func TestAReplacedMachineThatHasRebootedCannotBeVouchedFor(t *testing.T) {

@@ -142,17 +142,20 @@ func TestACellThatHasForgottenASingleEntryIsFenced(t *testing.T) {
 	s.await("the cell is fenced", func() bool { return leader.status().Halt == engine.Fenced })
 }
 
+// waysToVouch start a replica that is down, with the operator's word for its disk.
+var waysToVouch = map[string]func(*replicaNode){
+	"while they run": func(r *replicaNode) {
+		r.start()
+		r.do(func() { _ = r.core.Vouch() })
+	},
+	"before they start": func(r *replicaNode) {
+		r.marker = &wire.Marker{Incarnation: r.disk.head.Marker.Incarnation, Syncs: r.disk.head.Marker.Syncs, Vouched: true}
+		r.start()
+	},
+}
+
 func TestRestoredDisksThatAreVouchedForWinNoTermOfTheLostHistory(t *testing.T) {
-	for name, startVouched := range map[string]func(*replicaNode){
-		"while they run": func(r *replicaNode) {
-			r.start()
-			r.do(func() { _ = r.core.Vouch() })
-		},
-		"before they start": func(r *replicaNode) {
-			r.marker = &wire.Marker{Incarnation: r.disk.head.Marker.Incarnation, Syncs: r.disk.head.Marker.Syncs, Vouched: true}
-			r.start()
-		},
-	} {
+	for name, startVouched := range waysToVouch {
 		t.Run(name, func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) { s.restoreBesideUnappliedEntries(startVouched) })
 		})

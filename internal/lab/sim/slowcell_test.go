@@ -45,6 +45,23 @@ func TestOrdersAreServedWhileEveryLinkIsSlow(t *testing.T) {
 	}
 }
 
+// A deaf replica answers nothing, so the last round trips that were measured to it stay quick.
+func TestOrdersAreServedOnSlowLinksWhileTwoReplicasAreDeaf(t *testing.T) {
+	setup := defaultSetup()
+	setup.patientClients = true
+	play(t, setup, func(s scene) {
+		s.cut(s.processes, processesOf(shuffled(s.random, s.cell.replicas)[:2]...))
+		s.wait(time.Second)
+		for _, p := range s.processes {
+			p.drag.late = 250 * ms
+		}
+		s.wait(10 * time.Second)
+		term := s.term()
+		s.expectOrdersServed(3)
+		s.expect(s.term() == term, "the term rose from %d to %d", term, s.term())
+	})
+}
+
 func TestOrdersAreServedWhileMostProcessorsAreSlow(t *testing.T) {
 	setup := defaultSetup()
 	setup.patientClients = true

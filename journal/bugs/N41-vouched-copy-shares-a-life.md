@@ -1,0 +1,14 @@
+# N41. A machine whose disk had been copied came back trusted, and the cell forgot an order
+
+**Showed** in the simulator, on review of D2. A replica's disk was copied to a new machine and truly vouched for. That machine acknowledged an order
+with two others. The first machine came back with the remaining two, and the cell was fenced for what it had lost.
+
+**Cause.** A vouch kept the disk's life, so the two machines had the same one.
+
+**Fix.** A vouch takes a new life, which counts at once (`takeVouchedLife` in internal/core/replica/life.go). It rises by less than a claim does,
+so a wrong vouch displaces no machine that has rejoined. A vouch waits for no peer, so the first machine can still make a majority with two
+that have both been away since the vouch. Nothing that those three hold could tell them, and the runbook says to wipe it.
+
+**Test.** `TestAMachineWhoseDiskWasCopiedAndVouchedForCountsForNothingWhenItComesBack`, with both ways to vouch.
+
+**Cost.** None.
