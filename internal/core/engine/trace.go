@@ -31,12 +31,12 @@ func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
 		return nil
 	}
 	held, task := e.held(tenant, id), e.named(indexKey(tenant, id))
-	var lastMS int64
+	lastMS, earlier := int64(0), held != nil
 	for _, attempt := range attempts {
-		lastMS = max(lastMS, e.timeOf(attempt))
+		lastMS, earlier = max(lastMS, e.timeOf(attempt)), earlier && e.precedes(attempt, held)
 	}
 	switch {
-	case held == nil && lastMS <= e.expiredMS(), held != nil && e.precedes(lastMS, held):
+	case held == nil && lastMS <= e.expiredMS(), earlier:
 		return nil // Its record has expired.
 	case held == nil && e.wasKnownAndExpired(attempts[first].Call, lastMS):
 		return nil

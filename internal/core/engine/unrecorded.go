@@ -30,10 +30,14 @@ func (e *Engine) Horizon() (takenMS, expiredMS int64) {
 	return e.state.Settings.GetRetentionMs() - e.skewMS(), e.expiredMS()
 }
 
-// precedes reports whether a line of that time is of an earlier task under the same id.
-func (e *Engine) precedes(atMS int64, task *wire.Task) bool {
+// precedes reports whether an attempt is of an earlier task under the same id. One that bears the
+// task's own number is not, though a wrong clock may have dated it so: the earlier task's are lower.
+func (e *Engine) precedes(attempt *wire.Evidence, task *wire.Task) bool {
+	if cell, number := ParseOrigin(attempt.Call); cell == task.Cell && (number == task.Position || number == task.Admission) {
+		return false
+	}
 	takenMS, _ := e.Horizon()
-	return atMS <= task.AdmittedMs-takenMS
+	return e.timeOf(attempt) <= task.AdmittedMs-takenMS
 }
 
 // mayHaveExpired reports whether the record that explained a line may be gone.
@@ -58,7 +62,7 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 	}
 	// A task that has not ended keeps its id, however long ago its calls were made.
 	held, atMS := e.held(tenant, id), e.timeOf(evidence)
-	if held != nil && e.precedes(atMS, held) || (held == nil || held.EndedMs != 0) && e.mayHaveExpired(tenant, evidence) {
+	if held != nil && e.precedes(evidence, held) || (held == nil || held.EndedMs != 0) && e.mayHaveExpired(tenant, evidence) {
 		return nil
 	}
 	if request = e.rules.Rebuild(e.specOf(evidence).index, evidence.Request, atMS); request == nil {

@@ -801,6 +801,7 @@ type Act struct {
 	//	*Act_MergeTokens
 	//	*Act_Move
 	//	*Act_Vouch
+	//	*Act_Replay
 	Kind          isAct_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -934,6 +935,15 @@ func (x *Act) GetVouch() string {
 	return ""
 }
 
+func (x *Act) GetReplay() *ReplayStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_Replay); ok {
+			return x.Replay
+		}
+	}
+	return nil
+}
+
 type isAct_Kind interface {
 	isAct_Kind()
 }
@@ -960,13 +970,18 @@ type Act_MergeTokens struct {
 }
 
 type Act_Move struct {
-	// These two only record what was done in another way. A page has only its move.
+	// These three only record what was done in another way. A page has only its move.
 	Move *MoveStep `protobuf:"bytes,120,opt,name=move,proto3,oneof"`
 }
 
 type Act_Vouch struct {
 	// The name of the replica.
 	Vouch string `protobuf:"bytes,121,opt,name=vouch,proto3,oneof"`
+}
+
+type Act_Replay struct {
+	// The first step of a replay, without the number of its run, which lets its holder add to it.
+	Replay *ReplayStep `protobuf:"bytes,122,opt,name=replay,proto3,oneof"`
 }
 
 func (*Act_ChangeSettings) isAct_Kind() {}
@@ -982,6 +997,8 @@ func (*Act_MergeTokens) isAct_Kind() {}
 func (*Act_Move) isAct_Kind() {}
 
 func (*Act_Vouch) isAct_Kind() {}
+
+func (*Act_Replay) isAct_Kind() {}
 
 // Admit asks for a task. Its id is unique within its tenant.
 type Admit struct {
@@ -1721,7 +1738,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06replay\x183 \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replay\x12/\n" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosureB\x06\n" +
-	"\x04kind\"\xa9\x03\n" +
+	"\x04kind\"\xd8\x03\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1734,7 +1751,8 @@ const file_log_proto_rawDesc = "" +
 	"revokeKeys\x124\n" +
 	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokens\x12'\n" +
 	"\x04move\x18x \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12\x16\n" +
-	"\x05vouch\x18y \x01(\tH\x00R\x05vouchB\x06\n" +
+	"\x05vouch\x18y \x01(\tH\x00R\x05vouch\x12-\n" +
+	"\x06replay\x18z \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replayB\x06\n" +
 	"\x04kind\"m\n" +
 	"\x05Admit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
@@ -1864,12 +1882,13 @@ var file_log_proto_depIdxs = []int32{
 	25, // 25: unidose.Act.revoke_keys:type_name -> unidose.Revocations
 	26, // 26: unidose.Act.merge_tokens:type_name -> unidose.Tokens
 	17, // 27: unidose.Act.move:type_name -> unidose.MoveStep
-	8,  // 28: unidose.Resolve.reply:type_name -> unidose.Reply
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 28: unidose.Act.replay:type_name -> unidose.ReplayStep
+	8,  // 29: unidose.Resolve.reply:type_name -> unidose.Reply
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1910,6 +1929,7 @@ func file_log_proto_init() {
 		(*Act_MergeTokens)(nil),
 		(*Act_Move)(nil),
 		(*Act_Vouch)(nil),
+		(*Act_Replay)(nil),
 	}
 	file_log_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

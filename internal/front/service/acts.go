@@ -32,7 +32,7 @@ func (s Service) Act(ctx context.Context, grant access.Grant, act *wire.Act) err
 	if act.Id == 0 {
 		return s.badField("id", "is required: a random number, the same in every resend")
 	}
-	if act.GetVouch() != "" || act.GetMove() != nil {
+	if act.GetVouch() != "" || act.GetMove() != nil || act.GetReplay() != nil {
 		return s.badField(wire.KindOfAct(act), "has a route of its own")
 	}
 	if err := s.checkWhy(act.Why); err != nil {

@@ -357,3 +357,32 @@ func TestAHospitalsQueueIsNotCopiedWhileItHoldsAnOrderThatTheReplayHasEnded(t *t
 		t.Errorf("the page is %v (%v)", w.Page(et.Hospital, 0), err)
 	}
 }
+
+// The order was admitted while the cell's time was far ahead, so by their times its lines would be
+// those of an earlier order.
+func TestALineThatBearsAnOrdersPositionIsItsOwnWhateverItsTime(t *testing.T) {
+	w := newWard(t, deferBilling)
+	w.Stamps, w.lead = false, -et.Retention-24*time.Hour
+	w.takeBillingAway()
+	w.dispense("o", "ann", et.Priced)
+	backup := w.Backup()
+	w.Open("billing", et.Ordered|et.Settle)
+	w.answer("billing", billed)
+	w.restore(backup)
+	w.unfence()
+	w.Tick(100 * time.Millisecond)
+	w.WantSent("billing")
+	w.Want("o", "dispensed")
+}
+
+// Whoever begins a replay can fence a blank cell and write its records, and need never lift the fence.
+func TestAReplayIsAnActFromItsFirstStep(t *testing.T) {
+	w := newWard(t)
+	for range 2 {
+		w.Commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: &wire.Replay{Run: 7}, By: "thief"}}})
+	}
+	act, acts := &wire.Act{}, w.Acts(10)
+	if len(acts) != 1 || act.UnmarshalVT(acts[0]) != nil || act.By != "thief" || wire.KindOfAct(act) != "replay" {
+		t.Errorf("there are %d acts, and the first is %v", len(acts), act)
+	}
+}
