@@ -122,14 +122,24 @@ func isA[I any](value any) bool {
 }
 
 func codesItself(value any) bool {
-	return isA[json.Marshaler](value) || isA[encoding.TextMarshaler](value) || decodesItself(value)
+	return encodesItself(value) || decodesItself(value)
+}
+
+func encodesItself(value any) bool {
+	return isA[json.Marshaler](value) || isA[encoding.TextMarshaler](value)
 }
 
 // mustEmbedNo panics for a struct that has taken on the encoding of one of its several fields.
-// isCoder is given a pointer to each embedded type.
 func mustEmbedNo(isCoder func(any) bool, kind reflect.Type) {
+	if outer, coder := embeddedCoder(isCoder, kind); outer != nil {
+		panic(fmt.Sprintf("once: the other fields of %v would be lost, because it embeds %v: give that field a name", outer, coder))
+	}
+}
+
+// embeddedCoder finds such a struct, and that field's type. isCoder is given a pointer to each embedded type.
+func embeddedCoder(isCoder func(any) bool, kind reflect.Type) (outer, coder reflect.Type) {
 	if kind.Kind() != reflect.Struct {
-		return
+		return nil, nil
 	}
 	for field := range kind.Fields() {
 		inner := field.Type
@@ -139,9 +149,10 @@ func mustEmbedNo(isCoder func(any) bool, kind reflect.Type) {
 		switch {
 		case !field.Anonymous || !isCoder(reflect.New(inner).Interface()):
 		case kind.NumField() > 1:
-			panic(fmt.Sprintf("once: the other fields of %v would be lost, because it embeds %v: give that field a name", kind, inner))
+			return kind, inner
 		case inner != kind:
-			mustEmbedNo(isCoder, inner)
+			return embeddedCoder(isCoder, inner)
 		}
 	}
+	return nil, nil
 }

@@ -212,3 +212,20 @@ func TestACallThatWasPassedOverIsNeverSent(t *testing.T) {
 		t.Errorf("the fault is %q", fault)
 	}
 }
+
+func TestNoCallPassesAnEarlierOneThatAnotherRunOfTheRulesMade(t *testing.T) {
+	first := debit
+	c := bank(t, func(t *once.Task, r transfer) error {
+		first.Start(t, posting{r.From, 1})
+		_, err := screen.Do(t, r)
+		return err
+	})
+	c.neverRestarts = true
+	c.submit("1", transfer{"a", "b", 5})
+	first = credit
+	c.reply("1", screen, yes)
+	c.wantSent("bank", `{"Account":"a","Cents":1}`)
+	if fault := c.record("1").Fault; !strings.Contains(fault, "is listed first") {
+		t.Errorf("the fault is %q", fault)
+	}
+}

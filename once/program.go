@@ -119,7 +119,7 @@ func (p *program[R]) stamp(now time.Time) (stamped []byte, err error) {
 func (p *program[R]) Same(other engine.Program) bool {
 	defer contain("Same", nil)
 	resend := other.(*program[R])
-	if p.Plan().Unknown {
+	if p.Plan().Unknown && !p.isWhole() || resend.Plan().Unknown && !resend.isWhole() {
 		return false
 	}
 	if p.rules.Same != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"larchfield.example/unidose/once/strictjson"
 )
@@ -25,10 +26,13 @@ func marshal(value any) ([]byte, error) {
 	if err != nil || value == nil {
 		return encoded, err
 	}
-	again := reflect.New(reflect.TypeOf(value))
+	before, after := reflect.ValueOf(value), reflect.New(reflect.TypeOf(value)).Elem()
 	// A part that is only ever written may be skipped as of the wrong type, which harms no other part.
-	err = json.Unmarshal(encoded, again.Interface())
-	if _, skipped := errors.AsType[*json.UnmarshalTypeError](err); (err == nil || skipped) && !cameBack(reflect.ValueOf(value), again.Elem()) {
+	err = json.Unmarshal(encoded, after.Addr().Interface())
+	if _, skipped := errors.AsType[*json.UnmarshalTypeError](err); err != nil && !skipped {
+		after = before // Most of what JSON loses shows in the value itself.
+	}
+	if !cameBack(before, after) {
 		return nil, errChanged
 	}
 	return encoded, nil
@@ -38,9 +42,11 @@ func marshal(value any) ([]byte, error) {
 // slice or map may have become nil.
 func cameBack(before, after reflect.Value) bool {
 	if codesItself(reflect.New(before.Type()).Interface()) {
-		return true
+		return hasOwnEncoding(before)
 	}
 	switch before.Kind() {
+	case reflect.String:
+		return before.Equal(after) && utf8.ValidString(before.String())
 	case reflect.Interface:
 		_, err := marshal(before.Interface()) // JSON keeps no type, so only its contents can come back.
 		return err == nil
@@ -66,13 +72,22 @@ func cameBack(before, after reflect.Value) bool {
 	case reflect.Map:
 		ownKeys := codesItself(reflect.New(before.Type().Key()).Interface())
 		for key, value := range before.Seq2() {
-			if back := after.MapIndex(key); back.IsValid() && !cameBack(value, back) || !back.IsValid() && !ownKeys {
+			if back := after.MapIndex(key); back.IsValid() && !cameBack(value, back) || !ownKeys && (!back.IsValid() || !cameBack(key, key)) {
 				return false
 			}
 		}
 		return ownKeys || before.Len() == after.Len()
 	}
 	return before.Equal(after)
+}
+
+// hasOwnEncoding is for a value whose type codes itself. It is false if that encoding is an embedded
+// field's, or if encoding/json passes it over: a big.Int in a map or an any is written as {}.
+func hasOwnEncoding(value reflect.Value) bool {
+	kind := value.Type()
+	outer, _ := embeddedCoder(encodesItself, kind)
+	byPointerOnly := encodesItself(reflect.New(kind).Interface()) && !encodesItself(reflect.Zero(kind).Interface())
+	return outer == nil && (value.CanAddr() || !byPointerOnly)
 }
 
 // isNull reports whether a pointer leads to nothing, as one to a nil slice does.

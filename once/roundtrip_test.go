@@ -2,7 +2,9 @@ package once_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math/big"
 	"net/netip"
 	"strings"
 	"testing"
@@ -140,3 +142,47 @@ func TestARequestOrAReplyIsReadExactlyOrRefused(t *testing.T) {
 		t.Errorf("a float that is written to 17 digits gave %v", err)
 	}
 }
+
+func TestAValuesOwnEncodingIsTrustedOnlyWhereItStandsForThatValue(t *testing.T) {
+	type dated struct {
+		time.Time
+		Cents int64
+	}
+	type priced struct {
+		Total  *big.Int
+		Lines  []big.Int
+		ByItem map[string]big.Int
+		Any    any
+	}
+	five := *big.NewInt(5)
+	for name, c := range map[string]struct {
+		value any
+		whole bool
+	}{
+		"by a pointer, or in a list":   {priced{Total: &five, Lines: []big.Int{five}, Any: &five}, true},
+		"a time that is only embedded": {struct{ time.Time }{time.Unix(5, 0)}, true},
+		"a map that can't be decoded":  {map[string]oneWay{"a": {5}}, true},
+		"a copy":                       {five, false},
+		"in a map":                     {priced{ByItem: map[string]big.Int{"tea": five}}, false},
+		"in an any":                    {priced{Any: five}, false},
+		"embedded beside a field":      {dated{Cents: 5}, false},
+		"text beside one that can't be decoded": {struct {
+			First oneWay
+			Text  string
+		}{oneWay{5}, "\xff"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cell := start(t, once.App[transfer]{Run: func(t *once.Task, _ transfer) error { t.Note("value", c.value); return nil }})
+			cell.submit("1", transfer{"a", "b", 1})
+			if record := cell.record("1"); (record.Fault == "") != c.whole {
+				t.Errorf("it has the notes %s, and the fault %q", record.Notes, record.Fault)
+			}
+		})
+	}
+}
+
+// oneWay can't read what it writes.
+type oneWay struct{ cents int }
+
+func (o oneWay) MarshalJSON() ([]byte, error) { return json.Marshal(o.cents) }
+func (*oneWay) UnmarshalJSON([]byte) error    { return errors.ErrUnsupported }

@@ -74,3 +74,16 @@ func TestAParkedTaskThatANewBuildCannotPlanWaitsToBeMendedAndHoldsUpNoOther(t *t
 	c.reply("1", notify, yes)
 	c.want("1", "done")
 }
+
+// A refusal as malformed would say that nothing was admitted, and its sender might use another id.
+func TestTheResendOfSuchARequestIsStillKnown(t *testing.T) {
+	c := start(t, debiting(debit))
+	c.submit("1", transfer{"a", "b", 13})
+	c.reply("1", debit, yes)
+	c.upgrade(withoutPlanFor(13, debiting(debit)))
+	same, other, fresh := c.submit("1", transfer{"a", "b", 13}), c.submit("1", transfer{"a", "c", 13}), c.submit("2", transfer{"a", "b", 13})
+	if same != engine.Accepted || other != engine.Taken || fresh != engine.Malformed {
+		t.Errorf("the resend met the refusal %v, another under its id %v, and one under a new id %v", same, other, fresh)
+	}
+	c.wantSent("bank", `{"Account":"a","Cents":13}`)
+}

@@ -33,10 +33,10 @@ func (w *world) newBuild(stricter bool) *build {
 
 func (b *build) Start(request []byte) (engine.Program, error) {
 	program, err := b.Rules.Start(request)
-	if err != nil || len(b.rejects) == 0 {
+	if len(b.rejects) == 0 {
 		return program, err
 	}
-	return stricterProgram{program, b}, nil
+	return stricterProgram{program, b}, err
 }
 
 type stricterProgram struct {
