@@ -10,3 +10,5 @@ a writer that the rules did not make themselves. Calls into other modules are st
 **Test** The new cases of `TestRulesThatAreNotDeterministicAreNamedFromTheirSource`.
 
 **Cost** A harmless use of a package that is not listed needs `//oncetest:allow`, and so does `time.LoadLocation`.
+
+**Reviewed.** A second engineer read the list of pure packages and its exceptions, and found nothing. A call through an interface of the application's own is not followed either, as the kit's documentation says.

@@ -16,3 +16,6 @@ The guide also said that the lost reply to a `ReadOnly` call never needs a perso
 
 **Cost** What used to be changed is now a 400, a call in doubt or a fault, and some types no longer start. An application that leaves its
 encoding to the library decodes each value that it writes. The pharmacy codes its own, and meets only the refusal of half a pair.
+
+**Reviewed.** A second engineer read the check against ordinary types: pointers, maps with keys that code themselves, embedded structs, interfaces and quoted numbers. That found
+[N38](N38-own-encoding-that-json-passes-over.md), and no false refusal. `unicode/utf16`, which joined the libraries that the core may import, only computes.

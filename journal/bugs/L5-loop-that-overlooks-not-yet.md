@@ -9,3 +9,5 @@
 **Test** `TestALoopThatOverlooksErrNotYetOnlyWaits`.
 
 **Cost** None.
+
+**Reviewed.** A second engineer checked by reading that each step which can wait is counted, and found nothing.

@@ -12,3 +12,6 @@
 
 **Tests replaced** The case "is listed first" of `TestAMistakeFailsOnlyItsOwnTaskAndSendsNothing` wanted a fault as soon as a later call was made after an
 expected one, which is this bug. `TestACallThatWasPassedOverIsNeverSent` has the same rules, and wants the fault, with the earlier call unsent, once they really make it.
+
+**Reviewed.** A second engineer ran an application that leaves out an expected call through the simulator, with L10. The replaced case was this bug, but it was also the only test of the fault
+"is listed first". `TestNoCallPassesAnEarlierOneThatAnotherRunOfTheRulesMade` now has that.

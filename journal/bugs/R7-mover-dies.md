@@ -10,3 +10,5 @@ that shows the move to be over is proposed as `learn`.
 **Test** `TestAMoveWhoseMoverDiedAfterTheLastPageEndsByItself`.
 
 **Cost** A new protocol on the peer port, which the cells of a region must be able to reach in each other. If they can't, the move waits for the mover as before.
+
+**Reviewed.** A second engineer read the question to the source against an undo, a later move, and the restore and replay of either cell, and found no way to two owners.

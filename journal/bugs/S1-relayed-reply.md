@@ -11,3 +11,6 @@ however many moves ago that was, and only within the hospital's share of the inc
 **Test** `internal/core/engine/relay_test.go` and `internal/core/shim/relay_test.go`.
 
 **Cost** `Reply` and `Home` have a new field each. A cell's key can still bring false proof about the orders that have been in that cell, as SECURITY.md says.
+
+**Reviewed.** A second engineer read the relay across two moves and a move back, and whether its proof can answer a call or take a dose off a chart, and found nothing.
+SECURITY.md did not say that a corrupted cell can still misuse an outside system that it shares, under another cell's ids. It does now.

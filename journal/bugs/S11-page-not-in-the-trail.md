@@ -9,3 +9,5 @@
 **Test** `TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace`.
 
 **Cost** A move adds one event to the trail for each parked order, incident and plain value.
+
+**Reviewed.** A second engineer held each part of a page against `notePage`, and found nothing.

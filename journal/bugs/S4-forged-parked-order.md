@@ -9,3 +9,5 @@
 **Test** `TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace` and `TestAParkedOrderThatCouldStillFailIsNotTaken`.
 
 **Cost** That of S3.
+
+**Reviewed.** A second engineer read it together with S3, and with parked tasks that have only committed, and found nothing.

@@ -9,3 +9,5 @@
 **Test** `TestAnOrderThatLeftUnbilledAndCameBackWasPlacedOnce`.
 
 **Cost** None.
+
+**Reviewed.** A second engineer read the search against a record that is filed again after a resend, a task that is resumed in another cell and one that is replayed, and found nothing.

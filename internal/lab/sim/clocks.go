@@ -206,6 +206,9 @@ func (c *cell) checkTime(r *replicaNode) {
 		}
 		return
 	}
+	if len(t.fast) > 2 {
+		slack += w.skipped / 1000 // The slew goes on while a cell is off, and three clocks can lead it astray.
+	}
 	if t.lead > slack+clocksAgree {
 		w.fail("the time of cell %s is %v ahead, so all that it holds expires early", c.name, t.lead)
 	}
@@ -267,7 +270,14 @@ func (w *world) unheardClock(broken []*replicaNode) string {
 // mayBeWrong reports whether the cell can have been left with a time that is not the true one.
 // One slow clock can make an outage seem short. It takes three fast ones to make it seem long.
 func (c *cell) mayBeWrong() bool {
-	return c.time.misfounded || (len(c.time.wrong) > 2 || c.time.anySlow) && c.hadGap()
+	return c.time.misfounded || (len(c.time.wrong) > 2 || c.time.anySlow) && c.hadGap() || c.slewedAstray()
+}
+
+// slewedAstray reports whether the cell's time has been wrong, by no more than three wrong clocks
+// may have slewed it while the cell was off.
+func (c *cell) slewedAstray() bool {
+	t := &c.time
+	return len(t.wrong) > 2 && clocksAgree < t.worstError && t.worstError <= c.w.skipped/1000+time.Second
 }
 
 // attendToClocks plays an operator who, from now on, confirms the true time to a cell that

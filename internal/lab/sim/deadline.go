@@ -39,7 +39,9 @@ func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	call, e := task.Calls[decisive], core.Engine()
 	madeBefore := made(call)
 	outcome := p.Program.Run(task)
-	if !madeBefore && made(call) && !task.Committed && e.NowMS() >= task.AdmittedMs+e.Settings().GetDeadlineMs() {
+	// A task that has committed to a deferred call has no deadline, but no call in a lane is deferred.
+	deferred := task.Committed && p.Plan().Lanes[decisive] == ""
+	if !madeBefore && made(call) && !deferred && e.NowMS() >= task.AdmittedMs+e.Settings().GetDeadlineMs() {
 		node.w.fail("task %s made its decisive call after its deadline", task.Id)
 	}
 	return outcome
