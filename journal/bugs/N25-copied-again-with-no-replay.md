@@ -14,3 +14,6 @@ the door no longer allows.
 
 **Tests replaced.** `TestAHandOverThatCameBeforeTheCopyFencesNoCellThatWasNeverRestored` asserted the exception, with a step that it gave straight to the engine.
 `TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace` shows that the door refuses that step.
+
+**Reviewed.** A second engineer checked the replaced test, which asserted this bug, and read whether an admin's token can now get a destination fenced. It can only by way
+of a source that is fenced or has never had an order, as SECURITY.md says.
