@@ -81,7 +81,7 @@ func (t *Task) stake(by *call) {
 // noteRestart follows the opening of an epoch at a system that has ended its connections.
 // Unless it can settle, a call that it had is lost.
 func (e *Engine) noteRestart(s *system) {
-	if call := e.probeCall(s); call != nil && call.Stage == wire.Call_BOUND && !s.Settle {
+	if call := e.probeCall(s); call != nil && call.outOrAhead() != nil && !s.Settle {
 		s.Health.ProbeLost = true
 	}
 }
@@ -105,9 +105,9 @@ func (e *Engine) reviewProbe(s *system) {
 // system is back.
 func (c *call) cannotProbe() bool {
 	e := c.task.engine
-	if c.Stage == wire.Call_BOUND {
+	if out := c.outOrAhead(); out != nil {
 		// If nothing else is at stake, another task risks no more than this one.
-		return c.system.Health.ProbeLost || c.SettledVoids >= hopelessVoids || c.inDoubt() && c.task.canFailBut(c)
+		return c.system.Health.ProbeLost || out.SettledVoids >= hopelessVoids || c.inDoubt() && c.task.canFailBut(c)
 	}
 	// The task has yet to make it. It is stuck, as on a doubt or a fault, unless a reply is on its
 	// way or it needs a system that would hold up any other task too.
@@ -119,4 +119,18 @@ func (c *call) cannotProbe() bool {
 		}
 	}
 	return true
+}
+
+// outOrAhead returns the call if it is out, or else one ahead in its lane that the system has yet to
+// answer. A probe that waits behind that waits for the system itself, whose answer ends the probation.
+func (c *call) outOrAhead() *call {
+	if c.Stage == wire.Call_BOUND {
+		return c
+	}
+	for ahead := c.claim.ahead; ahead != nil; ahead = ahead.ahead {
+		if ahead.call.Stage == wire.Call_BOUND && ahead.call.Binding.BadReplies == 0 {
+			return ahead.call
+		}
+	}
+	return nil
 }

@@ -126,3 +126,41 @@ func TestAProbeWhoseCallNeverGetsThroughGivesUpItsTurnInTheEnd(t *testing.T) {
 	tick(c, 1)
 	c.WantSent("cabinet", "second")
 }
+
+// probingBehind returns a cell whose probe has released its dose, and can't call the hung register
+// until that has answered an earlier order of the same bin. One more dose, of another bin, waits.
+func probingBehind(t *testing.T, register et.Abilities) *et.Cell {
+	c := et.New(t)
+	c.Place(c.Order("earlier", "ann", "morphine"), et.Controlled)
+	c.Close("register")
+	c.Open("register", register)
+	c.Place(c.Order("probe", "bob", "morphine"), et.Controlled)
+	c.WantSent("cabinet", "earlier", "probe")
+	releaseAndBill(c, "earlier")
+	c.WantSent("register", "earlier")
+	c.Reply("cabinet", "probe", et.Released)
+	c.Reply("billing", "probe", et.Done)
+	controlled(c, "second")
+	return c
+}
+
+func TestAProbeThatWaitsBehindACallToTheHungSystemKeepsItsTurn(t *testing.T) {
+	for _, register := range []et.Abilities{et.Neither, et.Settle} {
+		c := probingBehind(t, register)
+		tick(c, 10*et.CallTicks)
+		c.WantSent("cabinet")
+	}
+}
+
+func TestAProbeGivesUpItsTurnIfTheCallThatItWaitsBehindWillGetNoAnswer(t *testing.T) {
+	for name, lose := range map[string]func(*et.Cell){
+		"a restart":   func(c *et.Cell) { restart(c, "register", false) },
+		"a bad reply": func(c *et.Cell) { badReply(c, "register", "earlier", &wire.BadReply{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := probingBehind(t, et.Neither)
+			lose(c)
+			wantNextProbe(c, 2, "second")
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# N45. A register that merely hung got a second probe
+
+**Showed.** By reading [C6](C6-stuck-probe-stops-controlled-doses.md), and then in the engine's tests. The register hung with an earlier order's call
+out. The probe was for the same bin, so it released its dose and waited behind that call. After 6 s one more controlled dose left, though no reply was
+lost and nothing had restarted.
+
+**Cause.** Any wait in a lane counted as being stuck on something else, even a wait for the probed system itself.
+
+**Fix.** A call that is out ahead of the probe's, and has had no bad reply, stands for the probe's own (`outOrAhead` in
+`internal/core/engine/probe.go`). The turn then passes only as it would for that one: after a restart, or after 16 voids.
+
+**Test.** `TestAProbeThatWaitsBehindACallToTheHungSystemKeepsItsTurn`. `TestAProbeGivesUpItsTurnIfTheCallThatItWaitsBehindWillGetNoAnswer` holds what
+must not change.
+
+**Cost.** Without `settle`, if only the reply to that earlier call is lost, controlled doses wait as they do when the probe's own is
+([A6](A6-restarted-register-is-never-asked.md)).
