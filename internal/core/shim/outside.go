@@ -35,6 +35,9 @@ type outside struct {
 	wokeAt time.Duration
 	// silentAt is when a connection last went silent, and repliedAt when any last had a reply.
 	silentAt, repliedAt time.Duration
+	// unasked counts the unasked replies that were reported, less one for each call since. It is bounded,
+	// so that a system that repeats itself can't flood the cell's log, however often it reconnects.
+	unasked int
 }
 
 type connection struct {
@@ -49,9 +52,6 @@ type connection struct {
 	// askedTwice counts the calls that may rightly get a second answer, because they
 	// were settled here while still unanswered.
 	askedTwice int
-	// unaskedRoom is how many more unasked replies are reported. Each call makes room
-	// for one, so that a system that repeats itself can't flood the cell's log.
-	unaskedRoom int
 	// garbledAt is when garbage that names no call last came. It is zero once no call
 	// can be blamed for that any more.
 	garbledAt time.Duration
@@ -159,7 +159,7 @@ func (s *Shim) write(c *cell, t ticket) {
 	if origin := originOf(vote.Call); !slices.Contains(conn.senders[origin], c) {
 		conn.senders[origin] = append(conn.senders[origin], c)
 	}
-	conn.unaskedRoom = min(conn.unaskedRoom+1, maxUnasked)
+	s.outside.unasked = max(s.outside.unasked-1, 0)
 	if conn.unheard++; conn.unheard == 1 {
 		conn.unheardSince = s.now
 	}
@@ -215,8 +215,8 @@ func systemOf(call string) string {
 func (s *Shim) takeUnasked(conn *connection, reply *wire.Reply) (expected bool) {
 	origin := originOf(reply.Call)
 	ours := systemOf(reply.Call) == s.System && (conn.senders[origin] != nil || slices.Contains(s.Cells, origin))
-	if ours && len(reply.Body) > 0 && conn.unaskedRoom > 0 {
-		conn.unaskedRoom--
+	if ours && len(reply.Body) > 0 && s.outside.unasked < maxUnasked {
+		s.outside.unasked++
 		for i, c := range s.cells {
 			if s.Cells[i] == origin || slices.Contains(conn.senders[origin], c) {
 				c.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: true}}})

@@ -29,7 +29,7 @@ func TestOfTwoRepliesToOneCallTheFirstStandsAndTheSecondIsOnlyEvidence(t *testin
 	const call = "a:1:h1:o1:cabinet:1"
 	r := newRig(t)
 	r.vote(1, call, 1, 2, 3)
-	for i, body := range []string{"first", "second", "one too many"} {
+	for i, body := range []string{"first", "second"} {
 		if expected := r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte(body)}); expected != (i == 0) {
 			t.Errorf("it took the reply %q for expected: %v", body, expected)
 		}
@@ -39,6 +39,25 @@ func TestOfTwoRepliesToOneCallTheFirstStandsAndTheSecondIsOnlyEvidence(t *testin
 	if len(replies) != 2 || string(replies[0].Body) != "first" || replies[0].Unasked || !replies[1].Unasked {
 		t.Errorf("it reported %v", replies)
 	}
+}
+
+func TestUnaskedRepliesAreReportedOnANewConnectionUpToABoundThatEachCallRestores(t *testing.T) {
+	const call, bound = "a:1:h1:o1:cabinet:1", 1024
+	r := newRig(t)
+	wantReported := func(want int) {
+		t.Helper()
+		for range 2 * bound {
+			r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte("{}"), Unasked: true})
+		}
+		r.flush()
+		if got := len(reported(r, (*wire.Command).GetReply)); got != want {
+			t.Errorf("it reported %d replies, want %d", got, want)
+		}
+		r.commit()
+	}
+	wantReported(bound)
+	r.vote(1, "a:2:h1:o2:cabinet:1", 1, 2, 3)
+	wantReported(1)
 }
 
 func TestAReplyThatFollowsItsOwnVoidIsReported(t *testing.T) {

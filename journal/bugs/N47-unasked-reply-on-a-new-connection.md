@@ -1,0 +1,16 @@
+# N47. A shim dropped proof of a second dose in a quiet cell
+
+**Showed.** By reading [C4](C4-second-mllp-ack.md), and then in the shim's tests. A reply that nobody had asked for was dropped if its connection had
+yet to carry a call, which is when an interface engine delivers what it has queued. So was the third reply to a lone call, even if the second was only
+a copy of the first.
+
+**Cause.** The room for unasked replies belonged to a connection, and began at nothing.
+
+**Fix.** It belongs to the shim, and begins full, at 1,024. Each call still gives back room for one, so neither repeating nor reconnecting floods the log.
+
+**Test.** `TestUnaskedRepliesAreReportedOnANewConnectionUpToABoundThatEachCallRestores`.
+
+**Cost.** None.
+
+**Tests replaced.** `TestOfTwoRepliesToOneCallTheFirstStandsAndTheSecondIsOnlyEvidence` wanted a third reply dropped. The test above now holds the
+bound, exactly.
