@@ -721,8 +721,9 @@ Each of these tests failed at 6033e26.
 The simulator now draws a person who tries to void a long reply, and a proxy that retries one hospital's cabinet calls. Three planted bugs show that
 it catches these cases.
 
-One case is still short of exact. If a call was both put to `settle` and resolved by a person, and its first reply bears that person out, the cell can't
-tell a second reply from a first. It raises `different_reply` and not `performed_twice`, so the second dose counts only once `reconcile` has read the log.
+One case was left short of exact: a second reply after a person's resolution. [C9](bugs/C9-second-reply-after-resolution.md) and
+[N46](bugs/N46-replies-after-a-resolution.md) mended it.
+
 ## The doors passed over parts of the fields that they read
 
 [One rule](intake.md#one-rule-for-the-parts-of-a-field) now covers them. Each test is in `guesses_test.go` of `pharmacy/hl7` or `pharmacy/fhir`,

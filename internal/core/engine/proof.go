@@ -21,6 +21,8 @@ type attempt struct {
 	task    *wire.Task
 	program Program
 	spec    *declaredCall
+	// heard is the system's first reply, if a late one is being weighed against somebody's word.
+	heard []byte
 }
 
 // An informant brings proof of what became of an attempt. It is either a shim or a person.

@@ -145,6 +145,7 @@ func (e *Engine) expire(limit int) {
 			return
 		}
 		e.pruneHistories(record.Tenant, e.oldest.program.Plan())
+		e.forgetHeard(record)
 		if superseded := supersededKey(slot); e.table.get(superseded) != nil {
 			e.table.set(superseded, nil)
 		} else if key := indexKey(record.Tenant, record.Id); !record.Parked || string(e.table.get(key)) == slot {

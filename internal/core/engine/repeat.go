@@ -39,11 +39,11 @@ func (c *call) contradicts(body []byte) bool {
 
 // firstReply returns what the system is known to have said of an attempt that is over,
 // before the reply that has now come. It returns nil if this one may be its first.
-func (e *Engine) firstReply(a attempt, unasked bool) []byte {
+func (e *Engine) firstReply(a attempt, reply *wire.Reply) []byte {
 	settled := a.settled()
 	if settled == nil {
 		// One question gets one answer, so a rival to that may be from a thief with the shim's key.
-		if unasked || len(a.call().Settlers) > 0 {
+		if reply.Unasked || len(a.call().Settlers) > 0 {
 			return a.call().Reply
 		}
 		return nil
@@ -53,10 +53,38 @@ func (e *Engine) firstReply(a attempt, unasked bool) []byte {
 			return e.state.Incidents[i].Truth
 		}
 	}
-	if _, wasVoid := e.findIncident(a.id + "/" + PerformedButVoid); len(settled.Heard) == 0 && unasked && !wasVoid {
-		return settled.Reply // The connection has given its one answer, and that bore this one out.
+	// An unasked reply may be the only one, as on a new connection, and a person may have miscounted. So the
+	// resolution stands for a first only if it is from the system's log, or if another cell heard that first.
+	if len(a.heard) == 0 && reply.Unasked && (refOf(settled.Reply) != "" || reply.RelayedBy != "") {
+		return settled.Reply
 	}
-	return settled.Heard
+	return a.heard
+}
+
+// heardKey has the first reply to an attempt that came after it was resolved as performed. The
+// record can't hold that, since it never changes. The key goes when the record expires.
+func heardKey(attempt string) string { return "w" + attempt }
+
+func (e *Engine) heardOf(settled *wire.Settled) []byte {
+	if len(settled.Heard) > 0 || len(settled.Reply) == 0 {
+		return settled.Heard
+	}
+	return e.table.get(heardKey(settled.Call))
+}
+
+func (e *Engine) keepHeard(a attempt, reply []byte) {
+	resolved, readable := len(a.settled().GetReply()) > 0, len(reply) > 0 && string(reply) != Unreadable
+	if resolved && readable && len(a.heard) == 0 && !a.isAmong(e.repeatsOf(a), reply) {
+		e.table.set(heardKey(a.id), bytes.Clone(reply))
+	}
+}
+
+func (e *Engine) forgetHeard(record *wire.Task) {
+	for _, settled := range record.Settled {
+		if len(settled.Reply) > 0 {
+			e.table.set(heardKey(settled.Call), nil)
+		}
+	}
 }
 
 // weighRepeat raises an incident if a reply is of a performance that none before it was.
@@ -93,14 +121,20 @@ func (a attempt) samePerformance(earlier, reply []byte) bool {
 	return (one == "" || other == "" || one == other) && a.program.Agree(a.spec.index, earlier, reply)
 }
 
-// systemsRef returns the system's own name for what it did, or "" if the reply has none.
-// A person may have written any ref in a resolution, so that one is not taken for the system's.
+// systemsRef does not take a resolution's ref for the system's, since a person may have written any.
 func (a attempt) systemsRef(reply []byte) string {
-	ref, settled := gjson.GetBytes(reply, "ref").String(), a.settled()
-	if strings.HasPrefix(ref, wire.ManualRef) || len(settled.GetHeard()) == 0 && bytes.Equal(reply, settled.GetReply()) {
+	if len(a.heard) == 0 && bytes.Equal(reply, a.settled().GetReply()) {
 		return gjson.GetBytes(reply, "logged_ref").String()
 	}
-	return ref
+	return refOf(reply)
+}
+
+// refOf returns the system's own name for what it did, or "" if the reply has none.
+func refOf(reply []byte) string {
+	if ref := gjson.GetBytes(reply, "ref").String(); !strings.HasPrefix(ref, wire.ManualRef) {
+		return ref
+	}
+	return gjson.GetBytes(reply, "logged_ref").String()
 }
 
 // raiseRepeat numbers the repeats, so that each counts once however it comes to light.

@@ -1,7 +1,9 @@
 package engine_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -217,4 +219,73 @@ func TestADoubleChargeIsAnIncident(t *testing.T) {
 	c.Reply("billing", "o1", `{"ref":"one"}`)
 	replyUnasked(c, c.Call("billing", "o1", 1), `{"ref":"two"}`)
 	wantIncidents(t, c, 1, engine.PerformedTwice)
+}
+
+// The one reply is unasked if it comes on a new connection, or after its shim has stopped waiting.
+func TestOneUnaskedReplyAndAPersonsWrongCountAreOneDose(t *testing.T) {
+	c := et.New(t)
+	call := doubtFour(c)
+	resolveAs(t, c, call, `{"ref":"manual:c","released":true,"remaining":50}`)
+	for range 2 {
+		replyUnasked(c, call, releasedAs(`"ref":"one"`))
+	}
+	wantIncidents(t, c, 4, engine.DifferentReply)
+}
+
+func TestTwoRepliesThatBothFollowAResolutionAreTwoPerformances(t *testing.T) {
+	one, two, byHand := releasedAs(`"ref":"one"`), releasedAs(`"ref":"two"`), releasedAs(`"ref":"manual:c"`)
+	for name, test := range map[string]struct{ resolved, first, second string }{
+		"resolved by hand":      {byHand, one, two},
+		"resolved from the log": {one, one, two},
+		"the counts differ":     {byHand, et.Released, releasedAgain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			call := doubtFour(c)
+			resolveAs(t, c, call, test.resolved)
+			for _, reply := range []string{test.first, test.second, test.first, test.second} {
+				c.ReplyTo(call, reply)
+			}
+			wantIncidents(t, c, 8, engine.PerformedTwice)
+		})
+	}
+}
+
+func TestAReplyThatDiffersFromTheLoggedOneIsASecondDoseThoughItComesFirst(t *testing.T) {
+	c := et.New(t)
+	call := doubtFour(c)
+	resolveAs(t, c, call, releasedAs(`"ref":"one"`))
+	replyUnasked(c, call, `{"ref":"two","released":true,"remaining":92}`)
+	wantIncidents(t, c, 8, engine.PerformedTwice)
+	c.ReplyTo(call, releasedAs(`"ref": "one"`))
+	wantIncidents(t, c, 8, engine.PerformedTwice)
+}
+
+func TestASecondReplyToAResolvedCallCountsInTheNewCell(t *testing.T) {
+	a, b := twoCells(t)
+	call := doubtFour(a)
+	resolveAs(t, a, call, et.Released)
+	a.ReplyTo(call, et.Released)
+	move(t, a, b)
+	replyUnasked(a, call, releasedAgain)
+	for _, relay := range a.Relays("") {
+		relay.Reply.RelayedBy = "a"
+		report(b, relay.Reply)
+	}
+	wantIncidents(t, b, 8, engine.PerformedTwice)
+}
+
+func TestAReplyThatFollowedAResolutionIsGoneWithItsRecord(t *testing.T) {
+	c := et.New(t)
+	call := doubtFour(c)
+	resolveAs(t, c, call, et.Released)
+	c.ReplyTo(call, et.Released)
+	for range 8 * 24 {
+		c.Tick(time.Hour)
+	}
+	for key := range c.Disk {
+		if strings.Contains(key, "o1") {
+			t.Errorf("the disk still has %q", key)
+		}
+	}
 }

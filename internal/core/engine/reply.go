@@ -67,14 +67,17 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 		if !entitled(reply.Shim, len(reply.Body) == 0, settled) {
 			return Unentitled
 		}
+		attempt.heard = e.heardOf(settled)
 	} else if !attempt.secondReply(reply) {
 		return Accepted
 	}
-	if first := e.firstReply(attempt, reply.Unasked); len(first) > 0 && len(reply.Body) > 0 {
-		e.weighRepeat(attempt, first, e.readable(attempt, reply.Body), informant{shim: reply.Shim})
-		return Accepted
+	body := e.readable(attempt, reply.Body)
+	if first := e.firstReply(attempt, reply); len(first) > 0 && len(body) > 0 {
+		e.weighRepeat(attempt, first, body, informant{shim: reply.Shim})
+	} else {
+		e.weigh(attempt, body, informant{shim: reply.Shim})
 	}
-	e.weigh(attempt, e.readable(attempt, reply.Body), informant{shim: reply.Shim})
+	e.keepHeard(attempt, body)
 	return Accepted
 }
 
