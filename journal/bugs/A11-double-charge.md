@@ -6,8 +6,7 @@
 
 **Fix.** Two replies whose `ref`s differ are two performances (`samePerformance` in `internal/core/engine/repeat.go`). An abridged reply goes by its
 `logged_ref`, and a `manual:` or missing ref agrees with any. A reply that answers a call is also held against the proof that was kept while the call
-was out. If both replies come only after a person has resolved the call by hand, the cell has no ref to hold them against, and `reconcile` finds the
-repeat in the log.
+was out. For two replies that both follow a resolution, see [N46](N46-replies-after-a-resolution.md).
 
 Nor is the ref of any other resolution taken for the system's, since a person may have made it up. The simulator found that, as a false incident at seed
 34375145616451.
@@ -15,3 +14,6 @@ Nor is the ref of any other resolution taken for the system's, since a person ma
 **Test.** `TestADoubleChargeIsAnIncident` and `TestRepliesThatDifferOnlyInTheirRefsAreTwoPerformances`.
 
 **Cost.** A system's `settle` must give the `ref` that its reply gave, or the cell raises `performed_twice`.
+
+**Reviewed.** A second engineer tried refs after each kind of resolution. Two replies that both followed one raised nothing, which is now
+[N46](N46-replies-after-a-resolution.md). Not to trust a resolution's ref is right, since the API takes any.

@@ -19,3 +19,7 @@ minutes. `OpenEpoch` has a new field.
 
 **Still open:** If the register restarts while no shim of it is running, or only the probe's reply is lost, nothing tells the cell that the register
 is not hung. Controlled doses then wait until the register is restarted again, or a person settles the probe's call.
+
+**Reviewed.** A second engineer read each way in which a connection ends. What is still open can't be fixed: a new shim sees the same of a register that
+has restarted and of one that still hangs, and a shim's restart must free no probe. `unseen_restart_test.go` shows it. The simulator's changed count
+excuses only a call from an earlier epoch, at a system without `settle` that has hung up.

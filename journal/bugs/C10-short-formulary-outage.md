@@ -12,3 +12,5 @@ orders had failed by then.
 **Cost.** An order whose formulary reply is really lost fails after 18 s, and not 6 s. Under `total` the orders behind it wait as long.
 
 **Tests replaced.** That test wanted the failure after twice `timing.call`. It now wants it at the new tick, as exactly.
+
+**Reviewed.** A second engineer read the new wait against the deadline, and found nothing. The replaced test is as exact.

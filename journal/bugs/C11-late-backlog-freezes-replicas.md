@@ -9,3 +9,5 @@
 **Test.** `TestALateBacklogInTotalOrderingFailsAboutAsFastAsItCame`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer checked that nothing changes a lane while a tick finds its failures.

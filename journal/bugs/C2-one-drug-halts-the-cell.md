@@ -21,3 +21,7 @@ doses for that long, since the cell can't tell the two apart.
 
 **Still open:** While nearly all orders are for the drug that billing drops, they take its turns on probation, and other orders' bills are late. Their
 doses are released. Over HTTP, calls that are always dropped also take their share of the sockets.
+
+**Reviewed.** A second engineer found no harm in a void ending a read-only system's probation, since that holds back no dose that another system
+should. What is still open was not fixed: to probe oftener keeps more orders in memory when billing really performs nothing.
+`dropped_bills_take_the_turns_test.go` shows it. From reading, an order whose bill is always dropped also stays in memory, within its hospital's share.

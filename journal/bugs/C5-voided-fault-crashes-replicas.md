@@ -12,3 +12,5 @@ it is closed.
 **Test.** `TestATaskWithAFaultFailsOnceItsOnlyCallProvesVoid`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read `run` and `overdue` for waits that are left over, also after a halt or a restart, and found none.

@@ -12,3 +12,6 @@ or a person's wrong count, still adds no dose.
 **Test.** `TestASecondReplyCountsItsDoseAfterSettleWasAskedAndAPersonAnswered`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer found that an unasked reply need not follow another, so one reply and a wrong count charted two doses.
+[N46](N46-replies-after-a-resolution.md) replaces the look for `performed_but_void`. This bug's test passes unchanged.

@@ -9,3 +9,5 @@
 **Test.** `TestProbesThatSkippedTheirGapDoNotLengthenTheNext`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it beside the other uses of the count of probes, and found nothing.

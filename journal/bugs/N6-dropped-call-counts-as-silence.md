@@ -9,3 +9,5 @@
 **Test.** `TestACallThatWasDroppedAtItsDeadlineIsNoSignOfSilence`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it, and found nothing. Only a read-only call is ever dropped while it is out.
