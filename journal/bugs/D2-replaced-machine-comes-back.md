@@ -25,5 +25,6 @@ both run under one name, and both hear their peers, keep taking it from each oth
 finish a sync before any is trusted, so one hung disk then calls for a vouch. A clone that has the same marker as a running machine has the same life, and is not told apart.
 
 **Reviewed.** A second engineer read the code against each trap, and reasoned through late votes and acknowledgments, several replacements, power cuts and
-rolled-back disks. Two cases failed in the simulator, and are fixed: [N41](N41-vouched-copy-shares-a-life.md) and [N44](N44-unheard-claim-stops-a-cell.md).
+rolled-back disks. In the simulator, both old machines of a name that was replaced twice came back harmlessly, and so did two old machines after a power cut.
+Two other cases failed in the simulator, and are fixed: [N41](N41-vouched-copy-shares-a-life.md) and [N44](N44-unheard-claim-stops-a-cell.md).
 The simulator's checks were read, and are as strict as before.

@@ -12,4 +12,4 @@ reproduction. `TestAClientThatWaitsIsAnsweredWhileMostDisksAreVerySlow` holds th
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it with a second hung disk, a successor that reaches only the leader, and a hung store of checkpoints in mind, and found nothing.
+**Reviewed.** A second engineer hung the disks of the leader and a follower together in the simulator, and the other three served.

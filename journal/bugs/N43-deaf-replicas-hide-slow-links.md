@@ -1,11 +1,13 @@
-# N43. Deaf replicas hid that the links were slow
+# N43. Deaf replicas hid that links or disks were slow
 
 **Showed** in the simulator, on review of O4. Two replicas could send but not receive, and every link then took 250 ms. The other three served nothing.
+Nor did they if, in place of the links, one of their disks took 2 s to sync.
 
 **Cause.** A deaf peer answers nothing, so the last round trips to it stayed quick. It still counted toward the round trip to a majority, and no timeout grew.
+Its quick disk counted toward the time of a commit in the same way.
 
-**Fix.** Only a peer that hears this replica counts (`measureMajority` in internal/core/replica/lapse.go).
+**Fix.** Only a peer that hears this replica counts (`measureMajority` in internal/core/replica/lapse.go, and `majoritySync` in lag.go).
 
-**Test.** `TestOrdersAreServedOnSlowLinksWhileTwoReplicasAreDeaf`.
+**Test.** `TestOrdersAreServedOnSlowLinksWhileTwoReplicasAreDeaf` and `TestOrdersAreServedOnOneSlowDiskWhileTwoReplicasAreDeaf`.
 
 **Cost.** None.

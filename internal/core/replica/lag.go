@@ -96,7 +96,7 @@ func (r *Replica) hung() bool {
 }
 
 // majoritySync is how long a sync takes on the third quickest disk, which is the one that a
-// commit waits for. It is zero unless three replicas are in touch. Suspects count only while
+// commit waits for. It is zero unless three replicas are in touch, both ways. Suspects count only while
 // fewer than three are trusted, as they do in Raft.
 func (r *Replica) majoritySync() time.Duration {
 	var all, trusted []time.Duration
@@ -107,7 +107,9 @@ func (r *Replica) majoritySync() time.Duration {
 	}
 	add(r.SyncTime(), r.trust.trusted)
 	for _, peer := range r.heard() {
-		add(time.Duration(peer.heartbeat.SyncMs)*time.Millisecond, peer.heartbeat.Trusted)
+		if peer.heartbeat.HearsYou {
+			add(time.Duration(peer.heartbeat.SyncMs)*time.Millisecond, peer.heartbeat.Trusted)
+		}
 	}
 	for _, syncs := range [][]time.Duration{trusted, all} {
 		if slices.Sort(syncs); len(syncs) >= quorum {

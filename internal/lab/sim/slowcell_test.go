@@ -62,6 +62,18 @@ func TestOrdersAreServedOnSlowLinksWhileTwoReplicasAreDeaf(t *testing.T) {
 	})
 }
 
+func TestOrdersAreServedOnOneSlowDiskWhileTwoReplicasAreDeaf(t *testing.T) {
+	setup := defaultSetup()
+	setup.patientClients = true
+	play(t, setup, func(s scene) {
+		replicas := shuffled(s.random, s.cell.replicas)
+		s.cut(s.processes, processesOf(replicas[:2]...))
+		replicas[2].slowness.log = 2 * time.Second
+		s.wait(15 * time.Second)
+		s.expectOrdersServed(2)
+	})
+}
+
 func TestOrdersAreServedWhileMostProcessorsAreSlow(t *testing.T) {
 	setup := defaultSetup()
 	setup.patientClients = true
