@@ -11,3 +11,5 @@
 **Cost.** With the least retention, records are kept for half a second longer.
 
 **Tests replaced.** None. The simulator's runs with a short memory configure a deadline that is half a second shorter, so that the cell has the same settings as before.
+
+**Reviewed.** A second engineer checked that the runs with a short memory give the cell the same deadline and retention as before. So only the scenario covers the longer retention.

@@ -14,3 +14,8 @@ So a call that was bound late in its order's time can still leave after the dead
 **Test.** `TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing` and `TestAThirdVoteThatComesAfterTheCellHasLongStoodStillForwardsNothing`, and `TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs`. The reproduction holds.
 
 **Cost.** A shim that was paused for over `timing.silence` always opens a new epoch. So do the shims of a cell that has stood still for a deadline.
+
+**Still open:** a call that was bound in time leaves after the deadline if its third vote is held up for less than the shim's wait (`call_bound_late_test.go`).
+A vote does not say how long its order has left, and a shim can drop a call only by closing its epoch. No fix was tried.
+
+**Reviewed.** A second engineer showed that case in the simulator. The shim's wait grows to as much as 10 s while most replicas keep stalling (O5), which docs/promises.md now says.

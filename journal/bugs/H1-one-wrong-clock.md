@@ -27,3 +27,10 @@ Two machines that reboot while two others are down now leave a gap, where the fi
 **Tests replaced.** The planted bug "a new leader asks the wall clocks for the time" patched the timebase. "A restart is taken for a reboot" takes its place.
 The simulator used to excuse a gap once three replicas had restarted. It now goes by the gaps that the cell had, and fails one that no reboot explains.
 Seeds now seldom catch the planted bug "one clock's word for an outage ages doses", so a scenario does.
+
+**Still open:** while a slow machine is among the only three, an order can outlast its deadline by a true clock (`slow_machine_test.go`). The ticks are the same
+as with two fast machines, when the order must not fail, so no rule is right for both.
+
+**Reviewed.** A second engineer ran a random search of the engine, with one or two wrong machines, changing sets of three, reboots and confirmed times, and read
+how the leader's readings meet the longer timeouts. That found [N53](N53-lag-taken-for-an-outage.md), [N54](N54-short-jumps-add-up.md) and
+[N55](N55-false-debt-hides-a-true-one.md). The replaced planted bug and the simulator's excuse for gaps were read, and are as strict. The old planted bug's scenario still runs.

@@ -9,3 +9,5 @@
 **Test.** `TestATaskThatReadsAfterASlowCallStillFindsItsWindow`, for both ways in which a history is pruned. The reproduction holds.
 
 **Cost.** A history grows for as long as a task that claims it is held up.
+
+**Reviewed.** A second engineer read both ways of pruning, and found that each allows for the lane and for corrections.

@@ -14,3 +14,5 @@ several cells, or after an operator has set the time, it allows for their sum. T
 **Cost.** None.
 
 **Tests replaced.** The allowance of a whole run after a slow clock is gone. What replaces it is stricter.
+
+**Reviewed.** A second engineer read the changes to the audit, the serial check and the simulator. With one cell they are stricter than the allowance that they replace.

@@ -17,3 +17,6 @@
 **Test.** The four seeds, which failed before this change and pass with it. No limit was changed. A seed replays only on one build, so they are not kept as tests.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the three changes. The first altered only the simulated operator's pace, and went with the stranded calls (R1). The second adds a demand.
+The third excuses a system only while it has truly replied to a call that is still bound.

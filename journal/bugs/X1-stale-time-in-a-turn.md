@@ -10,3 +10,5 @@ put requests that had come during the pause into an entry with none.
 **Test.** `TestAFlushGoesByATimeThatIsNoOlderThanItsEvents`. The reproduction holds.
 
 **Cost.** One more reading of the clock in each turn.
+
+**Reviewed.** A second engineer read the loop, and the use of readings from before a pause, and found no way to admit by a stale time.

@@ -42,8 +42,8 @@ func (e *Engine) confirmTime(statedMS int64) error {
 	case wire.Timekeeping_FOUNDING:
 		passedMS = stepMS
 	case wire.Timekeeping_OUTAGE:
-		lengthMS, _, _ := outageMS(k)
-		passedMS = min(lengthMS, max(0, stepMS))
+		_, provenMS, _ := outageMS(k)
+		passedMS = min(provenMS, max(0, stepMS))
 	}
 	if k.Gap != wire.Timekeeping_NONE {
 		endGap(k, passedMS)

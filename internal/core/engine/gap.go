@@ -24,6 +24,26 @@ func (e *Engine) openGap() {
 	} else {
 		k.Gap, k.Outages = wire.Timekeeping_OUTAGE, k.Outages+1
 	}
+	noteUnseenLag(k)
+}
+
+// noteUnseenLag is for the clocks that were silent before the gap. The cell may have fallen behind
+// meanwhile, and they would take that for part of the outage, though they are right. Of any three
+// that were heard one is right, so it lagged by no more than the third shortest of their leads.
+func noteUnseenLag(k *wire.Timekeeping) {
+	var leads []int64
+	for _, clock := range k.Clocks {
+		if clock.Heard {
+			leads = append(leads, clock.OffsetBeforeGapMs)
+		}
+	}
+	slices.Sort(leads)
+	for _, clock := range k.Clocks {
+		clock.UnseenLagMs = 0
+		if !clock.Heard && len(leads) >= majority && leads[majority-1] > toleranceMS {
+			clock.UnseenLagMs = leads[majority-1]
+		}
+	}
 }
 
 // noteLeads keeps each clock's lead over the cell, by which the next gap will be measured.
@@ -93,7 +113,7 @@ func outageMS(k *wire.Timekeeping) (lengthMS, provenMS int64, known bool) {
 		case length < -toleranceMS:
 			backwards++
 		default:
-			lengths = append(lengths, max(0, length))
+			lengths = append(lengths, max(0, min(length, clock.OffsetMs-clock.UnseenLagMs)))
 			if wasFast(k, clock) {
 				length = clock.OffsetMs // It may have been mended meanwhile, and so have gained too little.
 			}

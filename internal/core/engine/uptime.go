@@ -19,8 +19,8 @@ const (
 	// jitter of the readings would add up. With much more, machines that were wrong in different
 	// weeks would make a majority.
 	playMS = 200
-	// arrearsMS is how far one is remembered to be behind. A jump of the leader's clock that is too
-	// short to pass for a pause is in all five readings of one tick, and the next must take it back.
+	// arrearsMS is how far one is remembered to be behind, unless most are further. A jump of the leader's
+	// clock that is too short to pass for a pause is in all five readings of one tick, and the next must take it back.
 	arrearsMS = 500
 	// minMakeUpMS is the least debt that is worth a correction. The slew sees to a smaller one.
 	minMakeUpMS = 1000
@@ -33,13 +33,19 @@ func (e *Engine) measure(entry *wire.Entry) (elapsedMS int64) {
 	for len(k.Uptimes) < cellSize {
 		k.Uptimes = append(k.Uptimes, &wire.ExpectedUptime{})
 	}
-	var claims []int64
+	// A machine that returns has perhaps counted more than it claims, if a debt was false.
+	var claims, utmost, steady []int64
 	for i, expected := range k.Uptimes {
 		if boot, uptimeMS, heard := readUptime(entry, i); heard && goesOn(expected, boot, uptimeMS) {
-			claims = append(claims, uptimeMS-expected.Ms)
+			claimMS := uptimeMS - expected.Ms
+			claims, utmost = append(claims, claimMS), append(utmost, claimMS+expected.OwedMs)
+			if i < len(k.Clocks) && k.Clocks[i].Heard {
+				steady = append(steady, claimMS)
+			}
 		}
 	}
 	slices.Sort(claims)
+	slices.Sort(utmost)
 	if len(claims) >= majority && !e.jumped(claims[len(claims)-majority], entry.ClocksMs) {
 		elapsedMS = max(0, claims[len(claims)-majority])
 	} else {
@@ -48,15 +54,26 @@ func (e *Engine) measure(entry *wire.Entry) (elapsedMS int64) {
 	var owedMS int64
 	if k.Gap == wire.Timekeeping_NONE {
 		// Of any three one is right, so no more than the third shortest claim can have passed.
-		owedMS = max(0, claims[majority-1]-elapsedMS-playMS)
+		owedMS = max(0, utmost[majority-1]-elapsedMS-playMS)
 		k.OwedMs += owedMS
 		if claims[(len(claims)-1)/2]-elapsedMS-playMS > e.state.Settings.GetDeadlineMs() {
 			// By two of the only three, every deadline has passed. To fail early harms nobody.
 			k.OverdueAdmission = e.state.LastAdmission
 		}
 	}
-	expectUptimes(k, entry, elapsedMS, owedMS)
+	expectUptimes(k, entry, elapsedMS, owedMS, overcountedMS(steady))
 	return elapsedMS
+}
+
+// overcountedMS is given the claims of the machines that the last tick had too. If most are behind,
+// the leader's clock had carried their readings too far, as it can while no heartbeat contradicts
+// it. The cell must wait that out in full, or it would gain every time.
+func overcountedMS(claims []int64) int64 {
+	if len(claims) < majority {
+		return 0
+	}
+	slices.Sort(claims)
+	return max(0, -claims[len(claims)/2])
 }
 
 func readUptime(entry *wire.Entry, i int) (boot uint64, uptimeMS int64, heard bool) {
@@ -74,13 +91,14 @@ func goesOn(expected *wire.ExpectedUptime, boot uint64, uptimeMS int64) bool {
 	return !expected.Unknown && expected.Boot == boot && uptimeMS >= expected.Ms-toleranceMS
 }
 
-func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, owedMS int64) {
+func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, owedMS, overcountedMS int64) {
 	for i, expected := range k.Uptimes {
 		boot, uptimeMS, heard := readUptime(entry, i)
 		switch {
 		case !heard:
 			// When it returns, it must not claim what the cell has counted or owes.
 			expected.Ms += elapsedMS + owedMS
+			expected.OwedMs += owedMS
 			continue
 		case !goesOn(expected, boot, uptimeMS):
 			expected.Boot, expected.Ms, expected.Unknown = boot, uptimeMS, false
@@ -88,9 +106,9 @@ func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, owedMS int
 			// It keeps its claim to the gap, for a third may yet come and bear that out.
 			expected.Ms = min(expected.Ms+elapsedMS, uptimeMS+arrearsMS)
 		default:
-			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+arrearsMS)
+			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+max(arrearsMS, overcountedMS))
 		}
-		expected.HeardMs = uptimeMS
+		expected.HeardMs, expected.OwedMs = uptimeMS, 0
 	}
 }
 

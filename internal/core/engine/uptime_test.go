@@ -144,3 +144,97 @@ func TestAGapThatTheWallClocksMeasuredIsNotCountedAgain(t *testing.T) {
 	c.TickWith(time.Second, rightClocks)
 	wantLead(t, c, 0, "")
 }
+
+// A tick has the peers' uptimes as the leader's clock has carried them on since their last heartbeats.
+func TestWhatAFastLeaderAddsToItsPeersUptimesDoesNotAddUp(t *testing.T) {
+	for name, down := range map[string][]int{"with five up": nil, "with two down": {3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			c.TickWith(0, rightClocks)
+			setDown(c, true, down...)
+			const gain = 1500 * time.Millisecond
+			for range 20 {
+				c.MonotonicError = gain
+				c.TickWith(3*time.Second, rightClocks)
+				c.MonotonicError = 0
+				c.Machines[0].Error += gain
+				c.TickWith(0, rightClocks)
+				c.TickWith(2*time.Second, rightClocks)
+			}
+			if lead := time.UnixMilli(c.NowMS()).Sub(c.Now); lead.Abs() > 100*time.Millisecond {
+				t.Errorf("the cell is %v ahead", lead)
+			}
+		})
+	}
+}
+
+func TestClocksThatWereAwayWhileTheCellFellBehindDoNotTakeThatForAnOutage(t *testing.T) {
+	heldBack := func(c *et.Cell, lag time.Duration) {
+		c.Machines[0].Error = -lag
+		c.TickWith(lag, rightClocks)
+	}
+	for name, test := range map[string]struct {
+		lag        time.Duration
+		fallBehind func(*et.Cell, time.Duration)
+	}{
+		"a slow machine held it back":   {40 * minute, heldBack},
+		"and an operator ends the halt": {3 * hour, heldBack},
+		"and a second machine's is fast": {40 * minute, func(c *et.Cell, lag time.Duration) {
+			c.Machines[1].Error = day
+			heldBack(c, lag)
+		}},
+		"a slow clock hid an earlier outage": {4 * minute, func(c *et.Cell, lag time.Duration) {
+			c.Machines[0].Error = -lag
+			c.Outage(lag, rightClocks)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := withTwoDown(t)
+			test.fallBehind(c, test.lag)
+			wantLead(t, c, -test.lag, "")
+			c.Dispense(c.Order("o1", "ann", "aspirin"))
+
+			// The power fails, and all five come back with right clocks.
+			for i := range c.Machines {
+				c.Machines[i].Down, c.Machines[i].Error = false, 0
+			}
+			c.Outage(minute, rightClocks)
+			if test.lag > hour {
+				confirm(t, c, 0, engine.Accepted)
+			}
+			wantLead(t, c, 0, "")
+			wantCountsFor(t, c, day-minute)
+		})
+	}
+}
+
+func TestTwoThatReturnAfterAFalseDebtDoNotHoldTheCellUp(t *testing.T) {
+	c := withTwoDown(t)
+	c.Machines[0].Error = 9 * time.Second
+	c.TickWith(time.Second, rightClocks)
+	setDown(c, false, 3, 4)
+	setDown(c, true, 0, 1)
+	c.TickWith(0, rightClocks)
+	c.TickWith(5*time.Second, rightClocks)
+	if lag := c.Now.Sub(time.UnixMilli(c.NowMS())); lag > time.Second {
+		t.Errorf("the cell is %v behind", lag)
+	}
+}
+
+func TestAFalseDebtDoesNotHideATrueOne(t *testing.T) {
+	c := withTwoDown(t)
+	c.Machines[0].Error = 50 * minute
+	c.TickWith(time.Second, rightClocks)
+
+	// The two that return are expected to have counted that jump, and so claim too little of a stop.
+	setDown(c, true, 0, 2)
+	setDown(c, false, 3, 4)
+	c.Machines[1].Error = -50 * minute
+	c.TickWith(hour, rightClocks)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+
+	setDown(c, false, 0, 2)
+	c.Machines[1].Error = 0
+	c.TickWith(0, rightClocks)
+	wantCountsFor(t, c, day)
+}

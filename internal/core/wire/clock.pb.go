@@ -253,7 +253,9 @@ type ExpectedUptime struct {
 	// It has not been heard since the last gap.
 	Unknown bool `protobuf:"varint,3,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// What it was in truth, when it was last heard.
-	HeardMs       int64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	HeardMs int64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	// How much of ms is debt that arose while it was silent, and so may never have passed.
+	OwedMs        int64 `protobuf:"varint,5,opt,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *ExpectedUptime) GetHeardMs() int64 {
 	return 0
 }
 
+func (x *ExpectedUptime) GetOwedMs() int64 {
+	if x != nil {
+		return x.OwedMs
+	}
+	return 0
+}
+
 type WallClock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last tick had a reading of it.
@@ -327,7 +336,9 @@ type WallClock struct {
 	// An operator has confirmed the time against it, and it is still over an hour off.
 	Overruled bool `protobuf:"varint,4,opt,name=overruled,proto3" json:"overruled,omitempty"`
 	// It has not been heard since the last gap, so its offsets are a guess.
-	Guessed       bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	Guessed bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// If it was silent when the last gap opened, the most by which the cell then lagged.
+	UnseenLagMs   int64 `protobuf:"varint,6,opt,name=unseen_lag_ms,json=unseenLagMs,proto3" json:"unseen_lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +406,13 @@ func (x *WallClock) GetGuessed() bool {
 		return x.Guessed
 	}
 	return false
+}
+
+func (x *WallClock) GetUnseenLagMs() int64 {
+	if x != nil {
+		return x.UnseenLagMs
+	}
+	return 0
 }
 
 // Correction is a step forward of the cell's time during which no time is known to have passed.
@@ -527,18 +545,20 @@ const file_clock_proto_rawDesc = "" +
 	"\bFOUNDING\x10\x02\"5\n" +
 	"\x06Uptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
-	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\"i\n" +
+	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\"\x82\x01\n" +
 	"\x0eExpectedUptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02ms\x12\x18\n" +
 	"\aunknown\x18\x03 \x01(\bR\aunknown\x12\x19\n" +
-	"\bheard_ms\x18\x04 \x01(\x03R\aheardMs\"\xa7\x01\n" +
+	"\bheard_ms\x18\x04 \x01(\x03R\aheardMs\x12\x17\n" +
+	"\aowed_ms\x18\x05 \x01(\x03R\x06owedMs\"\xcb\x01\n" +
 	"\tWallClock\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\bR\x05heard\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12/\n" +
 	"\x14offset_before_gap_ms\x18\x03 \x01(\x12R\x11offsetBeforeGapMs\x12\x1c\n" +
 	"\toverruled\x18\x04 \x01(\bR\toverruled\x12\x18\n" +
-	"\aguessed\x18\x05 \x01(\bR\aguessed\"R\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\x12\"\n" +
+	"\runseen_lag_ms\x18\x06 \x01(\x03R\vunseenLagMs\"R\n" +
 	"\n" +
 	"Correction\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +

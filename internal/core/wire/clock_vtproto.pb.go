@@ -145,6 +145,9 @@ func (this *ExpectedUptime) EqualVT(that *ExpectedUptime) bool {
 	if this.HeardMs != that.HeardMs {
 		return false
 	}
+	if this.OwedMs != that.OwedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -174,6 +177,9 @@ func (this *WallClock) EqualVT(that *WallClock) bool {
 		return false
 	}
 	if this.Guessed != that.Guessed {
+		return false
+	}
+	if this.UnseenLagMs != that.UnseenLagMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -403,6 +409,11 @@ func (m *ExpectedUptime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HeardMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardMs))
 		i--
@@ -461,6 +472,11 @@ func (m *WallClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnseenLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnseenLagMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Guessed {
 		i--
@@ -678,6 +694,9 @@ func (m *ExpectedUptime) SizeVT() (n int) {
 	if m.HeardMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardMs))
 	}
+	if m.OwedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -702,6 +721,9 @@ func (m *WallClock) SizeVT() (n int) {
 	}
 	if m.Guessed {
 		n += 2
+	}
+	if m.UnseenLagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnseenLagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1189,6 +1211,25 @@ func (m *ExpectedUptime) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedMs", wireType)
+			}
+			m.OwedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1342,6 +1383,25 @@ func (m *WallClock) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Guessed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnseenLagMs", wireType)
+			}
+			m.UnseenLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnseenLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1993,6 +2053,25 @@ func (m *ExpectedUptime) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedMs", wireType)
+			}
+			m.OwedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2146,6 +2225,25 @@ func (m *WallClock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Guessed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnseenLagMs", wireType)
+			}
+			m.UnseenLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnseenLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

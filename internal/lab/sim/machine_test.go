@@ -74,3 +74,15 @@ func TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn(t *testing
 		s.awaitDispensed(s.placed(plainDrug))
 	})
 }
+
+func TestJumpsOfTheLeadersCounterThatAreShorterThanItsTimeoutDoNotAddUp(t *testing.T) {
+	setup := defaultSetup()
+	setup.election, setup.silence = 3*time.Second, 6*time.Second
+	play(t, setup, func(s scene) {
+		for range 4 {
+			s.cell.leader().jumpCounter(2 * time.Second)
+			s.wait(3 * time.Second)
+		}
+		s.expect(s.cell.time.lead.Abs() < 500*ms, "the cell's time is off by %v", s.cell.time.lead)
+	})
+}
