@@ -14,3 +14,5 @@ wrong clocks have misled, but only if the error is no more than that slew.
 **Cost** None.
 
 **Tests replaced** That check, in `checkTime`, and `mayBeWrong`.
+
+**Reviewed.** A second engineer read the changed check. It allows no more than the slew, and nothing in a run with at most two wrong clocks.
