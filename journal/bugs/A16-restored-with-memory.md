@@ -18,3 +18,5 @@ may wait for one commit before it forwards again. If every shim stays away for a
 
 **Reviewed.** A second engineer read it for false fences and missed ones: the edges of pages, snapshots, lost messages, an old shim's disk and a lifted fence.
 Nothing was found, except that an entry which is damaged in one replica's memory, and still decodes, would pass for a fork. That was not played.
+
+`TestALongTrailIsFoundWholeAndExpiresWithTheRecords` counted every key on the disk. It now leaves out the pages of hashes, and still demands that one other key is left.

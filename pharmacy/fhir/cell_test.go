@@ -85,10 +85,10 @@ func TestAResendGetsItsRecordWhateverTheVocabularyNowMakesOfIt(t *testing.T) {
 	c := &cell{Cell: et.New(t), t: t}
 	c.wantCreate(good, http.StatusCreated, "completed")
 	reordered := strings.NewReplacer(active+",", "", subject, subject+", "+active).Replace(good)
-	for ward, toAnotherDose := range map[string]string{"c1": "is taken", "5E": "table of wards"} {
-		c.tables.Wards = map[string]string{ward: "c2"}
+	for _, change := range []struct{ ward, toAnotherDose string }{{"c1", "is taken"}, {"5E", "table of wards"}} {
+		c.tables.Wards = map[string]string{change.ward: "c2"}
 		c.wantCreate(reordered, http.StatusOK, `"value":"c1"`)
-		c.wantCreate(edit{two, `"value":3`}.body(), http.StatusUnprocessableEntity, toAnotherDose)
+		c.wantCreate(edit{two, `"value":3`}.body(), http.StatusUnprocessableEntity, change.toAnotherDose)
 	}
 	c.wantCreate(edit{"o_1", "o_2"}.body(), http.StatusUnprocessableEntity, "table of wards")
 	if c.LastAdmission() != 1 {

@@ -61,7 +61,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 	for pattern, methods := range map[string]methods{
 		task:                           {http.MethodPut: a.submit, http.MethodGet: a.getTask},
 		task + "/resolutions":          {http.MethodPost: a.resolve},
-		streamPath:                     {http.MethodPost: a.serveStream},
+		"/v1/stream":                   {http.MethodPost: a.serveStream},
 		"/v1/acts":                     {http.MethodGet: a.listActs, http.MethodPost: a.postAct},
 		task + "/evidence":             {http.MethodPost: a.submitEvidence},
 		"/v1/attempts":                 {http.MethodGet: a.listAttempts},
@@ -118,7 +118,7 @@ type methods map[string]httpdoor.Handler
 
 func (a *api) route(methods methods) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.Pattern == streamPath {
+		if http.MethodPost+" "+r.Pattern == streamRoute {
 			closeAfterStream(w, r)
 		}
 		if err := a.guard.Serve(w, r, methods.serve); err != nil {

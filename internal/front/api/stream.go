@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	streamPath = "/v1/stream"
-	linesType  = "application/x-ndjson"
+	streamRoute = "POST /v1/stream"
+	linesType   = "application/x-ndjson"
 	// maxLineBytes has room for the longest body, and for the names beside it.
 	maxLineBytes = httpdoor.MaxBodyBytes + 1<<10
 	// A stream is not read while maxUnanswered of its lines have yet to have their answers

@@ -3,6 +3,7 @@ package trail_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -89,6 +90,8 @@ func TestALongTrailIsFoundWholeAndExpiresWithTheRecords(t *testing.T) {
 		c.Tick(time.Millisecond)
 	}
 	want(t, search(t, c, Query{}))
+	// The log's hashes are no part of the trail, and have a fixed number of pages.
+	maps.DeleteFunc(c.Disk, func(key string, _ []byte) bool { return strings.HasPrefix(key, "l=") })
 	if len(c.Disk) != 1 {
 		t.Errorf("want only the id of the last batch, and the disk holds %d keys", len(c.Disk))
 	}
