@@ -11,4 +11,4 @@
 **Cost.** An expired JWT gets 503 from a replica that is out of touch, as an expired token does, or while the cell's time lags.
 
 **Still open:** a replica whose clock is behind takes an expired JWT for that much longer. To let the cell's time refuse it would turn every
-short-lived JWT away for as long as that time is ahead.
+short-lived JWT away for as long as that time is ahead. `slow_clock_jwt_test.go` shows it.

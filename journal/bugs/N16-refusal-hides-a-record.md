@@ -12,4 +12,4 @@ tables refused its resend, the answer spoke only of the tables, though the dose 
 **Cost.** A longer text in the ERR, and one more issue in the OperationOutcome.
 
 **Still open:** the code is still AE or 422, and no better one is possible. The first text is lost, and the tables that read it are gone. AA would be a guess that could
-drop another dose under that id, and AR would stop the sender's queue for good.
+drop another dose under that id, and AR would stop the sender's queue for good. `resend_with_no_digest_test.go` shows it.
