@@ -15,3 +15,8 @@ Other hospitals are not refused, and nobody is while the system is away.
 looked at how its orders ended. Its successor demands that none fails, and that the other hospitals are refused nothing. The rig's replies also lacked the `ref` that billing and the register must give.
 
 **Still open:** orders that all come before a narrow system has grown busy are admitted, and may reach their deadline. `first_flood_test.go` shows it.
+
+**Reviewed.** A second engineer checked the replaced test, and played its workload on the new code. Refusals begin after 10 of its 20 seconds, 550 of
+its 2,000 orders are refused, and none fails. By arithmetic its queue would have come to 20 seconds, within the deadline, so that is the cost above and
+not only a wrong test: the hospital is refused before any order is sure to fail. The successor is stricter about failures, but had nothing on a
+hospital whose own orders are mixed. `TestAShortQueueAtASystemThatFewOrdersNeedGetsNoneRefused` keeps the old demand for the first nine seconds.

@@ -14,3 +14,6 @@ a copy of the first.
 
 **Tests replaced.** `TestOfTwoRepliesToOneCallTheFirstStandsAndTheSecondIsOnlyEvidence` wanted a third reply dropped. The test above now holds the
 bound, exactly.
+
+**Reviewed.** A second engineer checked the replaced test. It demands of the first two replies all that it did, and the third was dropped only by the
+bug. The new test lacked two parts of the bound, and now has them: calls save up no room beyond it, and reconnecting gives none back.

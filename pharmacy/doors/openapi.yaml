@@ -134,7 +134,11 @@ paths:
               required: [call, why]
               properties:
                 call: {type: string}
-                reply: {type: object, description: The reply that the call got.}
+                reply:
+                  type: object
+                  description: >-
+                    The reply that the call got. Begin its ref with "manual:" unless it is copied from the system's log.
+                    Any other ref is taken for the system's own, so a further reply that is unlike this one may count as a second dose.
                 void: {type: boolean, description: The call never happened and never will.}
                 why: {type: string, maxLength: 1000}
       responses:

@@ -289,3 +289,16 @@ func TestAReplyThatFollowedAResolutionIsGoneWithItsRecord(t *testing.T) {
 		}
 	}
 }
+
+// A shim hears one reply twice if it asked settle meanwhile, and its reports can pass each other.
+func TestACopyThatOvertakesItsReplyIsNoSecondDoseAfterAWrongGuess(t *testing.T) {
+	for _, guess := range []string{`{"ref":"manual:c","released":false}`, `{"ref":"manual:c","released":true,"remaining":50}`} {
+		c := et.New(t)
+		call, reply := doubtFour(c), releasedAs(`"ref":"one"`)
+		resolveAs(t, c, call, guess)
+		replyUnasked(c, call, reply)
+		c.ReplyTo(call, reply)
+		showLog(c, call, false, reply)
+		wantIncidents(t, c, 4, engine.DifferentReply)
+	}
+}

@@ -180,6 +180,28 @@ func TestAQueueAtASystemThatFewOrdersNeedGetsOnlyItsOwnHospitalRefused(t *testin
 	}
 }
 
+// The register is offered twice what it can take, until its queue needs nearly a third of the deadline.
+func TestAShortQueueAtASystemThatFewOrdersNeedGetsNoneRefused(t *testing.T) {
+	r := newRush(t, false, map[string]uint32{"register": 1})
+	r.listing = func(order int) string {
+		if order%10 == 0 {
+			return et.Controlled
+		}
+		return et.Free
+	}
+	for range 90 {
+		for range 10 {
+			if !r.offer("h", fmt.Sprint(r.orders)) {
+				t.Fatalf("order %d was refused", r.orders)
+			}
+		}
+		r.step()
+	}
+	if failures := r.failures(); len(failures) > 0 {
+		t.Errorf("%v failed", failures)
+	}
+}
+
 // Each order must wait for the last one's dose, so the one lane serves under half of them.
 func TestUnderTotalOrderingConflictsGetOrdersRefusedAndFailNone(t *testing.T) {
 	r := newRush(t, true, nil)

@@ -58,6 +58,20 @@ func TestUnaskedRepliesAreReportedOnANewConnectionUpToABoundThatEachCallRestores
 	wantReported(bound)
 	r.vote(1, "a:2:h1:o2:cabinet:1", 1, 2, 3)
 	wantReported(1)
+
+	// Calls save up no room beyond the bound, and reconnecting gives none back.
+	r = newRig(t)
+	r.vote(1, call, 1, 2, 3)
+	r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte("{}")})
+	r.flush()
+	r.commit()
+	wantReported(bound)
+	worn := r.connection
+	for r.Worn(worn); r.connection == worn; r.commit() {
+		r.wait(heartbeat)
+	}
+	r.Connected(r.connection)
+	wantReported(0)
 }
 
 func TestAReplyThatFollowsItsOwnVoidIsReported(t *testing.T) {

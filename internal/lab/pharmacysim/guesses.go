@@ -31,7 +31,8 @@ func contradict(one, other []byte) bool {
 
 func released(reply []byte) bool { return readAccount(reply).Released }
 
-// guess often gets the counts right.
+// guess often gets the counts right. Its ref is marked, as `unidose resolve` and the console mark theirs.
+// Any other would say that the reply is from the system's log, and so that one unlike it is of a second dose.
 func guess(random *rand.Rand, system string, trueReply []byte) string {
 	truth := readAccount(trueReply)
 	count := func(known *int) int {
@@ -44,13 +45,13 @@ func guess(random *rand.Rand, system string, trueReply []byte) string {
 	case random.Float64() < 0.4:
 		return ""
 	case system == "billing":
-		return `{"ref":"guess"}`
+		return `{"ref":"manual:guess"}`
 	case system == "register":
-		return fmt.Sprintf(`{"ref":"guess","entry":%d}`, count(truth.Entry))
+		return fmt.Sprintf(`{"ref":"manual:guess","entry":%d}`, count(truth.Entry))
 	case random.Float64() < 0.5:
-		return `{"ref":"guess","released":false}`
+		return `{"ref":"manual:guess","released":false}`
 	}
-	return fmt.Sprintf(`{"ref":"guess","released":true,"remaining":%d}`, count(truth.Remaining))
+	return fmt.Sprintf(`{"ref":"manual:guess","released":true,"remaining":%d}`, count(truth.Remaining))
 }
 
 // chartedDoses counts the order's doses on its patient's chart.
