@@ -11,4 +11,5 @@ record yet. The restored cell copied the hospital again from there, chart and al
 
 **Cost.** None.
 
-**Still open:** by reading alone, an order that is rebuilt *before* that one still sees the copied dose. Its `daily_total` may then be too high, or it may raise an incident.
+**Reviewed.** An order that is rebuilt *before* that one still reads the copied dose, and nothing comes of it: a replayed order passes the checks, and takes its `daily_total`
+from the cabinet's line. `TestAnOrderThatIsRebuiltEarlierOwesNothingToADoseThatAnUnfinishedMoveCopied` shows that. Other applications are not as safe: see [N52](N52-copied-state-is-changed-again.md).

@@ -17,3 +17,9 @@ the door no longer allows.
 
 **Reviewed.** A second engineer checked the replaced test, which asserted this bug, and read whether an admin's token can now get a destination fenced. It can only by way
 of a source that is fenced or has never had an order, as SECURITY.md says.
+
+Another engineer looked for a way to fence a cell that was never restored. It must first await a hospital, so it must lose the last page between
+giving its word and getting the receipt. No late or repeated step does that: `TestNoOrderOfLateAndRepeatedStepsFencesACellThatWasNeverRestored` plays thousands
+among three cells. By reading, only an `undo` at the destination does, and the door takes that only if the source is fenced or has never had an order. An admin's token can
+so fence the destination of such a source, as SECURITY.md says that it can by a lie in a replay. So can a receipt that comes after its source was restored and unfenced.
+The replaced test wanted the very behaviour that loses orders. What it guarded is held by the door's test, whose hand-over would otherwise be taken, and by the new one.

@@ -9,3 +9,5 @@
 **Test.** `TestATaskThatEndsAsUnexplainedKeepsNoChangeThatItsRejectionWouldDrop`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it for passes that stop early and for changes made before `Commit`, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestAnOrderWhoseRecordHasJustExpiredTakesNoForgottenOrdersPosition`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it for a cell that served before it was fenced, and for empty disks, and found nothing.

@@ -10,3 +10,5 @@ with that id passed for a resend, so its dose would never have left.
 **Test.** `TestAnOrderInFlightStillKnowsWhoResentItThroughAnotherDoor`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it for another order under the suspended one's id, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestAForgottenOrderThatOnlyItsBillShowsIsAnIncidentAndKeepsItsID`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it for parked orders, and for an application that rebuilds nothing, and found nothing.

@@ -10,3 +10,5 @@ could not be delivered, and no call of any hospital was settled as never perform
 **Test.** `TestEvidenceThatIsNotTakenHoldsBackOnlyItsOwnHospitalsVoids`.
 
 **Cost.** None. The voids still wait until that evidence has been tried for `--patience`.
+
+**Reviewed.** A second engineer read it for a token that lacks the hospital, and for a full share of incidents, and found nothing.

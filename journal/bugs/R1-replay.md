@@ -38,6 +38,6 @@ served with its lost orders missing. The simulator's senders dropped their order
 **Reviewed.** A second engineer read the code against each trap, and followed the runbook on two cells of real processes, with parked orders and a move each way in the
 lost time: from a backup, from empty disks, and from disks of 4d6f7d2. No call was made twice. Tests of other cases found [N25](N25-copied-again-with-no-replay.md),
 [N27](N27-slow-clocks-shorten-a-replayed-dose.md), [N28](N28-expired-order-replayed.md), [N29](N29-replay-forgets-resends.md) and [N30](N30-bill-with-no-release-dropped.md). A task that had committed with no
-call made comes through whole. The replaced tests and the simulator's checks were compared with the old ones, and are as strict. Two limits were found by reading, and the runbook
-now says both: a forgotten order that is older than retention is not billed, and doses count for too long if the cell's time had to be corrected over the lost time.
+call made comes through whole. The replaced tests and the simulator's checks were compared with the old ones, and are as strict. Two more were found by reading:
+[N50](N50-replayed-dose-counts-from-confirm-time.md) and [N51](N51-old-forgotten-order-is-never-billed.md).
 The OpenAPI test had marked `/v1/replay` as having succeeded. It now gets a real 204.

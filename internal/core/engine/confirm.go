@@ -82,6 +82,25 @@ func (e *Engine) correct(byMS int64) {
 	moveAgainstClocks(k, byMS)
 }
 
+// shortenCorrections is for a replay. Machines that are restored with their memory go on from the
+// snapshot's time, so all the lost time is taken for an error, and ages nothing. But the lines of
+// the cell's latest calls show how far behind it was at most when it made them. The rest has passed.
+//
+// A short step is left alone, since it may have rested on wrong clocks and gone too far.
+func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
+	var lagMS, admittedMS int64
+	for _, line := range latest {
+		if a, made := e.findAttempt(line.GetCall()); made {
+			lagMS, admittedMS = max(lagMS, e.timeOf(line)-a.task.AdmittedMs), max(admittedMS, a.task.AdmittedMs)
+		}
+	}
+	for _, c := range e.state.Timekeeping.Corrections {
+		if !c.Slewed && far(c.ToMs-c.FromMs) && admittedMS != 0 && admittedMS <= c.FromMs {
+			c.ToMs = min(c.ToMs, c.FromMs+lagMS)
+		}
+	}
+}
+
 // before returns what the cell's time was durationMS of real time before it was atMS.
 // That is not a plain subtraction if the time was corrected in between.
 func (e *Engine) before(atMS, durationMS int64) int64 {

@@ -34,6 +34,9 @@ func attemptNumber(id string) uint32 {
 	return uint32(number)
 }
 
+// attemptsPrefix begins the id of each attempt at that one's call.
+func attemptsPrefix(id string) string { return id[:strings.LastIndexByte(id, ':')+1] }
+
 // findAttempt also finds the attempts that a tenant made in another cell.
 func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	tenant, name, _ := ParseCall(id)
@@ -124,13 +127,23 @@ func (a attempt) incident(kind string, truth []byte, from informant) *wire.Incid
 // weigh raises an incident if the truth contradicts what was believed of the attempt.
 func (e *Engine) weigh(a attempt, truth []byte, from informant) {
 	kind := a.contradiction(truth)
-	if kind == "" {
+	if kind == "" || kind == PerformedButVoid && e.stoodForAnother(a) {
 		return
 	}
 	e.raise(a.incident(kind, truth, from))
 	if task := e.named(indexKey(a.task.Tenant, a.task.Id)); task != nil {
 		task.calls[a.spec.index].takeProof()
 	}
+}
+
+// stoodForAnother reports whether the attempt was never sent, and what a person said of it is true
+// of an earlier one. takeProof asks for such a word when that one's reply can't be read.
+func (e *Engine) stoodForAnother(a attempt) bool {
+	said := a.settled()
+	return said != nil && said.Shim == "" && slices.ContainsFunc(e.incidentsUnder(attemptsPrefix(a.id)), func(incident *wire.Incident) bool {
+		return incident.Kind == VoidedButPerformed && attemptNumber(incident.Call) < a.number &&
+			e.understands(a.task.Request, a.spec.index, incident.Truth) && a.program.Agree(a.spec.index, said.Reply, incident.Truth)
+	})
 }
 
 // takeProof keeps a call from being made again once an earlier attempt is known to
@@ -144,10 +157,9 @@ func (c *call) takeProof() {
 	if c.Stage != wire.Call_NEEDED || len(e.state.Incidents) == 0 {
 		return
 	}
-	id := c.attemptID()
-	performed := false
-	for _, incident := range e.incidentsUnder(id[:strings.LastIndexByte(id, ':')+1]) {
-		if incident.Kind != VoidedButPerformed {
+	own, performed := attemptsPrefix(c.attemptID()), false
+	for _, incident := range e.state.Incidents {
+		if incident.Kind != VoidedButPerformed || !strings.HasPrefix(incident.Call, own) && !c.repeatsForgotten(incident) {
 			continue
 		}
 		if performed = true; task.program.Understands(c.spec.index, incident.Truth) {

@@ -127,6 +127,7 @@ func (e *Engine) replayPage(step *wire.ReplayStep) error {
 	if err := e.checkReplay(step.After); err != nil {
 		return err
 	}
+	e.shortenCorrections(step.Latest)
 	for _, trace := range step.Traces {
 		if len(e.state.Incidents) >= maxIncidentsInReplay {
 			return errors.New("the logs have too many calls that no record explains, or can be rebuilt for")

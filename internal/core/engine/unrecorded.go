@@ -60,9 +60,11 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 	if !IsCallID(e.rules, evidence.Call) || e.specOf(evidence).Harmless {
 		return nil
 	}
-	// A task that has not ended keeps its id, however long ago its calls were made.
+	// A replay has sorted the lines of a task that has not ended from those of earlier ones under its
+	// id. Any other line may be of one of those, and must then stop no call of this one.
 	held, atMS := e.held(tenant, id), e.timeOf(evidence)
-	if held != nil && e.precedes(evidence, held) || (held == nil || held.EndedMs != 0) && e.mayHaveExpired(tenant, evidence) {
+	sorted := held != nil && held.EndedMs == 0 && e.state.Replay != nil
+	if held != nil && e.precedes(evidence, held) || !sorted && e.mayHaveExpired(tenant, evidence) {
 		return nil
 	}
 	if request = e.rules.Rebuild(e.specOf(evidence).index, evidence.Request, atMS); request == nil {
@@ -90,10 +92,49 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 		}
 		e.raise(incident)
 	}
-	if task := e.named(indexKey(tenant, id)); task != nil {
-		task.calls[e.specOf(evidence).index].takeProof()
+	if task := e.named(indexKey(tenant, id)); task != nil && len(evidence.Replies) > 0 && task.resends(request) {
+		task.takeUnrecorded(evidence)
 	}
 	return request
+}
+
+// resends reports whether the task is that request again, and not another under its id.
+func (t *Task) resends(request []byte) bool {
+	if bytes.Equal(request, t.Request) {
+		return true
+	}
+	first, err := t.engine.rules.Start(request)
+	return err == nil && first.Same(t.program)
+}
+
+// repeatsForgotten reports whether an incident is about this same call, made at another position.
+func (c *call) repeatsForgotten(incident *wire.Incident) bool {
+	t := c.task
+	if incident.AdmittedMs < t.AdmittedMs {
+		return false // It is about an earlier task under the id, if not about another.
+	}
+	tenant, id, _ := ParseCall(incident.Call)
+	return tenant == t.Tenant && id == t.Id && CallName(incident.Call) == c.spec.Name && t.resends(incident.Request)
+}
+
+// takeUnrecorded keeps a resend that is in flight from repeating what a forgotten history did for
+// it. A moment later, it would have been refused.
+func (t *Task) takeUnrecorded(attempt *wire.Evidence) {
+	index := t.engine.specOf(attempt).index
+	mayAct := false
+	for i := range index {
+		mayAct = mayAct || !t.calls[i].spec.Harmless && t.calls[i].unfinished()
+	}
+	switch call := &t.calls[index]; {
+	case t.Result != "":
+	case mayAct && t.canFail():
+		// The forgotten history may have made that earlier call too, and there is no reply to go by.
+		t.decide(Outcome{Failed, Fenced})
+	case call.made() || call.Voids > 0:
+		call.takeProof()
+	case t.takeLogged(attempt):
+		t.takePosition()
+	}
 }
 
 // actedUnrecorded reports whether a task that has no record is known to have acted under that

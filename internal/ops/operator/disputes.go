@@ -78,6 +78,8 @@ func (r Reconciliation) submitNeverPerformed(ctx context.Context, submitting *su
 	if err := r.checkWhole(never, log, counts, s); err != nil {
 		return err
 	}
+	// What the log has of a call's earlier attempts may bear a resolution out, so that goes first.
+	_ = submitting.Wait() // It keeps its error for the last Wait.
 	for _, doubt := range never {
 		submitting.submit(ctx, &onceclient.Evidence{Call: doubt.Call, Void: true})
 	}

@@ -75,7 +75,7 @@ func (r Replay) Run(ctx context.Context) error {
 		if page, bytes = append(page, trace), bytes+trace.SizeVT(); bytes < maxPageBytes && i < len(found.lives)-1 {
 			continue
 		}
-		if err := r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: lift.Replay, Traces: page}); err != nil {
+		if err := r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: lift.Replay, Traces: page, Latest: found.latest}); err != nil {
 			return err
 		}
 		page, bytes, lift.Replay = nil, 0, &wire.Replay{Run: lift.Replay.Run, Pages: lift.Replay.Pages + 1}

@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -65,4 +66,53 @@ func TestAForgottenOrderThatOnlyItsBillShowsIsAnIncidentAndKeepsItsID(t *testing
 	if receipt := w.Offer(lost); receipt.Refusal != engine.Taken || w.OpenIncidents() != 1 {
 		t.Errorf("a resend got %+v, and the incidents are %v", receipt, w.Incidents())
 	}
+}
+
+// resume puts a snapshot in the cell's place. Its machines have their memory, so its time stands where that was taken.
+func (w *ward) resume(snapshot *et.Cell) {
+	snapshot.Now, snapshot.MonotonicError = w.Now, snapshot.Now.Sub(w.Now)
+	w.Cell = snapshot
+}
+
+// confirmAndUnfence has the clocks halt the cell and a witness fence it. The operator comes half an hour later.
+func (w *ward) confirmAndUnfence() {
+	w.restore(w.Cell)
+	w.TickWith(30*time.Minute, make(et.Clocks, 5))
+	confirm := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: w.Now.UnixMilli()}}
+	w.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: confirm}}})
+	w.unfence()
+}
+
+func TestADoseCountsFromItsReleaseThoughTheTimeWasConfirmedOverTheLostTime(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "bob", et.Free)
+	snapshot := w.Backup()
+	w.Tick(time.Minute)
+	w.dispense("lost", "ann", et.Free)
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.confirmAndUnfence()
+	w.Tick(13*time.Hour + 29*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+	w.Tick(time.Minute)
+	w.wantCounted("bob", 0, 0)
+	w.wantCounted("ann", 1, 0)
+	w.Tick(2 * time.Second)
+	w.wantCounted("ann", 0, 0)
+}
+
+func TestADoseThatLeftWhileTheCellsTimeWasBehindStillCountsForAWholeDay(t *testing.T) {
+	w := newWard(t)
+	snapshot := w.Backup()
+	w.Tick(time.Hour)
+	w.dispense("lost", "ann", et.Free)
+	w.Tick(10 * time.Hour)
+	early := snapshot.Order("early", "bob", "saline")
+	w.resume(snapshot)
+	w.Offer(early) // No witness has spoken yet.
+	w.answer("formulary", et.Free)
+	w.finish()
+	w.confirmAndUnfence()
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
 }

@@ -18,6 +18,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/once/strictjson"
 )
@@ -49,6 +50,8 @@ type search struct {
 	unfinished, onWord, wanted map[uint64]bool
 	// slowUS has how far each system's clock is known to be behind the cell's.
 	slowUS map[string]int64
+	// latest has each log's last line of a call that the cell made, and remembers.
+	latest []*wire.Evidence
 	// signs are those that a log is not whole.
 	signs []error
 
@@ -168,6 +171,7 @@ func (s *search) askWhoseTenants(ctx context.Context, tenants map[string]bool) e
 
 func (s *search) findWanted(system string, surveyed *survey) error {
 	skipped, cells := s.followCounts(system), s.Cells.Names()
+	var latest outside.Action
 	_, err := s.read(system, func(action *outside.Action, _ io.ReaderAt, _ extent) {
 		hash := xxhash.Sum64String(action.Call)
 		tenant, _, _ := engine.ParseCall(action.Call)
@@ -193,6 +197,9 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 				s.suspect(action.Call, "its line is dated over a day before it was sent, so what is recent would be passed over: correct the times in your copy")
 			}
 		}
+		if known && cell == s.Cell && action.AtUS >= latest.AtUS {
+			latest.Call, latest.AtUS = strings.Clone(action.Call), action.AtUS
+		}
 		// Somebody may have changed a count by hand long ago. Only a gap where a forgotten call would be matters.
 		if skipped(action, known) && (!known && s.cell.isRecent(action) || cell == s.Cell && position > s.cell.firstInFlight) {
 			s.suspect(action.Call, "its lane's count skips just before it")
@@ -201,6 +208,9 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 			s.wanted[task] = true
 		}
 	})
+	if latest.Call != "" {
+		s.latest = append(s.latest, &wire.Evidence{Call: latest.Call, AtUs: s.cellTimeOf(&latest)})
+	}
 	return err
 }
 

@@ -1,0 +1,143 @@
+package engine_test
+
+import (
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// lostRelease was made by a history that the cell has forgotten, at a position of its own.
+	lostRelease    = "a:77:h1:o1:cabinet:1"
+	lostWithdrawal = `{"patient":"ann","cabinet":"icu","drug":"saline","quantity":1,"daily_total":1}`
+	onlyOneADay    = `{"listed":true,"max_daily":1,"interacts":[],"controlled":false,"price_cents":0}`
+)
+
+func showLine(c *et.Cell, call, request, reply string) {
+	evidence := &wire.Evidence{Call: call, Request: []byte(request), Replies: [][]byte{[]byte(reply)}, AtUs: c.Now.UnixMicro(), By: "olga"}
+	c.Commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: evidence}})
+}
+
+func offerResend(c *et.Cell, patient string) {
+	order := c.Order("o1", patient, "saline")
+	order.Cabinet = "icu"
+	c.Offer(order)
+	c.WantSent("formulary", "o1")
+}
+
+func TestAResendInFlightTakesTheReleaseThatALogShowsInPlaceOfItsOwn(t *testing.T) {
+	for name, play := range map[string]func(c *et.Cell, show func()){
+		"while it asks the formulary": func(c *et.Cell, show func()) {
+			show()
+			c.Reply("formulary", "o1", et.Free)
+		},
+		"while it waits for the cabinet": func(c *et.Cell, show func()) {
+			c.Close("cabinet")
+			c.Reply("formulary", "o1", onlyOneADay)
+			show()
+			c.Open("cabinet", et.Ordered|et.Settle)
+		},
+		"while its own attempt is out, which proves void": func(c *et.Cell, show func()) {
+			c.Reply("formulary", "o1", et.Free)
+			c.WantSent("cabinet", "o1")
+			show()
+			c.Open("cabinet", et.Ordered|et.Settle)
+			c.WantSent("cabinet", "settle o1")
+			c.Reply("cabinet", "o1", et.Void)
+		},
+	} {
+		for _, total := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				c := et.New(t, func(s *wire.Settings) { s.Total = total })
+				offerResend(c, "ann")
+				show := func() { showLine(c, lostRelease, lostWithdrawal, et.Released) }
+				play(c, show)
+				c.WantSent("cabinet")
+				c.Want("o1", "dispensed")
+				show()
+				wantIncidents(t, c, 1, engine.VoidedButPerformed)
+			})
+		}
+	}
+}
+
+func TestAResendInFlightReleasesNothingOnceALogShowsItsBill(t *testing.T) {
+	c := et.New(t)
+	offerResend(c, "ann")
+	showLine(c, "a:77:h1:o1:billing:1", `{}`, `{"ref":"r"}`)
+	c.Want("o1", "failed fenced")
+}
+
+func TestAParkedResendIsNotBilledOnceALogShowsItsBill(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 100 })
+	c.Close("billing")
+	c.TimeOut()
+	c.TimeOut()
+	offerResend(c, "ann")
+	c.Reply("formulary", "o1", et.Priced)
+	if c.Reply("cabinet", "o1", et.Released); c.Parked() != 1 {
+		t.Fatal("it was not parked")
+	}
+	showLine(c, "a:77:h1:o1:billing:1", `{}`, `{"ref":"r"}`)
+	c.Open("billing", et.Ordered|et.Settle)
+	c.TimeOut()
+	c.WantSent("billing")
+	c.Want("o1", "dispensed")
+}
+
+func TestAnotherOrderUnderAForgottenIDStillGetsItsDose(t *testing.T) {
+	c := et.New(t)
+	offerResend(c, "bob")
+	showLine(c, lostRelease, lostWithdrawal, et.Released)
+	c.Reply("formulary", "o1", et.Free)
+	c.WantSent("cabinet", "o1")
+	c.Open("cabinet", et.Ordered|et.Settle)
+	c.WantSent("cabinet", "settle o1")
+	c.Reply("cabinet", "o1", et.Void)
+	c.WantSent("cabinet", "o1")
+}
+
+func TestALineWithNoTimeStopsNoOrderThatMayHaveUsedItsIDAgain(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(c.Order("o1", "ann", "saline"))
+	c.Tick(2 * et.Retention)
+	offerResend(c, "ann")
+	showLog(c, "a:1:h1:o1:cabinet:1", false, et.Released)
+	c.Reply("formulary", "o1", et.Free)
+	if c.WantSent("cabinet", "o1"); c.OpenIncidents() > 0 {
+		t.Errorf("the incidents are %v", c.Incidents())
+	}
+}
+
+func TestAnAttemptThatWasNeverSentIsBorneOutByTheOneThatItStoodFor(t *testing.T) {
+	for name, log := range map[string]struct {
+		replies []string
+		alarm   bool
+	}{
+		"the log has that one": {[]string{et.Released}, false},
+		"it released nothing":  {[]string{`{"released":false}`}, true},
+		"the log has neither":  {nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			first := doubtFour(c)
+			resolveAs(t, c, first, "")
+			c.ReplyTo(first, `{"released":"maybe"}`)
+			second := c.Call("cabinet", "o1", 2)
+			resolveAs(t, c, second, et.Released)
+			if log.replies != nil {
+				showLog(c, first, false, log.replies...)
+			}
+			showLog(c, second, true)
+			alarm := false
+			for _, incident := range c.Incidents() {
+				alarm = alarm || incident.Kind == engine.PerformedButVoid
+			}
+			if alarm != log.alarm {
+				t.Errorf("the incidents are %v", c.Incidents())
+			}
+		})
+	}
+}

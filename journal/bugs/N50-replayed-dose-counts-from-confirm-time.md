@@ -1,0 +1,13 @@
+# N50. After a restore with memory, every replayed dose counted for 24 hours from `confirm-time`
+
+**Showed.** In a review of [the replay](R1-replay.md). Ten hours were lost, and a dose from early in them still counted after a day.
+
+**Cause.** The machines' monotonic clocks went on from the snapshot, so `confirm-time` took all the lost time for an error in the cell's time. Such a correction ages nothing.
+
+**Fix.** The command shows the cell each log's last line of a call that it remembers. That line's time, less its order's admission, is the most that the cell was behind then.
+A later correction of over an hour is shortened to that. To go by the forgotten orders' times instead would have aged a dose that left after the restore, before the fence.
+
+**Test.** `TestADoseCountsFromItsReleaseThoughTheTimeWasConfirmedOverTheLostTime`, and `TestADoseThatLeftWhileTheCellsTimeWasBehindStillCountsForAWholeDay` for that trap.
+
+**Cost.** A step of a replay has one more field. Doses from before the backup now rest on the systems' clocks too, as replayed ones do: they would stop counting early if all of those had been
+as far behind as the cell. Doses still count for too long if the step was under an hour, if the cell remembers no call, or if one of those last calls came long after its admission, as a deferred bill does.
