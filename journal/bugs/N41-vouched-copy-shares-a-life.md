@@ -12,3 +12,7 @@ that have both been away since the vouch. Nothing that those three hold could te
 **Test.** `TestAMachineWhoseDiskWasCopiedAndVouchedForCountsForNothingWhenItComesBack`, with both ways to vouch.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read how the new life meets claims, messages in flight and a crash before the marker is written. In the simulator, three replicas
+were vouched for five times over, in both ways, with power cuts 1 ms to 1 s after each but the last. They then served, and the other two rejoined. The older tests
+that were rearranged check all that they did.

@@ -10,3 +10,5 @@ is fresh for as long as most disks hang.
 **Test.** `TestNoDoseLeavesOnceMostDisksHaveHungForAWholeDeadline`.
 
 **Cost.** While every commit takes longer than both the deadline and 11 s, the shims keep no epoch, so calls to billing and the register wait too.
+
+**Reviewed.** A second engineer played it with a deadline of 5 s, and the dose still left late: see [N58](N58-short-deadline-on-hung-disks.md).

@@ -13,3 +13,6 @@ then it is ahead by the jump, which is less than the timeout.
 `TestTwoThatReturnAfterAFalseDebtDoNotHoldTheCellUp` guards the fix's own trap.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it with three, four and five machines heard, with two that run backwards, and with a new leader after the jump. The change
+can only hold the cell back. Nothing was run.

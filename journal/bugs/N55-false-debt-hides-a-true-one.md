@@ -11,3 +11,6 @@ The cell then lagged without a debt, so the next two to return could claim that 
 **Test.** `TestAFalseDebtDoesNotHideATrueOne`.
 
 **Cost.** The state has a new field. After a true debt, machines that were silent may have to start afresh, which can leave a gap if they are among the only three.
+
+**Reviewed.** A second engineer read it against a true debt that was paid while a machine was silent. That debt can be reckoned again, but it is paid only as far as
+three wall clocks bear it out, and as a correction. Nothing was run.
