@@ -20,3 +20,5 @@ may wait for one commit before it forwards again. If every shim stays away for a
 Nothing was found, except that an entry which is damaged in one replica's memory, and still decodes, would pass for a fork. That was not played.
 
 `TestALongTrailIsFoundWholeAndExpiresWithTheRecords` counted every key on the disk. It now leaves out the pages of hashes, and still demands that one other key is left.
+A second engineer checked that change. What it leaves out is a ring of at most 4,096 pages, and no key of an event or a record has their prefix, so the
+test is as strict about the trail as before.
