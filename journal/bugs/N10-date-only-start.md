@@ -9,3 +9,5 @@
 **Test.** `TestADayDoesNotBeginAtMidnightInUTCJustBecauseTheSenderWritesUTC`.
 
 **Cost.** Before noon in UTC, a sender that writes UTC must give today's start a time. That includes London in winter.
+
+**Reviewed.** A second engineer read the fix against each spelling of a zero offset, and the zone furthest west, and found nothing. No case was run.

@@ -12,3 +12,5 @@
 
 **Still open:** a replica whose clock is behind takes an expired JWT for that much longer. To let the cell's time refuse it would turn every
 short-lived JWT away for as long as that time is ahead. `slow_clock_jwt_test.go` shows it.
+
+**Reviewed.** A second engineer read the fix, and wrote the test of what is still open. Nothing else was found.

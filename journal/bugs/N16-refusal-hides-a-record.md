@@ -13,3 +13,5 @@ tables refused its resend, the answer spoke only of the tables, though the dose 
 
 **Still open:** the code is still AE or 422, and no better one is possible. The first text is lost, and the tables that read it are gone. AA would be a guess that could
 drop another dose under that id, and AR would stop the sender's queue for good. `resend_with_no_digest_test.go` shows it.
+
+**Reviewed.** A second engineer read the fix at both doors, and wrote the test of what is still open, for HL7. Nothing else was found.

@@ -9,3 +9,5 @@
 **Test.** `TestAResendGetsItsRecordThoughItsSiteNowHasTooMuchToRead`.
 
 **Cost.** That of A2, for these messages too.
+
+**Reviewed.** A second engineer read the fix for a way to have a half-read message admitted as new, and found none: each of its orders carries the refusal. No case was run.

@@ -9,3 +9,5 @@
 **Test.** That test, unchanged.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the fix, and found nothing. No case was run.

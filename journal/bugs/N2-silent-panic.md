@@ -9,3 +9,5 @@
 **Test.** `TestAHandlersPanicIsLoggedWithoutItsValueAndGetsNoAnswer`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the fix, and found nothing: the client gets no answer, and the value is not logged. No case was run.

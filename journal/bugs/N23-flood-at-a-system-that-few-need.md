@@ -20,3 +20,6 @@ looked at how its orders ended. Its successor demands that none fails, and that 
 its 2,000 orders are refused, and none fails. By arithmetic its queue would have come to 20 seconds, within the deadline, so that is the cost above and
 not only a wrong test: the hospital is refused before any order is sure to fail. The successor is stricter about failures, but had nothing on a
 hospital whose own orders are mixed. `TestAShortQueueAtASystemThatFewOrdersNeedGetsNoneRefused` keeps the old demand for the first nine seconds.
+
+A third engineer ran the new test without the fix, and it failed with 1,328 orders. Without the fix, none of the old test's orders is refused or fails, so that test is kept as
+[N61](N61-burst-served-in-time-is-refused.md).

@@ -12,3 +12,5 @@
 
 **Still open:** a flood that comes before the line has stood is admitted, and may reach its deadline. `first_flood_test.go` shows it. To refuse it
 blind would also refuse the bursts that are served in time.
+
+**Reviewed.** A second engineer read the fix against an empty line, and a time that is set back, and found nothing. No case was run.

@@ -12,3 +12,5 @@ empty disks.
 **Test.** `TestAnOutvotedReplicaStaysSoWhenOneOfThoseWhoOutvotedItLosesItsDisk`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the fix against ties, lost disks and silent peers, and found nothing. No case was run.

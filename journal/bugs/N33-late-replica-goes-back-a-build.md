@@ -11,3 +11,5 @@ broken off, and the replica went back to the old executable and stayed on it.
 **Test.** `TestAReplicaThatMissedAnUpgradeWaitsForItsSnapshotAndNotForTheOldBuild`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the fix against a cell with no leader, and a peer that restarts, and found nothing. A leader that is itself behind the one peer which has applied the entry was not settled by reading. No case was run.

@@ -10,3 +10,5 @@ the retention, and was parked. The time was put right, its call was made, and th
 **Test** `TestALineThatBearsAnOrdersPositionIsItsOwnWhateverItsTime`, in which an order was billed twice.
 
 **Cost** None.
+
+**Reviewed.** A second engineer read the fix, and looked for an earlier task that bears the later one's number, through early calls, moves and restores. That needs a task to stay unplaced for a whole retention, or numbers that are used again and coincide. No case was run.

@@ -9,3 +9,5 @@
 **Test** `TestTheResendOfSuchARequestIsStillKnown`.
 
 **Cost** None.
+
+**Reviewed.** A second engineer tried a build whose `Check` refuses the resend, and found [N59](N59-stricter-check-refuses-a-resend.md).

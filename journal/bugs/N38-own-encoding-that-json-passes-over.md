@@ -11,3 +11,5 @@ It also checked nothing at all if decoding failed.
 **Test** `TestAValuesOwnEncodingIsTrustedOnlyWhereItStandsForThatValue`.
 
 **Cost** Such a value is now a fault.
+
+**Reviewed.** A second engineer read the fix against values in maps, in an `any` and behind pointers, and found nothing. No case was run.
