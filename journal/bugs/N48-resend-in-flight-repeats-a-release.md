@@ -13,3 +13,6 @@ A line whose record may have expired is now passed over for an order in flight t
 
 **Cost.** A void, and a parked order that resumes, look through all the incidents. Orders that wait ahead of the resend in its bin may fail, as they do when any call overtakes them.
 A resend that fails as `fenced` says that it released nothing, and only its incident says otherwise. An attempt that is already out can't be recalled.
+
+**Reviewed.** A second engineer read it against a resend with no position yet, one whose call is out, voided or parked, an unreadable reply, an id that is used again and
+calls from within a replay, and found no second dose or panic beyond the cost above. Its tests were run again, and they check a restart at each step. No test was replaced.

@@ -4,10 +4,13 @@
 
 **Cause.** The machines' monotonic clocks went on from the snapshot, so `confirm-time` took all the lost time for an error in the cell's time. Such a correction ages nothing.
 
-**Fix.** The command shows the cell each log's last line of a call that it remembers. That line's time, less its order's admission, is the most that the cell was behind then.
+**Fix.** The command shows the cell each log's last line of a call that it remembers, or of an order that it has not finished. That line's time, less its order's admission, is the most that the cell was behind then.
 A later correction of over an hour is shortened to that. To go by the forgotten orders' times instead would have aged a dose that left after the restore, before the fence.
 
 **Test.** `TestADoseCountsFromItsReleaseThoughTheTimeWasConfirmedOverTheLostTime`, and `TestADoseThatLeftWhileTheCellsTimeWasBehindStillCountsForAWholeDay` for that trap.
 
 **Cost.** A step of a replay has one more field. Doses from before the backup now rest on the systems' clocks too, as replayed ones do: they would stop counting early if all of those had been
 as far behind as the cell. Doses still count for too long if the step was under an hour, if the cell remembers no call, or if one of those last calls came long after its admission, as a deferred bill does.
+
+**Reviewed.** A second engineer read it against a second page, a second replay, several corrections and calls made between the restore and the fence. One of the last
+ended a dose's day early: see [N65](N65-unheard-dose-ends-its-day-early.md), which is fixed. No test was replaced.

@@ -90,8 +90,9 @@ func (e *Engine) correct(byMS int64) {
 func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 	var lagMS, admittedMS int64
 	for _, line := range latest {
-		if a, made := e.findAttempt(line.GetCall()); made {
-			lagMS, admittedMS = max(lagMS, e.timeOf(line)-a.task.AdmittedMs), max(admittedMS, a.task.AdmittedMs)
+		tenant, id, _ := ParseCall(line.GetCall())
+		if task := e.held(tenant, id); task != nil {
+			lagMS, admittedMS = max(lagMS, e.timeOf(line)-task.AdmittedMs), max(admittedMS, task.AdmittedMs)
 		}
 	}
 	for _, c := range e.state.Timekeeping.Corrections {

@@ -116,3 +116,16 @@ func TestADoseThatLeftWhileTheCellsTimeWasBehindStillCountsForAWholeDay(t *testi
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
 }
+
+func TestADoseThatLeftUnheardWhileTheCellsTimeWasBehindStillCountsForAWholeDay(t *testing.T) {
+	w := newWard(t)
+	w.Offer(w.Order("waiting", "bob", "saline"))
+	w.answer("formulary", et.Free)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.perform("cabinet", et.Released) // No witness has spoken yet, and the reply is lost.
+	w.confirmAndUnfence()
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+}

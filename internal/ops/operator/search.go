@@ -50,7 +50,7 @@ type search struct {
 	unfinished, onWord, wanted map[uint64]bool
 	// slowUS has how far each system's clock is known to be behind the cell's.
 	slowUS map[string]int64
-	// latest has each log's last line of a call that the cell made, and remembers.
+	// latest has each log's last line of a call that the cell remembers, or of a task that it has not finished.
 	latest []*wire.Evidence
 	// signs are those that a log is not whole.
 	signs []error
@@ -197,7 +197,7 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 				s.suspect(action.Call, "its line is dated over a day before it was sent, so what is recent would be passed over: correct the times in your copy")
 			}
 		}
-		if known && cell == s.Cell && action.AtUS >= latest.AtUS {
+		if (known || s.unfinished[taskOf(action.Call)]) && cell == s.Cell && action.AtUS >= latest.AtUS {
 			latest.Call, latest.AtUS = strings.Clone(action.Call), action.AtUS
 		}
 		// Somebody may have changed a count by hand long ago. Only a gap where a forgotten call would be matters.
