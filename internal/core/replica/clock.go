@@ -13,6 +13,10 @@ import (
 // leader knows. It is well below what the engine lets two clocks differ by.
 const maxReadingAge = 4 * time.Second
 
+// maxUnvouchedMS is how far this machine's clock may put a peer's ahead of what the peer has
+// said, when the two have been out of touch.
+const maxUnvouchedMS = 200
+
 // An uptime is what a replica knows of a peer's monotonic clock.
 type uptime struct {
 	boot uint64
@@ -20,6 +24,8 @@ type uptime struct {
 	leadMS int64
 	// after is a time, by this replica's clock, before which the last reading was not taken.
 	after time.Duration
+	// heardAt is when that reading came. doubtedAt is when one left the lead in doubt, or zero.
+	heardAt, doubtedAt time.Duration
 }
 
 func (r *Replica) uptimeMS(at time.Duration) int64 { return max(1, (r.Uptime + at).Milliseconds()) }
@@ -34,13 +40,21 @@ func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 	if p.uptime == nil || p.uptime.boot != heartbeat.Boot {
 		p.uptime = &uptime{boot: heartbeat.Boot, leadMS: leastMS}
 	}
-	p.uptime.leadMS, p.uptime.after = min(max(p.uptime.leadMS, leastMS), mostMS), after
+	u := p.uptime
+	outOfTouch := !heartbeat.HearsYou || r.now-u.heardAt > r.timeout()
+	u.leadMS, u.after, u.heardAt = min(max(u.leadMS, leastMS), mostMS), after, r.now
+	if u.leadMS-leastMS <= maxUnvouchedMS {
+		u.doubtedAt = 0
+	} else if outOfTouch {
+		// Either the heartbeat was delayed, or this machine has run fast. A new round trip will tell.
+		u.doubtedAt = r.now
+	}
 }
 
 // toldTheTime reports whether a peer's last heartbeat is recent for certain. One from before a
 // pause of this process says nothing of how long that was, or whether it was a jump of our clock.
 func (r *Replica) toldTheTime(p *peer) bool {
-	return p.knowsUs && p.uptime.after >= r.resumedAt && r.now-p.uptime.after <= r.timeout()+r.farTime()+maxReadingAge
+	return p.knowsUs && p.uptime.after >= max(r.resumedAt, p.uptime.doubtedAt) && r.now-p.uptime.after <= r.timeout()+r.farTime()+maxReadingAge
 }
 
 // addTick makes the entry a tick. It reports false unless three replicas have given

@@ -46,6 +46,9 @@ type timeWatch struct {
 	corrections correction.Spans
 	// worstError is the most that it was off, either way, while the cell was not halted.
 	worstError time.Duration
+	// worstSlew is the most that it was off by no more than a slew. The worst error won't do for that:
+	// a tick from before an outage may be applied after it, and then seems wrong by the whole outage.
+	worstSlew time.Duration
 	// leastLead is the least by which a task's admitted_at followed its first sending, corrections aside.
 	leastLead *time.Duration
 }
@@ -189,6 +192,9 @@ func (c *cell) checkTime(r *replicaNode) {
 	}
 
 	t.worstError = max(t.worstError, t.lead.Abs())
+	if c.withinSlew() {
+		t.worstSlew = max(t.worstSlew, t.lead.Abs())
+	}
 
 	// The slew allows a thousandth, and an admission is dated by the tick before it.
 	slack := w.now/1000 + 500*ms
@@ -269,16 +275,19 @@ func (w *world) unheardClock(broken []*replicaNode) string {
 
 // mayBeWrong reports whether the cell can have been left with a time that is not the true one.
 // One slow clock can make an outage seem short. It takes three fast ones to make it seem long.
-func (c *cell) mayBeWrong() bool {
-	return c.time.misfounded || (len(c.time.wrong) > 2 || c.time.anySlow) && c.hadGap() || c.slewedAstray()
+func (c *cell) mayBeWrong() bool { return c.mayHaveSteppedAstray() || c.slewedAstray() }
+
+func (c *cell) mayHaveSteppedAstray() bool {
+	return c.time.misfounded || (len(c.time.wrong) > 2 || c.time.anySlow) && c.hadGap()
 }
 
 // slewedAstray reports whether the cell's time has been wrong, by no more than three wrong clocks
 // may have slewed it while the cell was off.
 func (c *cell) slewedAstray() bool {
-	t := &c.time
-	return len(t.wrong) > 2 && clocksAgree < t.worstError && t.worstError <= c.w.skipped/1000+time.Second
+	return len(c.time.wrong) > 2 && c.time.worstSlew > clocksAgree && c.withinSlew()
 }
+
+func (c *cell) withinSlew() bool { return c.time.lead.Abs() <= c.w.skipped/1000+time.Second }
 
 // attendToClocks plays an operator who, from now on, confirms the true time to a cell that
 // has lost it. Any other cell must recover by itself.
@@ -310,8 +319,10 @@ func (w *world) confirmTime(c *cell, stated time.Time, done func(*replica.Answer
 func (w *world) allowForWrongTime(evidence *workload.Evidence) {
 	var worst time.Duration
 	for _, c := range w.cells {
-		if c.mayBeWrong() || c.time.anySlowCounter {
+		if c.mayHaveSteppedAstray() || c.time.anySlowCounter {
 			worst = max(worst, c.time.worstError)
+		} else if c.slewedAstray() {
+			worst = max(worst, c.time.worstSlew)
 		}
 	}
 	evidence.WrongBy, evidence.Longer = worst, 2*worst

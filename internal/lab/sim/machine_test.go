@@ -86,3 +86,21 @@ func TestJumpsOfTheLeadersCounterThatAreShorterThanItsTimeoutDoNotAddUp(t *testi
 		s.expect(s.cell.time.lead.Abs() < 500*ms, "the cell's time is off by %v", s.cell.time.lead)
 	})
 }
+
+func TestACellThatThreeClocksSlewedAstrayWhileItWasOffTakesTheOperatorsWord(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.awaitDispensed(s.placed(plainDrug))
+		for _, r := range s.cell.replicas[:3] {
+			r.setClock(100 * time.Second)
+		}
+		s.wait(time.Second)
+		// The cell stops with a tick in its logs that no replica has applied.
+		leader := s.cell.leader()
+		mend := s.cut(s.allBut(leader.process), []*process{leader.process})
+		s.wait(250 * ms)
+		s.cell.stopFor(5 * time.Hour)
+		mend()
+		s.start()
+		s.await("the time has slewed", func() bool { return s.cell.time.lead > clocksAgree })
+	})
+}

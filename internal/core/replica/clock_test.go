@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+func TestAFastClockDoesNotSpeakForAPeerThatWasOutOfTouch(t *testing.T) {
+	const ms = time.Millisecond
+	for name, deaf := range map[string]bool{"silent": false, "deaf": true} {
+		t.Run(name, func(t *testing.T) {
+			r, p := &Replica{Config: Config{Election: 400 * ms}}, &peer{knowsUs: true}
+			// The peer's clock is right, and this replica's runs twice as fast.
+			hear := func(at, after time.Duration) {
+				r.now = at
+				r.noteUptime(p, &wire.Heartbeat{UptimeMs: (at / 2).Milliseconds(), AfterStampUs: after.Microseconds(), HearsYou: !deaf || at-after <= r.Election})
+			}
+			errorMS := func() int64 { return r.uptimeMS(r.now) + p.uptime.leadMS - (r.now / 2).Milliseconds() }
+
+			hear(1000*ms, 990*ms)
+			for at := 1100 * ms; deaf && at < 3000*ms; at += 100 * ms {
+				hear(at, 990*ms)
+			}
+			hear(3000*ms, 990*ms)
+			if r.toldTheTime(p) && errorMS() > maxUnvouchedMS {
+				t.Errorf("a tick would put the peer's uptime %d ms ahead", errorMS())
+			}
+			hear(3100*ms, 3050*ms)
+			if !r.toldTheTime(p) || errorMS() > 50 {
+				t.Errorf("after a round trip, told is %v and the error is %d ms", r.toldTheTime(p), errorMS())
+			}
+		})
+	}
+}
+
+func TestAPeerWhoseLinkHasTurnedSlowTellsTheTimeAfterOneRoundTrip(t *testing.T) {
+	const delay = 900 * time.Millisecond
+	r, p := &Replica{Config: Config{Election: 400 * time.Millisecond}, now: time.Second}, &peer{knowsUs: true}
+	r.noteUptime(p, &wire.Heartbeat{UptimeMs: 1000, AfterStampUs: r.now.Microseconds(), HearsYou: true})
+	for r.now = 2 * time.Second; r.now <= 2*time.Second+2*delay; r.now += 100 * time.Millisecond {
+		r.noteUptime(p, &wire.Heartbeat{UptimeMs: (r.now - delay).Milliseconds(), AfterStampUs: (r.now - 2*delay).Microseconds(), HearsYou: true})
+	}
+	if !r.toldTheTime(p) || p.uptime.leadMS != 0 {
+		t.Errorf("told is %v, and the lead is %d ms", r.toldTheTime(p), p.uptime.leadMS)
+	}
+}

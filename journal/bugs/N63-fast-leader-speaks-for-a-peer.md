@@ -1,0 +1,19 @@
+# N63. A fast leader's clock spoke for a peer that had been out of touch
+
+**Showed** in the simulator, at seed 243178174452978 of 59aa216: "cell a takes a task to be 731ms older than it is". Two machines were wrong,
+and one of them, which ran twice as fast, took the lead after a partition.
+
+**Cause.** A replica keeps the lead that it knows of a peer's uptime for as long as that fits between a heartbeat's last stamp and its arrival. After a
+partition that can be seconds, all measured by the leader's own clock. A late heartbeat said 5,070 ms, the tick said 7,916, and the truth was under 7,000.
+So a right machine became the third to bear out the two wrong ones. This is not [N56](N56-mended-links-age-a-task.md), which needs no wrong clock.
+
+**Fix.** If a peer has been silent or deaf, and the lead puts it over 200 ms ahead of what it says, the lead is in doubt. The peer is then left out of ticks
+until a prompt heartbeat comes, or one that answers a later stamp (`replica/clock.go`).
+
+**Test.** `TestAFastClockDoesNotSpeakForAPeerThatWasOutOfTouch`. At 59aa216, this rule marks the reading that made the seed fail, and the seed passes with it,
+though it then takes another course.
+
+**Cost.** After a partition, a peer whose first heartbeat is late may count toward a tick one round trip later than it did.
+
+**Still open:** while two replicas stay in touch, the leader's clock speaks for the peer within one round trip, and since its last heartbeat. Where that is over
+half a second, a leader that runs twice as fast can still put the time that much ahead. That is from reading, and like N56 it comes of not knowing a link's delay.
