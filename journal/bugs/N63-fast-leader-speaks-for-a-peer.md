@@ -16,4 +16,4 @@ though it then takes another course.
 **Cost.** After a partition, a peer whose first heartbeat is late may count toward a tick one round trip later than it did.
 
 **Still open:** while two replicas stay in touch, the leader's clock speaks for the peer within one round trip, and since its last heartbeat. Where that is over
-half a second, a leader that runs twice as fast can still put the time that much ahead. That is from reading, and like N56 it comes of not knowing a link's delay.
+half a second, a leader that runs twice as fast can still put the time that much ahead. `fast_leader_on_slow_links_test.go` shows it. Like N56, it comes of not knowing a link's delay.
