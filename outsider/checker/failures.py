@@ -83,6 +83,8 @@ def _has_cause(evidence, order, ahead):
     if reason == "blocked":
         doubtful = [order] if evidence.setup["ordering"] == "total" else ahead
         return any(_troubles(evidence, other) & set(SYSTEMS) for other in doubtful)
+    if reason == "fenced":  # It was in flight when the disks were copied.
+        return any(order.sent_us < f["lost"]["backed_up_us"] and f["lost"]["end_us"] < order.ended_us for f in evidence.faults if "lost" in f)
     if reason == "deadline":
         deadline_us = evidence.setup["deadline_s"] * 10**6
         waited = order.ended_us - order.sent_us + evidence.skew_us >= deadline_us

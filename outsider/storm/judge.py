@@ -9,6 +9,7 @@ from checker.claims import claim_of
 from checker.evidence import instant_us
 
 from . import rules
+from .restored import allow_for_restore
 from .scenarios import SCENARIOS
 from .senders import ODD
 
@@ -38,6 +39,7 @@ def judge(folder):
     _set_abandoned_aside(recorded, folder)
     _set_expired_aside(recorded)
     _accept_resolutions(recorded)
+    violations["limits"] += allow_for_restore(recorded)
     evidence, verdict = checker.judge(recorded)
     for rule, found in (verdict | {name: list(rule(evidence, others)) for name, rule in rules.RULES.items()}).items():
         violations[rule] += found

@@ -25,7 +25,7 @@ PROMISES = {
     11: ("fair-failure", None),
     12: ("*fair-failure", AIMED),
     13: ("*fair-failure", AIMED),
-    14: ("one-answer placed-by fresh-records retention", None),
+    14: ("one-answer placed-by fresh-records retention resend", None),
     15: ("one-answer serial", None),
     16: ("fresh-records fresh-doses real-time", None),
     17: ("refusals", None),
@@ -59,13 +59,15 @@ PROMISES = {
     45: ("revoked grant *refusals", AIMED),
     46: ("trail", "trail"),
     47: ("keys *fair-failure", AIMED),
-    48: ("", "one machine has one clock"),
+    48: ("*admitted-at *serial *limits *fresh-doses *durable *fair-failure *serves *recovery", AIMED),
     49: ("acts *serial *limits", AIMED),
     50: ("logs", None),
     51: ("status", None),
     52: ("", "the rules know only the pharmacy"),
     53: ("audit", "audit"),
-} | {number: ("", "no rule holds it yet, only the authors' tests") for number in range(54, 68)}
+} | {number: ("", "no rule holds it yet, only the authors' tests") for number in range(54, 68)} | {
+    61: (" ".join("*" + rule for rule in (SAFETY + "finishes needless-incident").split()), AIMED),
+}
 
 
 def broken_rules(number, verdict):

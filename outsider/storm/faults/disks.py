@@ -73,7 +73,9 @@ class DiskFaults:
             self._machine.kill(*victims)
         for name in victims:
             files = [p for p in Path(self._deployment.nodes[name]["data"]).rglob("*")
-                     if p.is_file() and p.stat().st_size and not any(part.startswith("damaged") for part in p.parts)]
+                     if p.is_file() and p.stat().st_size and not any(part.startswith("damaged") for part in p.parts)
+                     and p.parent.name != "builds"]  # Those are damaged as well, so that they don't lower the others' odds.
+            self._spoil_kept_builds(name)
             folder = self._random.choice(sorted({p.parent for p in files}))
             path, how = self._random.choice([p for p in files if p.parent == folder]), self._random.choice(["flip", "flip", "zero", "cut", "delete"])
             with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
@@ -94,6 +96,15 @@ class DiskFaults:
             self._machine.start(*victims)
             time.sleep(1.5)
             self._machine.restart_ended(victims)
+
+    def _spoil_kept_builds(self, name):
+        """Flips a bit in each copy that a replica keeps of its executable."""
+        for path in Path(self._deployment.nodes[name]["data"]).glob("builds/*"):
+            with open(path, "r+b") as file:
+                file.seek(at := self._random.randrange(path.stat().st_size))
+                byte = file.read(1)[0]
+                file.seek(at)
+                file.write(bytes([byte ^ 4]))
 
     def bad_table(self):
         """One bit flips in the leader's largest table, while two followers are down for so long that they need a snapshot."""

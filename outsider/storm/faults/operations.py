@@ -23,13 +23,18 @@ class Operations:
         self._machine.install_other_build()
         self.rolling_restart()
 
-    def torn_upgrade(self):
-        """The power is cut when one replica runs the new build. Every machine comes back, and starts what is installed."""
+    def torn_upgrade(self, spoilt="0"):
+        """The power is cut when one replica runs the new build. Every machine comes back, and starts what is installed.
+
+        So many of the others have a damaged copy of the old build.
+        """
         replicas = self._replicas()
         self._machine.install_other_build()
         self._machine.stop(replicas[0])
         self._machine.start(replicas[0])
         self._machine.await_ready()
+        for name in replicas[1:][:int(spoilt)]:
+            self._spoil_kept_builds(name)
         self.blackout()
 
     def resettle(self, rounds):

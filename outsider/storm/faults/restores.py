@@ -1,0 +1,61 @@
+"""A cell that loses all five disks for good, and the runbook's way back."""
+
+import json
+import shutil
+import subprocess
+import time
+
+from driver.faults import FENCED_S, NOTICE_S, SYSTEMS
+from driver.record import now_us
+
+
+class Restores:
+    def restore(self, damage, *company):
+        """All five disks are rolled back or emptied, with other faults in the time that is lost. Senders resend all along."""
+        replicas = self._replicas()
+        time.sleep(3)
+        lost = {"start_us": now_us() if damage == "rollback" else 0}
+        self._prepare(damage, replicas)
+        lost["backed_up_us"] = now_us() if damage == "rollback" else 0
+        self._meanwhile(company, 8)
+        self._machine.kill(*replicas)
+        self._excuse("all")
+        with self._outage(replicas):
+            self._damage(damage, replicas)
+            self._machine.remove_markers(*replicas)
+            time.sleep(NOTICE_S)  # The calls that the shims had forwarded end meanwhile.
+            self._line["lost"] = lost | {"end_us": (start_us := now_us())}
+            self._machine.start(*replicas)
+            time.sleep(FENCED_S)
+            flags = ["--why", "restored", *self._fetch_logs()]
+            self._line["fenced"] = {"start_us": start_us, "end_us": now_us(), "statuses": [self._status(name) for name in replicas]}
+        self._lift_fence(replicas, flags)
+        time.sleep(8)
+        self._machine.await_ready()
+        self._meanwhile(["crash/2/wipe"], 0)
+
+    def _fetch_logs(self):
+        """Restarts the outside systems, and only then copies their logs. Returns the flags that name the copies."""
+        standins = ["standin-" + system for system in SYSTEMS]
+        self._machine.kill(*standins)
+        self._machine.start(*standins)
+        time.sleep(1)
+        copies = {system: shutil.copy(self._log(system), self._deployment.folder / f"fetched-{system}.jsonl") for system in SYSTEMS}
+        return [word for system, copy in copies.items() for word in ("--log", f"{system}={copy}")]
+
+    def _lift_fence(self, replicas, flags):
+        """The command is killed a few times, once along with the leader, and run again."""
+        cell = self._deployment.nodes[replicas[0]]["cell"]
+        for with_leader in False, True, False:
+            victims = self._replicas()[:with_leader]
+            argv = [self._deployment.binary, "unfence", self._deployment.folder, cell, *flags]
+            with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as command:
+                time.sleep(self._random.uniform(0.05, 0.4))
+                self._machine.kill(*victims)
+                command.kill()
+                self._line.setdefault("interrupted", []).append(command.stdout.read()[-300:])
+            self._machine.start(*victims)
+            time.sleep(2)
+            if not any("fenced" in json.dumps(self._status(name)) for name in replicas):
+                return
+        self._line["lifted"] = self._deployment.command("unfence", cell, *flags)[-600:]
