@@ -44,13 +44,14 @@ class Restores:
         return [word for system, copy in copies.items() for word in ("--log", f"{system}={copy}")]
 
     def _lift_fence(self, replicas, flags):
-        """The command is killed a few times, once along with the leader, and run again."""
+        """The command is killed while it reads the logs, and twice while it replays them, once along with the leader. It is run again."""
         cell = self._deployment.nodes[replicas[0]]["cell"]
-        for with_leader in False, True, False:
+        for stage, with_leader in ("holding", False), ("replaying", True), ("replaying", False):
             victims = self._replicas()[:with_leader]
             argv = [self._deployment.binary, "unfence", self._deployment.folder, cell, *flags]
             with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as command:
-                time.sleep(self._random.uniform(0.05, 0.4))
+                next((line for line in command.stdout if line.startswith(stage)), None)
+                time.sleep(self._random.uniform(0.02, 0.2))
                 self._machine.kill(*victims)
                 command.kill()
                 self._line.setdefault("interrupted", []).append(command.stdout.read()[-300:])
