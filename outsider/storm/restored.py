@@ -35,9 +35,9 @@ def _forget(order, kept, lost):
             attempt |= {"http": 0, "body": None}
     reply = (kept or {}).get("replies", {}).get("formulary")
     lines = [line for line in order.actions.get("formulary", []) if line["at_us"] < lost["end_us"] and line["reply"] != reply]
-    # A sender that has had a final answer need not send again, so its order need not end a second time.
-    unsent = [claim.attempt for claim in order.sendings if claim.state != "refused" and claim.attempt["http"] in (0, 307, 429, 503)
-              or claim.state == "unknown"] if had_ended and not kept else []
+    # It need not end a second time if its sender has had a final answer, or has not sent it since, as a contester of an id doesn't.
+    is_dropped = not kept and (had_ended or all(claim.attempt["start_us"] < lost["end_us"] for claim in order.sendings))
+    unsent = [claim.attempt for claim in order.sendings if is_dropped and claim_of(claim.attempt).state == "unknown"]
     return set(map(id, lines + unsent))
 
 
