@@ -19,3 +19,8 @@ left, with an incident that shows it. The cell can't tell that from a second dos
 
 **Tests replaced.** Only the ref in `internal/lab/pharmacysim/guesses.go`. The checks, the limits and the random draws are as they were.
 `TestRepliesThatDifferOnlyInTheirRefsAreTwoPerformances` still has a ref that a person made up.
+
+**Reviewed.** A second engineer checked that change. The command and the console do mark their refs, and no check became weaker. But the simulator no longer plays
+a guess that is posted directly, so that case stays among the known bugs.
+
+**Still open:** the case under **Cost**, which `unmarked_guess_test.go` shows. A resolution would have to say whether it comes from a log, and not leave that to its ref.
