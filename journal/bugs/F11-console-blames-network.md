@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Reviewed.** A second engineer read the banner, ran no further case, and found nothing.
+
+The reproduction held when this was fixed. Since [L1](L1-rules-that-never-return.md) was, its crash onto another build no longer halts the cell, so it gives no verdict. The test above plays its browser on every kind of halt.

@@ -13,3 +13,5 @@ outage was applied after it, which counted as an error of four hours.
 **Cost.** None.
 
 **Tests replaced.** `slewedAstray` in `sim/clocks.go`. Its bound is the same, and it still needs three wrong clocks.
+
+**Reviewed.** A second engineer read the changed check. It still allows only a slew, and only with three wrong clocks, and it hands the audit no more than that slew.

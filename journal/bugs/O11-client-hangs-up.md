@@ -11,3 +11,6 @@
 **Cost.** A replica that freezes just after it was busy keeps its connections for up to 5.6 s. Hedges move their requests meanwhile, within the client's budget.
 
 **Reviewed.** A second engineer read the change, and found nothing.
+
+**Still open:** the row is no better. In three runs each on a quiet machine, 4d6f7d2 served 35, 47 and 39% of that rate, and this change 41, 41 and 25%. Thousands of orders
+were never served by either. So hanging up is not the whole cause, or two cores carry less than that rate. `storm-of-resends.py`, among the known bugs, runs the row.
