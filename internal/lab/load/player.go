@@ -42,6 +42,7 @@ type Player struct {
 type play struct {
 	Player
 	start   time.Time
+	clock   historyClock
 	history *lineFile
 	tally   tally
 }
@@ -63,7 +64,8 @@ func (p Player) Play(ctx context.Context, events iter.Seq[Event]) (Progress, err
 			_ = p.Client.LearnPlacement(ctx) // Without it, each hospital's first order is redirected.
 		}
 	}
-	run := &play{Player: p, start: time.Now(), history: file}
+	start := time.Now()
+	run := &play{Player: p, start: start, clock: historyClock{start, start.UnixMicro()}, history: file}
 
 	playing, stop := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
@@ -126,12 +128,6 @@ func (p *play) timeAt(ms float64) time.Time {
 
 func (p *play) orderedAt(e Event) time.Time {
 	return p.timeAt(e.OrderedMS).UTC().Truncate(time.Millisecond)
-}
-
-// unixMicro counts on the monotonic clock from the start, so that a step of the
-// wall clock cannot reorder the history.
-func (p *play) unixMicro(t time.Time) int64 {
-	return p.start.Add(t.Sub(p.start)).UnixMicro()
 }
 
 func (p *play) send(ctx context.Context, e Event) {
@@ -220,7 +216,7 @@ func (p *play) shed(e Event) {
 
 func (p *play) record(e Event, a client.Attempt) {
 	line := history.Attempt{
-		DueUS: p.unixMicro(p.timeAt(e.AtMS)), StartUS: p.unixMicro(a.Start), EndUS: p.unixMicro(a.End),
+		DueUS: p.clock.asOf(a.Start, p.timeAt(e.AtMS)), StartUS: p.clock.unixMicro(a.Start), EndUS: p.clock.unixMicro(a.End),
 		HTTP: a.HTTP, Body: asJSON(a.Body),
 	}
 	switch {
