@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Still open:** T1RESULT
+**Still open:** the first seed still fails, unchanged, at 451a28c. The cell acknowledged about 2,400 orders a second during the faults, of 5,000 offered,
+and the load never sent 422,429. The other two seeds were not run again. No test has yet been written that demands only what such a cell can give.
