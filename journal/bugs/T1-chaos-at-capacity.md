@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Still open:** the first seed still fails, unchanged, at 451a28c. The cell acknowledged about 2,400 orders a second during the faults, of 5,000 offered,
-and the load never sent 422,429. The other two seeds were not run again. No test has yet been written that demands only what such a cell can give.
+and 462,056 were left unfinished, of which the load never sent at least 422,429. The audit was clean, and no order failed. The other two seeds were not run again. No test has yet been written that demands only what such a cell can give.
