@@ -211,7 +211,14 @@ var plantedBugs = []plantedBug{
 	{"a task reads its state before it has a position", "internal/core/engine/claims.go",
 		"t.takePosition()", ""},
 	{"a restored replica queues its tasks in order of admission", "internal/core/engine/position.go",
-		"cmp.Compare(a.Position, b.Position)", "cmp.Compare(a.Admission, b.Admission)"},
+		// A claim finds its own place in a lane, so it is not enough to join in the wrong order.
+		"func (e *Engine) rejoinLanes() {", `func (e *Engine) rejoinLanes() {
+			for task := range e.tasks.all() {
+				if position := task.Position; position != 0 {
+					task.Position = task.Admission
+					defer func() { task.Position = position }()
+				}
+			}`},
 	{"a replayed order takes a new position", "internal/core/engine/trace.go",
 		"max(e.state.LastPosition, position)", "max(e.state.LastPosition, position+1)"},
 	{"an early call's next attempt has the position in its id", "internal/core/engine/call.go",
