@@ -4,7 +4,7 @@
 
 **Cause.** The load counted on the monotonic clock from its start, and the other clients and the stand-ins went by the wall clock.
 
-**Fix.** The history adds what the wall clock has gained. It still ignores a clock that is set back. No rule of the audit changed.
+**Fix.** The history adds what the wall clock has gained. It still ignores a clock that is set back, beyond giving up that gain. No rule of the audit changed.
 
 **Test.** `TestTheHistoryFollowsAWallClockThatGainsAndNotOneThatIsSetBack`.
 
