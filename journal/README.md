@@ -89,7 +89,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | --- | --- |
 | Fixed in part: the file says what is still open | [A6](bugs/A6-restarted-register-is-never-asked.md), [C2](bugs/C2-one-drug-halts-the-cell.md), [C13](bugs/C13-woken-shim.md), [H1](bugs/H1-one-wrong-clock.md), [L1](bugs/L1-rules-that-never-return.md), [N15](bugs/N15-one-clock-refuses-a-jwt.md), [N16](bugs/N16-refusal-hides-a-record.md), [N23](bugs/N23-flood-at-a-system-that-few-need.md), [N24](bugs/N24-flood-let-in-again.md), [N57](bugs/N57-guess-that-passed-for-the-log.md), [N63](bugs/N63-fast-leader-speaks-for-a-peer.md), [O1](bugs/O1-cabinet-called-late.md), [O12](bugs/O12-total-admits-too-many.md), [T1](bugs/T1-chaos-at-capacity.md) |
 | Tried in vain | [A17](bugs/A17-memory-in-the-soak.md), [O11](bugs/O11-client-hangs-up.md) |
-| Found, and no fix tried yet | [N51](bugs/N51-old-forgotten-order-is-never-billed.md), [N52](bugs/N52-copied-state-is-changed-again.md), [N56](bugs/N56-mended-links-age-a-task.md), [N58](bugs/N58-short-deadline-on-hung-disks.md), [N59](bugs/N59-stricter-check-refuses-a-resend.md), [N60](bugs/N60-hang-up-before-paying.md), [N61](bugs/N61-burst-served-in-time-is-refused.md) |
+| Found, and no fix tried yet | [N51](bugs/N51-old-forgotten-order-is-never-billed.md), [N52](bugs/N52-copied-state-is-changed-again.md), [N56](bugs/N56-mended-links-age-a-task.md), [N58](bugs/N58-short-deadline-on-hung-disks.md), [N59](bugs/N59-stricter-check-refuses-a-resend.md), [N60](bugs/N60-hang-up-before-paying.md), [N61](bugs/N61-burst-served-in-time-is-refused.md), [N68](bugs/N68-false-debt-holds-time-back.md) |
 | No bug | [N13](bugs/N13-site-knows-an-order-by-msh7.md) |
 
 The numbers N18 and N62 are not used.

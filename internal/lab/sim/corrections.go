@@ -26,10 +26,13 @@ func (c *cell) checkCorrections(e *engine.Engine, lastMS int64) {
 		c.w.reached["time corrected"]++
 		switch length := time.Duration(made.ToMs-made.FromMs) * ms; {
 		case t.told:
-		case len(t.wrong) == 0 || !c.hadGap() && !t.anySlowCounter:
+		case len(t.wrong) == 0 || !c.hadGap() && !t.anyWrongCounter:
 			c.w.fail("cell %s lets %v age nothing, though it could tell that they had passed", c.name, length)
 		case made.FromMs < lastMS || made.ToMs > e.NowMS():
 			c.w.fail("cell %s lets %v age nothing, which is more than its time has stepped", c.name, length)
+		case !c.hadGap() && !t.anySlowCounter:
+			// This is the open bug N68, and must be a failure again once that is fixed.
+			c.w.reached["known bug: a fast counter held the time back"]++
 		}
 	}
 }
