@@ -35,7 +35,8 @@ type App[R any] struct {
 	Deferred string
 
 	// Check refuses a request before it is admitted. The client is shown the error, and a
-	// [*FieldError] names the field too.
+	// [*FieldError] names the field too. The resend of a request that an earlier build
+	// admitted still gets its record, so Same may be given one that Check refuses.
 	Check func(request R) error
 	// Same reports whether a request that repeats an id is a resend of the first. If not,
 	// it is refused. By default the two must be equal. The first resend through each other
@@ -51,6 +52,7 @@ type App[R any] struct {
 	// Parse reads the body of a request at the JSON door. The default takes a JSON object
 	// with exactly R's fields, of which only pointers and those tagged omitempty or omitzero
 	// may be left out. It refuses, by name, a field that is unknown, repeated or in another case.
+	// Its errors are final, so it must go on reading what earlier builds took: put limits in Check.
 	Parse func(tenant, id string, body []byte) (R, error)
 	// Show appends the members that show a request in its record, each followed by a comma,
 	// to a JSON object. The default shows R's fields.

@@ -79,8 +79,10 @@ type counter struct {
 	tokens map[access.Role]string
 }
 
-func openCounter(t *testing.T) *counter {
-	app, dir := shop, t.TempDir()
+func openCounter(t *testing.T) *counter { return openCounterOf(t, shop) }
+
+func openCounterOf(t *testing.T, app once.App[sale]) *counter {
+	dir := t.TempDir()
 	app.Name = "shop"
 	definition := app.Definition()
 	c := &counter{cell: start(t, app)}

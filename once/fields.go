@@ -83,14 +83,14 @@ func memberPath(object, name string) string {
 // maxEchoedName is how much of an unknown field's name an error repeats.
 const maxEchoedName = 64
 
-// parseStrictly is the default parser. encoding/json alone would drop a field that it does
+// parse is the default parser. encoding/json alone would drop a field that it does
 // not know, such as "dry_run", pick one of two amounts, and take a missing one for zero.
 // Each of those is a guess at what the client meant. The body may repeat what its path says.
-func parseStrictly(body []byte, inPath map[string]string, request any) error {
+func (c checker) parse(body []byte, inPath map[string]string, request any) error {
 	if strictjson.Check(body) != nil || bytes.TrimSpace(body)[0] != '{' {
 		return &FieldError{Field: "body", Problem: "must be one JSON object"}
 	}
-	if err := (checker{}).value("", bytes.TrimSpace(body), reflect.TypeOf(request).Elem(), inPath); err != nil {
+	if err := c.value("", bytes.TrimSpace(body), reflect.TypeOf(request).Elem(), inPath); err != nil {
 		return err
 	}
 	if json.Unmarshal(body, request) != nil {

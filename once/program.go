@@ -49,8 +49,18 @@ func (r *rules[R]) Rebuild(call int, logged []byte, atMS int64) []byte {
 	if !rebuilt {
 		return nil
 	}
-	stored, _ := r.store(&request) // An error leaves it nil.
+	stored, err := r.store(&request)
+	if err != nil {
+		return nil
+	}
 	return stored
+}
+
+// same leaves Plan out, since that may count on what Check refuses.
+func (r *rules[R]) same(first, resend []byte) bool {
+	defer contain("decoding a request", nil)
+	p, other := &program[R]{rules: r, encoded: first}, &program[R]{rules: r, encoded: resend}
+	return decodeWhole(first, &p.request) == nil && decodeWhole(resend, &other.request) == nil && p.Same(other)
 }
 
 type program[R any] struct {

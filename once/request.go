@@ -18,16 +18,19 @@ var errPanicked = &FieldError{Field: "body", Problem: "could not be read: the ap
 
 // parser returns the Definition's Parse.
 func (a *App[R]) parser(words app.Words) func(tenant, id string, body []byte) ([]byte, error) {
-	parse := a.Parse
-	if parse == nil {
-		parse = func(tenant, id string, body []byte) (request R, err error) {
-			err = parseStrictly(body, map[string]string{words.Tenant: tenant, words.Task + "_id": id}, &request)
-			return request, err
-		}
-	}
 	return func(tenant, id string, body []byte) (stored []byte, err error) {
 		defer refusePanic("Parse", &err)
-		request, err := parse(tenant, id, body)
+		var request R
+		if a.Parse != nil {
+			request, err = a.Parse(tenant, id, body)
+		} else {
+			inPath := map[string]string{words.Tenant: tenant, words.Task + "_id": id}
+			// A field that the body lacks may be newer than its first sending.
+			if err = (checker{}).parse(body, inPath, &request); err != nil && (checker{mayLack: true}).parse(body, inPath, &request) == nil {
+				stored, _ = encode(&request)
+				return stored, asFieldError(err)
+			}
+		}
 		if err != nil {
 			return nil, asFieldError(err)
 		}
@@ -35,20 +38,29 @@ func (a *App[R]) parser(words app.Words) func(tenant, id string, body []byte) ([
 	}
 }
 
-// store refuses what Check does, so that it never reaches the log.
+// store returns Check's refusal beside the stored form, which may still be that of a resend.
 func (a *App[R]) store(request *R) (stored []byte, err error) {
+	defer refusePanic("encoding a request", &err)
+	refusal := a.check(request)
+	switch stored, err = encode(request); {
+	case err == nil:
+		return stored, refusal
+	case refusal != nil:
+		return nil, refusal
+	case errors.Is(err, errTooLong):
+		return nil, &FieldError{Field: "body", Problem: "can't be stored in 32 KiB"}
+	}
+	return nil, &FieldError{Field: "body", Problem: "can't be stored so that it is read back unchanged"}
+}
+
+func (a *App[R]) check(request *R) (err error) {
 	defer refusePanic("Check", &err)
 	if a.Check != nil {
 		if err := a.Check(*request); err != nil {
-			return nil, asFieldError(err)
+			return asFieldError(err)
 		}
 	}
-	if stored, err = encode(request); errors.Is(err, errTooLong) {
-		return nil, &FieldError{Field: "body", Problem: "can't be stored in 32 KiB"}
-	} else if err != nil {
-		return nil, &FieldError{Field: "body", Problem: "can't be stored so that it is read back unchanged"}
-	}
-	return stored, nil
+	return nil
 }
 
 // maxRefusalBytes bounds an application's own words. They may quote the body, and a stream keeps thousands of refusals.

@@ -81,8 +81,8 @@ func (s *Server[R]) Submit(ctx context.Context, grant Grant, tenant, id string, 
 	if err := s.MaySubmit(grant, tenant); err != nil {
 		return nil, err
 	}
-	stored, err := s.app.store(&request)
-	if err != nil {
+	stored, refusal := s.app.store(&request)
+	if err := s.host.Service.UnlessResent(ctx, grant, tenant, id, stored, refusal); err != nil {
 		return nil, err
 	}
 	return s.typed(s.host.Service.Submit(ctx, grant, tenant, id, stored, wait))

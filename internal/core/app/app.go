@@ -25,8 +25,11 @@ type Definition struct {
 	Recovery Recovery
 
 	// Parse turns the JSON body of a request into what the rules store. An error that
-	// is the client's fault is a *FieldError.
+	// is the client's fault is a *FieldError. If a request comes with it, another build may
+	// have admitted that request, so the error stands only if it is not a resend.
 	Parse func(tenant, id string, body []byte) (request []byte, err error)
+	// Same compares two stored requests as admission does, but plans neither.
+	Same func(first, resend []byte) bool
 	// Show appends to a JSON object the members that show a stored request, each
 	// followed by a comma.
 	Show func(object, request []byte) ([]byte, error)

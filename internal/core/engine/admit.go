@@ -99,9 +99,6 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	request := slices.Clone(admit.Request)
 	program, err := e.startProgram(request)
-	if err == nil && program.Check() != nil {
-		return Receipt{Refusal: Malformed}
-	}
 	key := indexKey(admit.Tenant, admit.Id)
 	if receipt, known := e.resend(admit, key, program); known {
 		return receipt
@@ -109,7 +106,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.actedUnrecorded(admit.Tenant, admit.Id) {
 		return Receipt{Refusal: Taken}
 	}
-	if err != nil { // Only now, since another build may have admitted what this one can't plan.
+	if err != nil || program.Check() != nil { // Only now, since another build may have admitted what this one refuses.
 		return Receipt{Refusal: Malformed}
 	}
 	if e.stage(admit.Tenant) == wire.Move_FROZEN {

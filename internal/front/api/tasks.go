@@ -28,8 +28,8 @@ func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err != nil {
 		return err
 	}
-	request, err := a.service.App.Parse(tenant, id, body)
-	if err != nil {
+	request, refusal := a.service.App.Parse(tenant, id, body)
+	if err := a.service.UnlessResent(r.Context(), grant, tenant, id, request, refusal); err != nil {
 		return err
 	}
 	task, err := a.service.Submit(r.Context(), grant, tenant, id, request, httpdoor.PreferredWait(r))

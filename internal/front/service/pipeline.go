@@ -20,6 +20,7 @@ type Submission struct {
 
 	Task *record.Record
 	// Err may be set from the start, by a door that wants its own refusals among the rest.
+	// If Request is set too, it is a refusal for UnlessResent.
 	Err error
 
 	began  time.Time
@@ -65,6 +66,10 @@ func (p *Pipeline) Add(batch ...*Submission) {
 func (p *Pipeline) ask(batch []*Submission, wait time.Duration) {
 	asked, requests := make([]*Submission, 0, len(batch)), make([]*replica.Request, 0, len(batch))
 	for _, s := range batch {
+		if s.Err != nil && s.Request != nil {
+			go p.askIfResent(s, wait)
+			continue
+		}
 		var request *replica.Request
 		if s.Err == nil {
 			request, s.Err = p.service.admission(s.Grant, s.Tenant, s.ID, s.Request)
@@ -80,6 +85,15 @@ func (p *Pipeline) ask(batch []*Submission, wait time.Duration) {
 		asked[i], s.answer = nil, answer // Or the slowest of a batch would keep the others in memory.
 		p.end(s)
 	})
+}
+
+// askIfResent waits for a read, so it has a goroutine of its own.
+func (p *Pipeline) askIfResent(s *Submission, wait time.Duration) {
+	if s.Err = p.service.UnlessResent(p.ctx, s.Grant, s.Tenant, s.ID, s.Request, s.Err); s.Err != nil {
+		p.end(s)
+	} else {
+		p.ask([]*Submission{s}, wait)
+	}
 }
 
 // end runs on the replica's loop, so it leaves all the work to Collect.

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
@@ -24,6 +25,24 @@ func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id stri
 	return s.outcome(grant, hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		return s.Replica.Do(ctx, new(*admission), wait)
 	}))
+}
+
+// UnlessResent is given both results of App.Parse. It returns nil if the request may be submitted.
+// To refuse the resend of a task that an earlier build admitted would say that it was never done.
+// The cell is asked by a read, so that no other refused request reaches the log or the rules.
+func (s Service) UnlessResent(ctx context.Context, grant access.Grant, tenant, id string, request []byte, refusal error) error {
+	if refusal == nil || request == nil || app.CheckName(s.idField, id) != nil {
+		return refusal
+	}
+	task, err := s.find(ctx, grant, access.Submitting, tenant, id)
+	if task == nil {
+		return cmp.Or(err, refusal)
+	}
+	repeats := func(earlier *wire.Sending) bool { return s.App.Same(earlier.Request, request) }
+	if !s.App.Same(task.Request, request) && !slices.ContainsFunc(task.Resends, repeats) {
+		return s.Worded(ErrTaken)
+	}
+	return nil
 }
 
 func (s Service) admission(grant access.Grant, tenant, id string, request []byte) (*replica.Request, error) {
@@ -58,7 +77,19 @@ func (s Service) outcome(grant access.Grant, answer replica.Answer) (*record.Rec
 
 // Get returns a task's record, in any state.
 func (s Service) Get(ctx context.Context, grant access.Grant, tenant, id string) (*record.Record, error) {
-	if err := cmp.Or(s.Allow(grant, access.Reading, tenant), app.CheckName(s.idField, id)); err != nil {
+	task, err := s.find(ctx, grant, access.Reading, tenant, id)
+	if task == nil {
+		return nil, cmp.Or(err, s.Worded(ErrNotFound))
+	}
+	if err := s.noteRead(ctx, eventOf(grant, s.App.Words.Task, tenant, task.Subject(), id)); err != nil {
+		return nil, err
+	}
+	return task, nil
+}
+
+// find returns nil after an error, and if the id has no record.
+func (s Service) find(ctx context.Context, grant access.Grant, role access.Role, tenant, id string) (*record.Record, error) {
+	if err := cmp.Or(s.Allow(grant, role, tenant), app.CheckName(s.idField, id)); err != nil {
 		return nil, err
 	}
 	var encoded []byte
@@ -66,18 +97,8 @@ func (s Service) Get(ctx context.Context, grant access.Grant, tenant, id string)
 		encoded = e.Record(tenant, id)
 		return true
 	})
-	if err != nil {
+	if err != nil || encoded == nil {
 		return nil, err
 	}
-	if encoded == nil {
-		return nil, s.Worded(ErrNotFound)
-	}
-	task, err := record.Decode(s.App, encoded)
-	if err == nil {
-		err = s.noteRead(ctx, eventOf(grant, s.App.Words.Task, tenant, task.Subject(), id))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return task, nil
+	return record.Decode(s.App, encoded)
 }
