@@ -213,3 +213,13 @@ func TestAReadOfTheStateNeedsTheReadingRoleAndTheTenant(t *testing.T) {
 		c.ask("GET /v1/stores/t/state/"+table+"/hat", "", http.StatusForbidden)
 	}
 }
+
+func TestAReplicaThatIsLeavingGivesNoRefusalThatItsTrailWouldLack(t *testing.T) {
+	c := openCounter(t)
+	c.recorder.Close(t.Context())
+	c.token = c.tokens[access.Submitting]
+	c.ask("GET /v1/stores/t/sales/1", "", http.StatusServiceUnavailable)
+	c.ask("POST /v1/stream", `{"store":"another","sale_id":"1","body":{}}`, http.StatusOK, `"status":503`)
+	c.token = "false"
+	c.ask("GET /v1/stores/t/sales/1", "", http.StatusServiceUnavailable)
+}

@@ -91,7 +91,13 @@ func (s *Server[R]) ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, er
 
 // Prepay is for a door that is about to spend unusual processor time on one message. It waits
 // until the client of ctx has had its turn for that much, so that a flood of those is read slowly.
-func Prepay(ctx context.Context, work time.Duration) { gate.From(ctx).Prepay(work) }
+// It returns [ErrUnavailable] if the connection ends first, and the door must then drop the message.
+func Prepay(ctx context.Context, work time.Duration) error {
+	if !gate.From(ctx).Prepay(work) {
+		return ErrUnavailable
+	}
+	return nil
+}
 
 // PreferredWait returns the wait that the header Prefer asks for, or [DefaultWait].
 func PreferredWait(r *http.Request) time.Duration { return httpdoor.PreferredWait(r) }

@@ -125,9 +125,10 @@ type About struct{ Tenant, Subject, ID string }
 
 // NoteRefusal puts a request in the trail if err is [ErrUnauthorized] or [ErrForbidden].
 // A [TCPDoor] must call it. For HTTP the library does. what names the kind of request, and
-// must be no text of the client's.
-func (s *Server[R]) NoteRefusal(err error, grant Grant, what string, about About) {
-	s.host.Service.NoteRefusal(err, grant, what, about.Tenant, about.Subject, about.ID)
+// must be no text of the client's. It returns the error to answer with, which is
+// [ErrUnavailable] in place of a refusal that the trail can no longer take.
+func (s *Server[R]) NoteRefusal(err error, grant Grant, what string, about About) error {
+	return s.host.Service.NoteRefusal(err, grant, what, about.Tenant, about.Subject, about.ID)
 }
 
 // CheckName returns a [*FieldError] for the field unless the value is fit to be the id of a

@@ -1,14 +1,12 @@
-# N60. A body of very many parts is read unpaid if its sender hangs up
+# N60. A body of very many parts was read unpaid if its sender hung up
 
 **Showed.** In the review of [N14](N14-many-parts-unpaid.md). A FHIR body of 21,000 notes waited 800 ms at the throttle. With its connection closed meanwhile, it was read after 20 ms.
 From reading, an HTTP/2 client can bring that about by hanging up. It was not played against a real port.
 
-**Cause.** `Prepay` returns when the connection ends, and the door goes on to read the message.
+**Cause.** `Prepay` returned when the connection ended, and the door went on to read the message.
 
-**Fix.** None has been tried. `Prepay` should say that the connection has ended, and each door should then drop the message.
+**Fix.** `Prepay` says that the connection has ended, and both doors then drop the message.
 
-**Test.** `hang_up_before_paying_test.go`, which is expected to fail.
+**Test.** `TestABodyOfVeryManyPartsIsDroppedIfItsSenderHangsUpBeforeItHasPaid`, and `TestAMessageOfVeryManyPartsIsDroppedIfItsConnectionEndsBeforeItHasPaid` for HL7.
 
-**Cost.** None.
-
-**Still open:** all of it. It needs a good token, and takes only processor time.
+**Cost.** `once.Prepay` returns an error.

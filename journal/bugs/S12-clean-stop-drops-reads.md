@@ -4,10 +4,12 @@
 
 **Cause.** The replica flushed its trail, and then let the reads under way finish. A replica that is leaving can store nothing.
 
-**Fix.** The recorder is closed before that flush. A read, a list, or another token's resend that finds it closed gets 503.
+**Fix.** The recorder is closed before that flush. A read, a list, or another token's resend that finds it closed gets 503. So does a request whose token would be
+refused, or AR at the HL7 door. At first those still got their 401 or 403, and were missing from the trail.
 
-**Test.** `TestAClosedTrailHasStoredEveryReadThatItTookAndTakesNoMore`.
+**Test.** `TestAClosedTrailHasStoredEveryReadThatItTookAndTakesNoMore`, `TestAReplicaThatIsLeavingGivesNoRefusalThatItsTrailWouldLack` and
+`TestASenderIsNotRefusedWhereTheTrailWouldLackIt`.
 
-**Cost.** A read that is under way when its replica is stopped must be sent again.
+**Cost.** A read that is under way when its replica is stopped must be sent again. `Server.NoteRefusal` returns the error to answer with.
 
 **Reviewed.** A second engineer read each read that the closed recorder refuses, ran no further case, and found nothing.

@@ -14,6 +14,7 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/front/host"
+	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/gate/gatetest"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
@@ -113,5 +114,15 @@ func TestABodyOfVeryManyPartsIsPaidForBeforeItIsRead(t *testing.T) {
 		if time.Since(began) == 0 {
 			t.Error("its long resend was not slowed")
 		}
+	})
+}
+
+// This cell takes no notice of a context, so an admission would show that the body was read.
+func TestABodyOfVeryManyPartsIsDroppedIfItsSenderHangsUpBeforeItHasPaid(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a small allowance
+	synctest.Test(t, func(t *testing.T) {
+		c := &cell{Cell: et.New(t), t: t, conn: gatetest.Member(t)}
+		time.AfterFunc(time.Millisecond, func() { gate.From(c.conn).Close() })
+		c.wantCreate(adding(active, `"note":[`+strings.Repeat("{},", 21_000)+"{}]").body(), http.StatusServiceUnavailable, "send it again")
 	})
 }

@@ -78,7 +78,9 @@ func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translat
 	if err != nil {
 		return order, err
 	}
-	once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{")))
+	if err := once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{"))); err != nil {
+		return order, err
+	}
 	request, err := decode(body)
 	if err != nil {
 		return order, err

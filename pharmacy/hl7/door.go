@@ -47,7 +47,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 type Service interface {
 	Place(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
 	MaySubmit(grant once.Grant, hospital string) error
-	NoteRefusal(err error, grant once.Grant, what string, about once.About)
+	NoteRefusal(err error, grant once.Grant, what string, about once.About) error
 }
 
 // Door is safe for concurrent use.

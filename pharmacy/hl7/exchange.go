@@ -71,10 +71,14 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 		if err == nil && !tooLong {
 			about = d.firstOrder(message)
 		}
-		x.noteRefusal(denial, about)
+		denial = x.noteRefusal(denial, about)
 	}
+	unrecorded := errors.Is(denial, once.ErrUnavailable)
 	for _, o := range x.orders {
-		x.noteRefusal(x.service.MaySubmit(x.grant, o.Hospital), o.Order)
+		unrecorded = unrecorded || errors.Is(x.noteRefusal(x.service.MaySubmit(x.grant, o.Hospital), o.Order), once.ErrUnavailable)
+	}
+	if unrecorded {
+		x.orders, x.refusal = nil, explainError(once.ErrUnavailable)
 	}
 	return x
 }
@@ -166,8 +170,7 @@ func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
 	case errors.Is(err, once.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
 		// The token ended while the order ran. A refusal would say that nothing was placed.
 	default:
-		x.noteRefusal(err, o.Order)
-		o.problem = explainRefusal(err, o.period)
+		o.problem = explainRefusal(x.noteRefusal(err, o.Order), o.period)
 	}
 }
 

@@ -147,7 +147,7 @@ func summary(t *testing.T, ack []byte) string {
 	return text
 }
 
-func (*fakeDesk) NoteRefusal(error, once.Grant, string, once.About) {}
+func (*fakeDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error { return err }
 
 func (*fakeDesk) MaySubmit(grant once.Grant, hospital string) error {
 	return library.Allow(grant, access.Submitting, hospital)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/gate/gatetest"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -69,5 +70,13 @@ func TestAMessageOfVeryManyPartsIsPaidForBeforeItIsRead(t *testing.T) {
 				t.Errorf("%s took %v", name, took)
 			}
 		})
+	}
+}
+
+func TestAMessageOfVeryManyPartsIsDroppedIfItsConnectionEndsBeforeItHasPaid(t *testing.T) {
+	f, ctx := newFixture(t), gatetest.Member(t)
+	gate.From(ctx).Close()
+	if x := f.open(ctx, f.keeper.Check, f.complete(message("d1")+strings.Repeat("ZZZ\r", 30_000)), false); x.orders != nil || !x.refusal.again {
+		t.Errorf("it read %d orders", len(x.orders))
 	}
 }

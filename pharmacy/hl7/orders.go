@@ -30,7 +30,10 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 	if toRead == nil {
 		refusal, toRead = errTooWordy, scopes(head, groups, s.namesOrder)
 	}
-	if once.Prepay(ctx, extraWork(message, toRead)); toRead == nil {
+	if err := once.Prepay(ctx, extraWork(message, toRead)); err != nil {
+		return nil, explainError(err)
+	}
+	if toRead == nil {
 		return nil, refusal
 	}
 	shared, flawed := s.digest(head), false

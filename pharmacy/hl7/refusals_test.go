@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 )
 
@@ -180,6 +181,26 @@ func TestSeveralItemsWithOnlyADistantEndAreACourse(t *testing.T) {
 	for _, text := range []string{with("TQ1-8", nextWeek, "RXE-10", "1"), with("TQ1-8", nextWeek, "TQ1-3", "ONCE"), with("TQ1-8", "202701041230")} {
 		if got := newFixture(t).exchange(t, text); got != "AA" {
 			t.Errorf("got %s for\n%s", got, edit(text, "\r", "\n"))
+		}
+	}
+}
+
+// A leavingDesk is a replica whose trail is closed.
+type leavingDesk struct{ *fakeDesk }
+
+func (leavingDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error {
+	if err == nil {
+		return nil
+	}
+	return once.ErrUnavailable
+}
+
+func TestASenderIsNotRefusedWhereTheTrailWouldLackIt(t *testing.T) {
+	f := newFixture(t)
+	f.service = leavingDesk{}
+	for _, text := range []string{edit(message("d1"), "TOKEN", "false"), edit(message("d1"), "cpoe|h1", "cpoe|h2", "^h1^", "^h2^")} {
+		if got := f.exchange(t, text); got != "AR :unavailable" {
+			t.Errorf("got %s", got)
 		}
 	}
 }

@@ -17,9 +17,7 @@ func (d *Door) firstOrder(message er7.Message) pharmacy.Order {
 	return o.Order
 }
 
-// noteRefusal puts an order in the trail if err refuses the sender's token.
-func (x *exchange) noteRefusal(err error, o pharmacy.Order) {
-	if err != nil {
-		x.service.NoteRefusal(err, x.grant, "order", once.About{Tenant: o.Hospital, Subject: o.Patient, ID: o.OrderID})
-	}
+// noteRefusal puts an order in the trail if err refuses the sender's token. It returns the error to answer with.
+func (x *exchange) noteRefusal(err error, o pharmacy.Order) error {
+	return x.service.NoteRefusal(err, x.grant, "order", once.About{Tenant: o.Hospital, Subject: o.Patient, ID: o.OrderID})
 }

@@ -73,6 +73,12 @@ func (e *Engine) Record(tenant, id string) []byte {
 	return e.currentRecord(tenant, indexKey(tenant, id))
 }
 
+// EarliestMS returns a time that has passed both by the cell's time and by the majority of the clocks.
+func (e *Engine) EarliestMS() int64 {
+	earliestMS, _ := e.timeRange()
+	return earliestMS
+}
+
 // RunningRecord is Record for a task in flight. It never reads the disk.
 func (e *Engine) RunningRecord(tenant, id string) []byte {
 	if task := e.named(indexKey(tenant, id)); task != nil {

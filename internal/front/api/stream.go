@@ -210,7 +210,7 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, read <-chan s
 
 // isMistake reports whether a line's error is its sender's fault. It also tells the trail of a refusal.
 func (s *stream) isMistake(task *service.Submission) bool {
-	s.service.NoteRefusal(task.Err, task.Grant, "POST "+s.request.Pattern, task.Tenant, "", task.ID)
+	task.Err = s.service.NoteRefusal(task.Err, task.Grant, "POST "+s.request.Pattern, task.Tenant, "", task.ID)
 	_, redirected := errors.AsType[*service.ElsewhereError](task.Err)
 	return !redirected && gate.IsMistake(s.explain(task.Err).Status)
 }

@@ -35,10 +35,9 @@ func (g Guard) Serve(w http.ResponseWriter, r *http.Request, handle Handler) err
 		return nil
 	}
 	g.locate(w, r, err)
-	if errors.Is(err, access.ErrUnauthorized) {
+	if err = g.noteRefusal(err, r, grant); errors.Is(err, access.ErrUnauthorized) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	g.noteRefusal(err, r, grant)
 	return err
 }
 
@@ -63,9 +62,9 @@ func (g Guard) locate(w http.ResponseWriter, r *http.Request, err error) {
 	}
 }
 
-func (g Guard) noteRefusal(err error, r *http.Request, grant access.Grant) {
+func (g Guard) noteRefusal(err error, r *http.Request, grant access.Grant) error {
 	if !errors.Is(err, access.ErrUnauthorized) && !errors.Is(err, service.ErrForbidden) {
-		return
+		return err
 	}
 	what, about := r.Pattern, g.About
 	if !strings.Contains(what, " ") && slices.Contains([]string{http.MethodGet, http.MethodPut, http.MethodPost}, r.Method) {
@@ -75,7 +74,7 @@ func (g Guard) noteRefusal(err error, r *http.Request, grant access.Grant) {
 		about = g.namedInURL
 	}
 	tenant, subject, id := about(r)
-	g.Service.NoteRefusal(err, grant, what, tenant, subject, id)
+	return g.Service.NoteRefusal(err, grant, what, tenant, subject, id)
 }
 
 func (g Guard) namedInURL(r *http.Request) (tenant, subject, id string) {

@@ -54,17 +54,21 @@ func noteSlots[T any](ctx context.Context, s Service, grant access.Grant, what s
 }
 
 // NoteRefusal puts a request in the trail if err refuses its token. what names the
-// request, and must be no text of the client's. The other names may be anything.
-func (s Service) NoteRefusal(err error, grant access.Grant, what, tenant, subject, id string) {
+// request, and must be no text of the client's. The other names may be anything. It returns the
+// error to answer with: a replica that is leaving could not store a refusal, so it gives none.
+func (s Service) NoteRefusal(err error, grant access.Grant, what, tenant, subject, id string) error {
 	action := wire.Event_UNAUTHORIZED
 	if errors.Is(err, ErrForbidden) {
 		action = wire.Event_FORBIDDEN
 	} else if !errors.Is(err, access.ErrUnauthorized) {
-		return
+		return err
 	}
 	event := eventOf(grant, what, tenant, subject, id)
 	event.Action = action
-	s.Replica.Trail().AddRefusal(event)
+	if !s.Replica.Trail().AddRefusal(event) {
+		return ErrUnavailable
+	}
+	return err
 }
 
 // Trail returns a page of this cell's trail, whichever cell owns the tenant now. It is

@@ -41,12 +41,14 @@ func (c *Conn) Charge(cost time.Duration) {
 }
 
 // Prepay waits until the connection has paid for work that is about to be done. A debt would be
-// lost when its connection closed, so it can't stand for much.
-func (c *Conn) Prepay(cost time.Duration) {
-	if c != nil && cost > 0 {
-		c.owed.Add(int64(cost))
-		c.Pay()
+// lost when its connection closed, so it can't stand for much. If it closes first, the work must not be done.
+func (c *Conn) Prepay(cost time.Duration) (paid bool) {
+	if c == nil || cost <= 0 {
+		return true
 	}
+	c.owed.Add(int64(cost))
+	c.Pay()
+	return c.at() != gone
 }
 
 // Pay waits until the connection has paid what it was charged. A token's connections pay one at a

@@ -57,8 +57,8 @@ type Node struct {
 	askedStatus atomic.Pointer[statusReading]
 	standing    atomic.Pointer[standing]
 	// These are the engine's, as of the last flush.
-	tokens atomic.Pointer[wire.Tokens]
-	nowMS  atomic.Int64
+	tokens            atomic.Pointer[wire.Tokens]
+	nowMS, earliestMS atomic.Int64
 
 	// The rest belongs to the loop.
 	loop     *loop.Loop

@@ -26,12 +26,13 @@ func (n *Node) publish(current bool) {
 	if tokens := e.Tokens(); tokens != n.tokens.Load() {
 		n.tokens.Store(tokens)
 	}
-	var nowMS int64
+	var nowMS, earliestMS int64
 	if current {
-		nowMS = e.NowMS()
+		nowMS, earliestMS = e.NowMS(), e.EarliestMS()
 	}
-	if nowMS != n.nowMS.Load() {
+	if nowMS != n.nowMS.Load() || earliestMS != n.earliestMS.Load() {
 		n.nowMS.Store(nowMS)
+		n.earliestMS.Store(earliestMS)
 	}
 }
 
@@ -40,6 +41,9 @@ func (n *Node) Tokens() *wire.Tokens { return n.tokens.Load() }
 
 // NowMS returns the cell's time, or zero while this replica is neither serving nor in a replay.
 func (n *Node) NowMS() int64 { return n.nowMS.Load() }
+
+// EarliestMS is NowMS, or the time by the majority of the clocks if that is earlier.
+func (n *Node) EarliestMS() int64 { return n.earliestMS.Load() }
 
 // CatchUp reports whether Tokens now has every change that was made before the call.
 func (n *Node) CatchUp() bool {

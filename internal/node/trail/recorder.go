@@ -111,7 +111,7 @@ func (r *Recorder) Flush(ctx context.Context) bool {
 	return r.await(ctx, func() bool { return r.stored >= added })
 }
 
-// Close is the last Flush. It takes no more reads, since a replica that is leaving could not store them.
+// Close is the last Flush. It takes no more events, since a replica that is leaving could not store them.
 func (r *Recorder) Close(ctx context.Context) {
 	r.mu.Lock()
 	r.closed = true

@@ -51,20 +51,24 @@ func (r *Recorder) CountFailuresAt(doors []string) {
 }
 
 // AddRefusal takes an event that is UNAUTHORIZED or FORBIDDEN, and never waits. Its
-// tenant, subject and id may be whatever a stranger sent.
-func (r *Recorder) AddRefusal(event *wire.Event) {
+// tenant, subject and id may be whatever a stranger sent. It reports false after Close.
+func (r *Recorder) AddRefusal(event *wire.Event) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.closed {
+		return false
+	}
 	if event.Action == wire.Event_UNAUTHORIZED {
 		r.refusals.failures[event.Door]++
 	}
 	if r.refusals.detailed[event.By] >= maxDetailed || len(r.pending) >= maxPending {
 		r.refusals.counted[refusalKind{event.Action, event.By, event.Door}]++
-		return
+		return true
 	}
 	r.refusals.detailed[event.By]++
 	event.Tenant, event.Subject, event.Id = nameOrNothing(event.Tenant), nameOrNothing(event.Subject), nameOrNothing(event.Id)
 	r.add(event)
+	return true
 }
 
 // nameOrNothing copies the name, since it may be part of a long request.

@@ -71,17 +71,21 @@ func newIssuer(a *app.Definition, dir string, settings config.Issuer) (i *issuer
 	return i, err
 }
 
-func (c *jwtChecker) check(token string, sum digest, now time.Time, cellMS int64) (Grant, error) {
+func (c *jwtChecker) check(token string, sum digest, now time.Time, log Log) (Grant, error) {
 	if len(c.issuers) == 0 || len(token) > maxJWTBytes {
 		return Grant{}, ErrUnauthorized
 	}
 	known, ok := c.known.Get(sum)
 	if !ok || now.After(known.expires) || known.keys != known.issuer.keys.current.Load() {
 		var err error
-		if known, err = c.verify(token, now, cellMS); err != nil {
+		if known, err = c.verify(token, now, log.NowMS()); err != nil {
 			return Grant{}, err
 		}
 		c.known.Add(sum, known)
+	}
+	// This machine's clock may be behind. The cell's time alone could be ahead, and refuse every short-lived token.
+	if log.EarliestMS() > known.expires.UnixMilli() {
+		return Grant{}, ErrUnauthorized
 	}
 	return known.grant, known.refusal
 }

@@ -126,7 +126,7 @@ func TestKnownJWTStillExpires(t *testing.T) {
 		t.Fatal("refused a good token")
 	}
 	later := time.Now().Add(2 * time.Hour)
-	if _, err := keeper.jwts.check(token, digestOf(token), later, later.UnixMilli()); err != ErrUnauthorized {
+	if _, err := keeper.jwts.check(token, digestOf(token), later, logAt{nowMS: later.UnixMilli()}); err != ErrUnauthorized {
 		t.Error("accepted it after it had expired")
 	}
 }
@@ -205,10 +205,28 @@ func FuzzKeySet(f *testing.F) {
 // A logAt is the log of a cell whose time is that, or zero if the replica is out of touch.
 type logAt struct {
 	noLog
-	nowMS int64
+	nowMS, earliestMS int64
 }
 
-func (l logAt) NowMS() int64 { return l.nowMS }
+func (l logAt) NowMS() int64      { return l.nowMS }
+func (l logAt) EarliestMS() int64 { return l.earliestMS }
+
+func TestAReplicaWhoseClockIsBehindTakesNoExpiredJWT(t *testing.T) {
+	keeper, north, _ := twoIssuers(t)
+	own, later := time.Now().UnixMilli(), time.Now().Add(2*time.Hour).UnixMilli()
+	sign := func() string { return north.sign(claims{"exp": time.Now().Add(time.Hour).Unix(), "jti": rand.Text()}) }
+	seen := sign()
+	keeper.Follow(logAt{nowMS: later, earliestMS: own})
+	if _, err := keeper.Check(seen); err != nil {
+		t.Errorf("with only the cell's time ahead, it got %v", err)
+	}
+	keeper.Follow(logAt{nowMS: later, earliestMS: later})
+	for _, token := range []string{seen, sign()} {
+		if _, err := keeper.Check(token); err != ErrUnauthorized {
+			t.Errorf("a JWT that expired an hour ago got %v", err)
+		}
+	}
+}
 
 func TestOneMachinesClockDoesNotRefuseAJWTForGood(t *testing.T) {
 	keeper, north, _ := twoIssuers(t)

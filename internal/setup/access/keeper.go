@@ -29,6 +29,8 @@ type Log interface {
 	Tokens() *wire.Tokens
 	// NowMS returns the cell's time, or zero if the replica is out of touch.
 	NowMS() int64
+	// EarliestMS is NowMS, or the time by the majority of the clocks if that is earlier.
+	EarliestMS() int64
 	// CatchUp reports whether Tokens now has every change made before the call.
 	CatchUp() bool
 	// Offer tries once to add tokens and revocations to the log.
@@ -101,6 +103,7 @@ type noLog struct{}
 
 func (noLog) Tokens() *wire.Tokens                      { return nil }
 func (noLog) NowMS() int64                              { return time.Now().UnixMilli() }
+func (noLog) EarliestMS() int64                         { return 0 }
 func (noLog) CatchUp() bool                             { return true }
 func (noLog) Offer(context.Context, *wire.Tokens) error { return nil }
 
@@ -116,7 +119,7 @@ func (k *Keeper) Check(bearer string) (Grant, error) {
 	if strings.HasPrefix(bearer, secretPrefix) {
 		return k.checkNew(credential{digest: sum})
 	}
-	return k.jwts.check(bearer, sum, time.Now(), k.log.NowMS())
+	return k.jwts.check(bearer, sum, time.Now(), k.log)
 }
 
 // CheckCertificate is Check for a client that has proved that it holds the certificate's key.

@@ -21,6 +21,7 @@ type fakeLog struct {
 
 func (l *fakeLog) Tokens() *wire.Tokens { return l.applied }
 func (l *fakeLog) NowMS() int64         { return l.nowMS }
+func (l *fakeLog) EarliestMS() int64    { return l.nowMS }
 
 func (l *fakeLog) CatchUp() bool {
 	if l.catchUps++; l.nowMS != 0 {
