@@ -15,8 +15,8 @@ that hospital, nor about the second of two orders with one id.
 `TestAResendGetsItsRecordWhateverTheVocabularyNowMakesOfIt` and `TestADigestAddsAMatchAndTakesNoneAway`.
 
 **Cost.** An HL7 or FHIR order is 27 bytes longer. A flawed order with a readable id costs an entry in the log. While the cell can't be asked, it gets
-AR or 503, and its final refusal comes later. An order that a restore rebuilt has no digest, so its resend is known only by what today's tables make
-of it.
+AR or 503, and its final refusal comes later. An order that a restore rebuilt has no digest, so its resend is known only by its fields: see
+[N16](N16-refusal-hides-a-record.md).
 
 **Tests replaced.** `TestAnOrderWithNoZoneThatEndedBeforeItWasSentHasLapsed` looked at a flag that is now named `ResendOnly`. It checks the answer
 instead.

@@ -1,17 +1,27 @@
-# N16. A door's refusal did not say that its order's id had a record
+# N16. The resend of an order with no digest was refused after the tables changed
 
 **Showed.** Found while trying to break [A2](A2-resend-after-a-vocabulary-changes.md). An order has no digest if a restore rebuilt it, or if it came through another door. If today's
-tables refused its resend, the answer spoke only of the tables, though the dose had left.
+tables refused its resend, that got AE or 422 and a sentence about the tables, though the dose had left.
 
-**Cause.** The cell answered `taken`, and the door put its own refusal in that answer's place.
+**Cause.** A door sent the cell only the id and the digest of an order that it refused, so the record had nothing to be compared with. The cell answered `taken`, and the door
+put its own refusal in that answer's place.
 
-**Fix.** The refusal now adds that the id is that of an order which may have dispensed, as `taken` would have shown.
+**Fix.** A message whose only flaw is a name that the tables lack is now read to its end, and goes to the cell with its fields, as a resend only. An unlisted drug or kind of
+patient's number is read as it would be with no tables, and must then equal the record's. An unlisted ward is left out of the comparison, unless the record came through this
+door, where the digest decides. The id, patient, drug, quantity and any date and namespace must still agree, so AA says truly that this patient has had this dose under this id.
+Any other refusal adds that the id is that of an order which may have dispensed.
 
-**Test.** `TestARefusalSaysSoIfItsIDHasARecord`, at each door.
+**Test.** `TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames` and `TestARefusalSaysSoIfItsIDHasARecord`, at each door, and
+`TestAWardThatTheTablesLackIsNotOverlookedWhereTheTextHasChanged`.
 
-**Cost.** A longer text in the ERR, and one more issue in the OperationOutcome.
+**Tests replaced.** `TestARefusalSaysSoIfItsIDHasARecord` expected the refusal for a dropped ward, which was the bug. It now asks the same of an order control and of a note that
+are no longer listed.
 
-**Still open:** the code is still AE or 422, and no better one is possible. The first text is lost, and the tables that read it are gone. AA would be a guess that could
-drop another dose under that id, and AR would stop the sender's queue for good. `resend_with_no_digest_test.go` shows it.
+**Cost.** A longer text in the ERR, and one more issue in the OperationOutcome. A message that repeats all of another door's order, but names a ward that was never listed, gets
+that order's answer.
 
-**Reviewed.** A second engineer read the fix at both doors, and wrote the test of what is still open, for HL7. Nothing else was found.
+**Still open:** where only the lost tables could say which drug, patient or dose the message means, the code is still AE or 422, with that warning. No answer is right there. Take a
+rebuilt record of drug `d1`, and a message under its id with the code `4711`, which today's tables lack. If yesterday's gave `4711` for `d1`, it is the resend. If they gave it for
+`d2`, it is another dose, which never left. The message, the tables, the record and the action logs are the same in both cases, so AA would be a guess that could drop a dose, and
+AR would stop the sender's queue for good. The same holds for a patient's authority, a unit or a phrase that is no longer listed. To list it again ends the doubt.
+`resend_with_no_digest_test.go` shows it.

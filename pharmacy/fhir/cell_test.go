@@ -44,7 +44,7 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 	return replica.Answer{Refusal: receipt.Refusal, Created: receipt.Created, Record: c.Record(et.Hospital, id)}
 }
 
-func (*cell) Trail() *trail.Recorder { return nil }
+func (c *cell) Trail() *trail.Recorder { return trail.NewRecorder("a1", c) }
 
 func (c *cell) Deployment() *config.Deployment {
 	app := *pharmacy.App
@@ -100,7 +100,22 @@ func TestAResendGetsItsRecordWhateverTheVocabularyNowMakesOfIt(t *testing.T) {
 func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
 	c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{Wards: map[string]string{"5E": "c5"}}}
 	c.Dispense(goodOrder) // It has no digest, like one that a restore rebuilt.
-	c.wantCreate(good, http.StatusUnprocessableEntity, "may have dispensed")
+	c.wantCreate(adding(active, `"note":[{"text":"once listed"}]`).body(), http.StatusUnprocessableEntity, "may have dispensed")
+}
+
+func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *testing.T) {
+	for _, lacking := range []intake.Tables{
+		{Wards: map[string]string{"5E": "c5"}}, {Drugs: []intake.Drug{{ID: "d7"}}}, {PatientIDAuthorities: []string{"urn:mrn"}},
+	} {
+		c := &cell{Cell: et.New(t), t: t, tables: lacking}
+		c.Dispense(goodOrder)
+		c.wantCreate(edit{two, `"value":3`}.body(), http.StatusUnprocessableEntity, "may have dispensed")
+		c.wantCreate(edit{"active", "cancelled"}.body(), http.StatusUnprocessableEntity, "may have dispensed")
+		c.wantCreate(edit{"o_1", "o_2"}.body(), http.StatusUnprocessableEntity, "not-supported")
+		if c.wantCreate(good, http.StatusOK, "completed"); c.LastAdmission() != 1 {
+			t.Errorf("%d orders were admitted", c.LastAdmission())
+		}
+	}
 }
 
 func TestABodyOfVeryManyPartsIsPaidForBeforeItIsRead(t *testing.T) {

@@ -94,8 +94,12 @@ func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translat
 			return order, cmp.Or(err, error(errCondition))
 		}
 	}
-	if order.Digest = digestOf(body); err != nil {
-		order.Order, order.refusal = order.Unread(), err
+	switch order.Digest, order.refusal = digestOf(body), err; {
+	case err == nil:
+	case order.understood:
+		order.Order = order.AsResend()
+	default:
+		order.Order = order.Unread()
 	}
 	return order, nil
 }

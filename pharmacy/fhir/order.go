@@ -39,6 +39,8 @@ type translation struct {
 type translated struct {
 	pharmacy.Order
 	period intake.Period
+	// understood says that it has no flaw but a name that today's tables lack.
+	understood bool
 	// refusal, unless nil, is the answer if the order turns out not to be a resend.
 	refusal error
 }
@@ -75,7 +77,7 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 		}
 		refusal.add(code, p.Where, p.Why)
 	}
-	return translated{Order: order, period: period}, refusal.err()
+	return translated{Order: order, period: period, understood: t.Understood()}, refusal.err()
 }
 
 // refuseOtherMeanings finds the values that say something else than "release this".
@@ -267,7 +269,7 @@ func (t *translation) orderedAt() string {
 	return *t.AuthoredOn
 }
 
-// checked returns what the Draft made of an id. That is "" if it has noted a problem.
+// checked returns what the Draft made of an id. That is "" if it could make nothing of it.
 func (t *translation) checked(id, path string) string {
 	if id != "" {
 		t.name(id, path)

@@ -41,6 +41,8 @@ type order struct {
 	// sequence counts the message's ORC segments from 1.
 	sequence int
 	period   intake.Period
+	// understood says that it is all read, and has no flaw but a name that today's tables lack.
+	understood bool
 	// problem is why it has not dispensed. It is also nil until it is placed.
 	problem *problem
 	// refusal, unless nil, becomes its problem if it turns out not to be a resend.

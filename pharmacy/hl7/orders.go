@@ -39,7 +39,8 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 	shared, flawed := s.digest(head), false
 	for i, group := range groups {
 		o := &order{sequence: i + 1}
-		o.problem = s.readOrder(o, toRead[i])
+		ownProblem := s.readOrder(o, toRead[i])
+		o.problem = ownProblem
 		o.Digest = intake.Digest(shared, s.digest(group))
 		if !slices.Contains(s.controls, group[0].Field(1)) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+": an order cannot be changed, held or cancelled here")
@@ -48,7 +49,11 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 			o.problem = s.check(o, orders, allow)
 		}
 		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders) {
-			o.Order = o.Unread()
+			if o.understood && o.problem == ownProblem {
+				o.Order = o.AsResend()
+			} else {
+				o.Order = o.Unread()
+			}
 			o.refuseUnlessResent(o.problem)
 		}
 		orders = append(orders, o)

@@ -89,7 +89,7 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 	}
 	// The cell's clock can't judge an end in an unknown zone, but MSH-7 is in the same zone.
 	o.ResendOnly = r.zoneGuessed && o.period.NotAfterNS != 0 && time.Unix(0, o.period.NotAfterNS).Before(r.sentAt)
-	if len(r.Problems) > 0 {
+	if o.understood = r.Understood(); len(r.Problems) > 0 {
 		return explainProblem(r.Problems[0])
 	}
 	return nil
@@ -99,7 +99,7 @@ func (r *reading) checkSegments() {
 	seen := map[string]bool{}
 	for _, segment := range r.scope {
 		name := segment.Name()
-		if len(r.Problems) > 0 {
+		if !r.Understood() {
 			return
 		}
 		if name[0] == 'Z' {
@@ -129,7 +129,7 @@ func (r *reading) checkFields(segment er7.Segment, allowed rules) {
 	for number, values := range segment.Fields() {
 		for _, value := range values {
 			f := field{Value: value, segment: segment, number: number, where: nameOf(segment, number), repeated: len(values) > 1}
-			if allowed.apply(r, f); len(r.Problems) > 0 {
+			if allowed.apply(r, f); !r.Understood() {
 				return
 			}
 		}

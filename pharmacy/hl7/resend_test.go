@@ -111,12 +111,50 @@ func TestAFieldOfTheHeaderThatASiteReadsStillTellsDosesApart(t *testing.T) {
 	d.want(t, tables, edit(message("d1"), "|m1|", "|m2|"), "AE o1:taken")
 }
 
-func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
+// withNoDigest has dispensed o1, and has no text of it, as after a restore.
+func withNoDigest(t *testing.T) *cellDesk {
 	d := newCellDesk(t)
-	d.cell.Dispense(pharmacy.Order{ // It has no digest, like one that a restore rebuilt.
+	d.cell.Dispense(pharmacy.Order{
 		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
 	})
-	for _, tables := range []*settings.Tables{vocabulary(intake.Tables{Wards: map[string]string{"5E": "c5"}}), siteOf(settings.Site{ProcessingID: "T"})} {
+	return d
+}
+
+func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *testing.T) {
+	resend, others := edit(message("d1"), "|c1^", "|4E^"), []intake.Drug{{ID: "d7"}}
+	for _, lacking := range []intake.Tables{
+		{Wards: map[string]string{"5E": "c5"}},
+		{Wards: map[string]string{"4E": "c1"}, Drugs: others},
+		{Wards: map[string]string{"4E": "c1"}, PatientIDAuthorities: []string{"STMARY"}},
+		{Wards: map[string]string{"5E": "c5"}, Drugs: others, PatientIDType: "PI"},
+	} {
+		d, tables := withNoDigest(t), vocabulary(lacking)
+		for _, change := range [][]string{
+			{"p1^", "p2^"}, {"^h1^", "^OTHER^"}, {"d1^", "d2^"}, {"|2\r", "|3\r"}, {"083000", "082900"}, {"NW", "CA"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
+		} {
+			f := newConfiguredFixture(t, tables)
+			if f.service = d; !strings.HasPrefix(f.exchange(t, edit(resend, change...)), "AE") {
+				t.Errorf("with %+v, a message with %q passed for the resend", lacking, change)
+			}
+		}
+		d.want(t, tables, edit(resend, "o1", "o2"), "AE o2:unsupported")
+		d.want(t, tables, resend, "AA")
+		d.want(t, &settings.Tables{}, resend, "AA")
+		if d.released != 0 {
+			t.Errorf("%d more doses left", d.released)
+		}
+	}
+}
+
+func TestAWardThatTheTablesLackIsNotOverlookedWhereTheTextHasChanged(t *testing.T) {
+	d, tables := newCellDesk(t), vocabulary(intake.Tables{Wards: map[string]string{"4E": "c1"}})
+	d.want(t, tables, message("d1"), "AA")
+	d.want(t, tables, edit(message("d1"), "|c1^", "|5E^"), "AE o1:unsupported")
+}
+
+func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
+	d := withNoDigest(t)
+	for _, tables := range []*settings.Tables{siteOf(settings.Site{OrderControls: []string{"RE"}}), siteOf(settings.Site{ProcessingID: "T"})} {
 		f := newConfiguredFixture(t, tables)
 		f.service = d
 		for id, want := range map[string]bool{"o1": true, "o2": false} {

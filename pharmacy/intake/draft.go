@@ -7,7 +7,10 @@
 // that is sent again means the same.
 package intake
 
-import "math/big"
+import (
+	"math/big"
+	"slices"
+)
 
 // Treatment is what a door does with one field of a message.
 type Treatment string
@@ -30,6 +33,8 @@ type Problem struct {
 	Where, Why string
 	// Malformed says that the value is wrong in itself, rather than more than we can do.
 	Malformed bool
+	// unlisted says only that today's tables lack a ward, a drug or a patient's kind of number.
+	unlisted bool
 }
 
 // A Draft gathers what a message says about one order. Each method is told where the
@@ -65,4 +70,15 @@ func (d *Draft) Refuse(where, why string) {
 // Malformed notes that a field cannot be read.
 func (d *Draft) Malformed(where, why string) {
 	d.Problems = append(d.Problems, Problem{Where: where, Why: why, Malformed: true})
+}
+
+// refuseUnlisted is Refuse for a name that earlier tables may have had. The reading goes on, with what
+// can be made of the name without them, so that the order can still be compared with its id's record.
+func (d *Draft) refuseUnlisted(where, why string) {
+	d.Problems = append(d.Problems, Problem{Where: where, Why: why, unlisted: true})
+}
+
+// Understood reports whether the message has no problem so far, but for names that today's tables lack.
+func (d *Draft) Understood() bool {
+	return !slices.ContainsFunc(d.Problems, func(p Problem) bool { return !p.unlisted })
 }

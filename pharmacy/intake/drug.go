@@ -35,7 +35,7 @@ func (c Code) canonical() Code {
 // Drug every code that the message has, and otherwise only those of the formulary's system.
 func (d *Draft) HasDrugTable() bool { return len(d.vocabulary.drugs) > 0 }
 
-// Drug returns the formulary's code for the drug to release, or "" after a problem.
+// Drug returns the formulary's code for the drug to release, or "" if it can't be told.
 func (d *Draft) Drug(where string, codes ...Code) string {
 	drug := d.LookUpDrug(where, codes...)
 	d.perItem = d.vocabulary.perItem[drug]
@@ -68,7 +68,8 @@ func (d *Draft) LookUpDrug(where string, codes ...Code) string {
 	case len(drugs) == 1 && !slices.ContainsFunc(unlistedIn, func(system string) bool { return listedIn[system] }):
 		return drugs[0]
 	case len(drugs) == 0 && d.HasDrugTable():
-		d.Refuse(where, "has no code that is in the site's table of drugs")
+		d.refuseUnlisted(where, "has no code that is in the site's table of drugs")
+		return plain.NewDraft().LookUpDrug(where, codes...)
 	default:
 		d.Refuse(where, "must name exactly one drug of the formulary")
 	}

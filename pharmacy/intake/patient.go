@@ -46,7 +46,7 @@ func (d *Draft) IdentifierType(where string, wordings ...string) string {
 	return first
 }
 
-// Patient returns the hospital's id for the patient, or "" after a problem. It never
+// Patient returns the hospital's id for the patient, or "" if it can't be told. It never
 // chooses by place in the list. A daily limit is kept by id, so a sender that listed
 // the same identifiers in another order would start the patient's day afresh.
 func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) string {
@@ -65,7 +65,10 @@ func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) strin
 	case 1:
 		return values[0]
 	case 0:
-		d.Refuse(where, "has no identifier of the type and authority by which this hospital knows a patient")
+		d.refuseUnlisted(where, "has no identifier of the type and authority by which this hospital knows a patient")
+		if d.vocabulary != plain {
+			return plain.NewDraft().Patient(where, hospital, identifiers...)
+		}
 	default:
 		d.Refuse(where, "has several identifiers that could be the hospital's own, and the site's vocabulary does not say which")
 	}
@@ -122,7 +125,7 @@ func (d *Draft) Cabinet(where, ward string) string {
 		return cabinet
 	}
 	if len(wards) > 0 && !slices.Contains(slices.Collect(maps.Values(wards)), ward) {
-		d.Refuse(where, "is not in the site's table of wards")
+		d.refuseUnlisted(where, "is not in the site's table of wards")
 		return ""
 	}
 	return ward
