@@ -8,8 +8,8 @@ only in their refs, as billing's do, raised nothing if both came after a resolut
 against.
 
 **Fix.** The first readable reply after such a resolution is stored beside the record, and expires with it (`keepHeard` in
-`internal/core/engine/repeat.go`). Later ones are held against that. The resolution itself stands for a first reply only if it has a ref that is not
-`manual:`, as one from the system's log does, or if another cell has relayed the reply as a second.
+`internal/core/engine/repeat.go`). Later ones are held against that. The resolution itself stands for a first reply only if it says that it is
+from the system's log ([N57](N57-guess-that-passed-for-the-log.md)), or if another cell has relayed the reply as a second.
 
 **Test.** `TestOneUnaskedReplyAndAPersonsWrongCountAreOneDose` and `TestTwoRepliesThatBothFollowAResolutionAreTwoPerformances`. The three tests after
 them hold what must not change.

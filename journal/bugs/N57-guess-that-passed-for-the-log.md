@@ -4,23 +4,20 @@
 which fail at d00bb19. Each time a person had resolved a cabinet call wrongly. The shim heard the one reply twice, since it had also asked
 settle, and reported the copy as unasked. That report can reach the log first, and then raises `performed_twice` beside `different_reply`.
 
-**Cause.** At first the product was wrong, since any resolution stood for a first reply. [N46](N46-replies-after-a-resolution.md) mended that for
-resolutions by hand, whose refs begin with `manual:`. But the simulator's person wrote the ref `guess`, which neither `unidose resolve` nor the console
-can write. To the cell, that is a line of the log, followed by a reply with another ref: the very entries that a real second dose leaves, and that
-`TestAReplyThatDiffersFromTheLoggedOneIsASecondDoseThoughItComesFirst` wants counted.
+**Cause.** At first any resolution stood for a first reply. [N46](N46-replies-after-a-resolution.md) mended that for resolutions whose refs begin with
+`manual:`. But the simulator's person wrote the ref `guess`, as anybody can who posts a resolution directly. The cell took that for a line of the
+log, and the one true reply for a second dose.
 
-**Fix.** The simulator's person marks the ref as those tools do. The OpenAPI document now tells whoever posts a resolution directly to do the same.
+**Fix.** A resolution says whether its reply is copied from the system's log (`logged`), and only `reconcile` says so. No ref decides that any more.
+A logged reply's ref is now also held against a later reply's, so a second dose that differs in nothing else is counted at once.
 
-**Test.** `TestAGuessDoesNotPassForALineOfTheSystemsLog`. `TestACopyThatOvertakesItsReplyIsNoSecondDoseAfterAWrongGuess` plays the seeds' order of
-events in the engine. With this change alone all three seeds pass. The last was traced, and has the same events at that call, at the same times.
+**Test.** `TestACopyThatOvertakesItsReplyIsNoSecondDoseAfterAWrongGuess`, `TestAReplyThatDiffersFromTheLoggedOneOnlyInItsRefIsASecondDose` and
+`TestOnlyAReplyThatIsCopiedFromTheLogSaysSo`. The simulator's person writes marked and unmarked refs, with the same random draws. The three seeds pass,
+and so they do with every ref unmarked.
 
-**Cost.** None. Somebody who posts a wrong reply under a ref of their own making can still, in this order of events, have a dose counted that never
-left, with an incident that shows it. The cell can't tell that from a second dose, and to count it is the safer mistake.
+**Cost.** A new member in the API's resolution, and a new field in `Resolve` and `Settled`. An older replica refuses the member, so `reconcile` must be of the
+replicas' build. A resolution that was made before this change, or posted without `logged`, is a person's word: a second reply that comes alone then raises
+`different_reply`, and its dose counts once `reconcile` has read the log.
 
-**Tests replaced.** Only the ref in `internal/lab/pharmacysim/guesses.go`. The checks, the limits and the random draws are as they were.
-`TestRepliesThatDifferOnlyInTheirRefsAreTwoPerformances` still has a ref that a person made up.
-
-**Reviewed.** A second engineer checked that change. The command and the console do mark their refs, and no check became weaker. But the simulator no longer plays
-a guess that is posted directly, so that case stays among the known bugs.
-
-**Still open:** the case under **Cost**, which `unmarked_guess_test.go` shows. A resolution would have to say whether it comes from a log, and not leave that to its ref.
+**Tests replaced.** `TestAGuessDoesNotPassForALineOfTheSystemsLog` demanded that the simulator mark every guess, which hid the bug. It is gone.
+`TestAReplyThatDiffersFromTheLoggedOneIsASecondDoseThoughItComesFirst` now says that its resolution is logged, and expects what it did.

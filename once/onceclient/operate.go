@@ -45,6 +45,9 @@ type Resolution struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	Void  bool            `json:"void,omitempty"`
 	Why   string          `json:"why"`
+	// Logged says that the reply is copied from the system's log. A further reply that
+	// is unlike it then proves that the call was performed twice.
+	Logged bool `json:"logged,omitempty"`
 }
 
 // Resolved is a resolution as a task's record keeps it.

@@ -134,11 +134,12 @@ paths:
               required: [call, why]
               properties:
                 call: {type: string}
-                reply:
-                  type: object
+                reply: {type: object, description: 'The reply that the call got. Begin its ref with "manual:" unless it is copied from the system''s log.'}
+                logged:
+                  type: boolean
                   description: >-
-                    The reply that the call got. Begin its ref with "manual:" unless it is copied from the system's log.
-                    Any other ref is taken for the system's own, so a further reply that is unlike this one may count as a second dose.
+                    The reply is copied from the system's log, so a further reply that is unlike it counts as a second dose.
+                    Without this it is taken for a person's word, whatever its ref. It is refused beside void.
                 void: {type: boolean, description: The call never happened and never will.}
                 why: {type: string, maxLength: 1000}
       responses:

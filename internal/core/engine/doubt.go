@@ -99,7 +99,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 		// Its epoch may yet forward the attempt, and has calls out behind it.
 		e.shut(call.system, true)
 	}
-	e.settle(call, body)
+	e.settle(call, body, resolve.Logged)
 	resolve.AtMs = e.state.NowMs
 	call.task.Resolutions = append(call.task.Resolutions, resolve)
 	e.fileChange("resolution", resolve.By, call.task.Tenant, call.task.Id, call.task.Request)
@@ -108,8 +108,10 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 
 // settle concludes an attempt on somebody's word. It keeps what is needed to judge
 // the true reply, should that arrive after all.
-func (e *Engine) settle(call *call, body []byte) {
-	settled := &wire.Settled{Call: call.attemptID(), Reply: body, Shim: call.Binding.Shim, Settlers: call.Binding.Settlers, Heard: call.Binding.Heard}
+func (e *Engine) settle(call *call, body []byte, logged bool) {
+	settled := &wire.Settled{
+		Call: call.attemptID(), Reply: body, Logged: logged, Shim: call.Binding.Shim, Settlers: call.Binding.Settlers, Heard: call.Binding.Heard,
+	}
 	if call.SettledVoids > backedOffVoids {
 		call.task.foldVoid(settled)
 	}

@@ -25,9 +25,18 @@ func doubtFour(c *et.Cell) string {
 
 func resolveAs(t *testing.T, c *et.Cell, call, body string) {
 	t.Helper()
-	resolve := &wire.Resolve{Reply: &wire.Reply{Call: call, Body: []byte(body)}, By: "pat", Why: "a guess"}
+	commitResolve(t, c, &wire.Resolve{Reply: &wire.Reply{Call: call, Body: []byte(body)}, By: "pat", Why: "a guess"})
+}
+
+func resolveFromLog(t *testing.T, c *et.Cell, call, body string) {
+	t.Helper()
+	commitResolve(t, c, &wire.Resolve{Reply: &wire.Reply{Call: call, Body: []byte(body)}, By: "pat", Why: "the log", Logged: true})
+}
+
+func commitResolve(t *testing.T, c *et.Cell, resolve *wire.Resolve) {
+	t.Helper()
 	if receipt := c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}); receipt.Refusal != engine.Accepted {
-		t.Fatalf("resolving %s: %+v", call, receipt)
+		t.Fatalf("resolving %s: %+v", resolve.Reply.Call, receipt)
 	}
 }
 

@@ -55,7 +55,7 @@ func (e *Engine) firstReply(a attempt, reply *wire.Reply) []byte {
 	}
 	// An unasked reply may be the only one, as on a new connection, and a person may have miscounted. So the
 	// resolution stands for a first only if it is from the system's log, or if another cell heard that first.
-	if len(a.heard) == 0 && reply.Unasked && (refOf(settled.Reply) != "" || reply.RelayedBy != "") {
+	if len(a.heard) == 0 && reply.Unasked && (settled.Logged || reply.RelayedBy != "") {
 		return settled.Reply
 	}
 	return a.heard
@@ -121,10 +121,10 @@ func (a attempt) samePerformance(earlier, reply []byte) bool {
 	return (one == "" || other == "" || one == other) && a.program.Agree(a.spec.index, earlier, reply)
 }
 
-// systemsRef does not take a resolution's ref for the system's, since a person may have written any.
+// systemsRef does not take a person's ref for the system's, since they may have written any.
 func (a attempt) systemsRef(reply []byte) string {
-	if len(a.heard) == 0 && bytes.Equal(reply, a.settled().GetReply()) {
-		return gjson.GetBytes(reply, "logged_ref").String()
+	if said := a.settled(); len(a.heard) == 0 && !said.GetLogged() && bytes.Equal(reply, said.GetReply()) {
+		return ""
 	}
 	return refOf(reply)
 }

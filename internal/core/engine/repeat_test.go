@@ -254,7 +254,7 @@ func TestTwoRepliesThatBothFollowAResolutionAreTwoPerformances(t *testing.T) {
 func TestAReplyThatDiffersFromTheLoggedOneIsASecondDoseThoughItComesFirst(t *testing.T) {
 	c := et.New(t)
 	call := doubtFour(c)
-	resolveAs(t, c, call, releasedAs(`"ref":"one"`))
+	resolveFromLog(t, c, call, releasedAs(`"ref":"one"`))
 	replyUnasked(c, call, `{"ref":"two","released":true,"remaining":92}`)
 	wantIncidents(t, c, 8, engine.PerformedTwice)
 	c.ReplyTo(call, releasedAs(`"ref": "one"`))
@@ -292,7 +292,10 @@ func TestAReplyThatFollowedAResolutionIsGoneWithItsRecord(t *testing.T) {
 
 // A shim hears one reply twice if it asked settle meanwhile, and its reports can pass each other.
 func TestACopyThatOvertakesItsReplyIsNoSecondDoseAfterAWrongGuess(t *testing.T) {
-	for _, guess := range []string{`{"ref":"manual:c","released":false}`, `{"ref":"manual:c","released":true,"remaining":50}`} {
+	for _, guess := range []string{
+		`{"ref":"manual:c","released":false}`, `{"ref":"manual:c","released":true,"remaining":50}`,
+		`{"ref":"guess","released":true,"remaining":50}`, `{"ref":"manual:c","logged_ref":"guess","released":true,"remaining":50}`,
+	} {
 		c := et.New(t)
 		call, reply := doubtFour(c), releasedAs(`"ref":"one"`)
 		resolveAs(t, c, call, guess)
@@ -300,5 +303,17 @@ func TestACopyThatOvertakesItsReplyIsNoSecondDoseAfterAWrongGuess(t *testing.T) 
 		c.ReplyTo(call, reply)
 		showLog(c, call, false, reply)
 		wantIncidents(t, c, 4, engine.DifferentReply)
+	}
+}
+
+func TestAReplyThatDiffersFromTheLoggedOneOnlyInItsRefIsASecondDose(t *testing.T) {
+	for _, logged := range []string{`"ref":"one"`, `"ref":"manual:c","logged_ref":"one"`} {
+		c := et.New(t)
+		call := doubtFour(c)
+		resolveFromLog(t, c, call, releasedAs(logged))
+		replyUnasked(c, call, releasedAs(`"ref":"two"`))
+		wantIncidents(t, c, 8, engine.PerformedTwice)
+		c.ReplyTo(call, releasedAs(`"ref":"one"`))
+		wantIncidents(t, c, 8, engine.PerformedTwice)
 	}
 }

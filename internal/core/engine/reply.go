@@ -27,7 +27,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	case void:
 		e.hearVoid(call)
 		call.SettledVoids++
-		e.settle(call, nil)
+		e.settle(call, nil, false)
 	case call.contradicts(reply.Body):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case call.task.program.Understands(call.spec.index, reply.Body):

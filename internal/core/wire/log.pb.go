@@ -1604,7 +1604,9 @@ type Resolve struct {
 	By    string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
 	Why   string                 `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`
 	// Filled in by the engine.
-	AtMs          int64 `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	AtMs int64 `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// The reply is copied from the system's log, so it is the system's word and not the person's.
+	Logged        bool `protobuf:"varint,5,opt,name=logged,proto3" json:"logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,6 +1667,13 @@ func (x *Resolve) GetAtMs() int64 {
 		return x.AtMs
 	}
 	return 0
+}
+
+func (x *Resolve) GetLogged() bool {
+	if x != nil {
+		return x.Logged
+	}
+	return false
 }
 
 var File_log_proto protoreflect.FileDescriptor
@@ -1804,12 +1813,13 @@ const file_log_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\tR\x04call\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"f\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"~\n" +
 	"\aResolve\x12$\n" +
 	"\x05reply\x18\x01 \x01(\v2\x0e.unidose.ReplyR\x05reply\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\x12\x13\n" +
-	"\x05at_ms\x18\x04 \x01(\x03R\x04atMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x16\n" +
+	"\x06logged\x18\x05 \x01(\bR\x06loggedB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once

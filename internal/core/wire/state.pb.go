@@ -1779,7 +1779,9 @@ type Settled struct {
 	Settlers []string `protobuf:"bytes,4,rep,name=settlers,proto3" json:"settlers,omitempty"`
 	Heard    []byte   `protobuf:"bytes,5,opt,name=heard,proto3" json:"heard,omitempty"`
 	// Unless zero, this also stands for the call's attempts from that number on, which were all void.
-	VoidFrom      uint32 `protobuf:"varint,6,opt,name=void_from,json=voidFrom,proto3" json:"void_from,omitempty"`
+	VoidFrom uint32 `protobuf:"varint,6,opt,name=void_from,json=voidFrom,proto3" json:"void_from,omitempty"`
+	// As its Resolve had it.
+	Logged        bool `protobuf:"varint,7,opt,name=logged,proto3" json:"logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1854,6 +1856,13 @@ func (x *Settled) GetVoidFrom() uint32 {
 		return x.VoidFrom
 	}
 	return 0
+}
+
+func (x *Settled) GetLogged() bool {
+	if x != nil {
+		return x.Logged
+	}
+	return false
 }
 
 type Call struct {
@@ -2724,14 +2733,15 @@ const file_state_proto_rawDesc = "" +
 	"\x03tag\x18\x04 \x01(\tR\x03tag\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
 	"\bincident\x18\x06 \x01(\tR\bincident\x12\x12\n" +
-	"\x04rank\x18\a \x01(\x04R\x04rank\"\x96\x01\n" +
+	"\x04rank\x18\a \x01(\x04R\x04rank\"\xae\x01\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +
 	"\x04shim\x18\x03 \x01(\tR\x04shim\x12\x1a\n" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
 	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
-	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\"\xac\x05\n" +
+	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\x12\x16\n" +
+	"\x06logged\x18\a \x01(\bR\x06logged\"\xac\x05\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +

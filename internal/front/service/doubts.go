@@ -75,6 +75,8 @@ type Resolution struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	Void  bool            `json:"void,omitempty"`
 	Why   string          `json:"why"`
+	// Logged says that the reply is copied from the system's log.
+	Logged bool `json:"logged,omitempty"`
 }
 
 // Resolve puts a resolution into the log, in the name of the grant.
@@ -87,11 +89,13 @@ func (s Service) Resolve(ctx context.Context, grant access.Grant, tenant, id str
 		return s.badField("call", "is not a call of this {task}")
 	case r.Void == (len(r.Reply) > 0):
 		return s.badField("reply", "or void is required, and not both")
+	case r.Void && r.Logged:
+		return s.badField("logged", "goes only with a reply")
 	}
 	if err := s.checkWhy(r.Why); err != nil {
 		return err
 	}
-	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why}
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why, Logged: r.Logged}
 	command := &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}
 	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Command: command}, DefaultWait))
 }

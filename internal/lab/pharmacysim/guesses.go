@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/workload"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -31,8 +32,8 @@ func contradict(one, other []byte) bool {
 
 func released(reply []byte) bool { return readAccount(reply).Released }
 
-// guess often gets the counts right. Its ref is marked, as `unidose resolve` and the console mark theirs.
-// Any other would say that the reply is from the system's log, and so that one unlike it is of a second dose.
+// guess often gets the counts right. Its ref may be marked, as `unidose resolve` and the console mark theirs,
+// or be one that its maker posted directly.
 func guess(random *rand.Rand, system string, trueReply []byte) string {
 	truth := readAccount(trueReply)
 	count := func(known *int) int {
@@ -41,17 +42,21 @@ func guess(random *rand.Rand, system string, trueReply []byte) string {
 		}
 		return *known
 	}
+	performed, ref := random.Float64(), "guess"
+	if performed > 0.7 {
+		ref = wire.ManualRef + ref
+	}
 	switch {
-	case random.Float64() < 0.4:
+	case performed < 0.4:
 		return ""
 	case system == "billing":
-		return `{"ref":"manual:guess"}`
+		return fmt.Sprintf(`{"ref":%q}`, ref)
 	case system == "register":
-		return fmt.Sprintf(`{"ref":"manual:guess","entry":%d}`, count(truth.Entry))
+		return fmt.Sprintf(`{"ref":%q,"entry":%d}`, ref, count(truth.Entry))
 	case random.Float64() < 0.5:
-		return `{"ref":"manual:guess","released":false}`
+		return fmt.Sprintf(`{"ref":%q,"released":false}`, ref)
 	}
-	return fmt.Sprintf(`{"ref":"manual:guess","released":true,"remaining":%d}`, count(truth.Remaining))
+	return fmt.Sprintf(`{"ref":%q,"released":true,"remaining":%d}`, ref, count(truth.Remaining))
 }
 
 // chartedDoses counts the order's doses on its patient's chart.

@@ -209,7 +209,7 @@ func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (perfo
 				reply = doubt.Reply // The cell takes no other. The rest become incidents.
 			}
 			if reply := usableReply(r.App, doubt.Call, reply); reply != nil {
-				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Why: whyPerformed}})
+				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Logged: true, Why: whyPerformed}})
 			}
 		case evidence != nil:
 			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})

@@ -25,7 +25,9 @@ type fakeService struct {
 	doubts  []onceclient.Doubt
 	settled []string
 	// calls has the ids of those that were settled.
-	calls      []string
+	calls []string
+	// logged counts the resolutions that said they were from a log.
+	logged     int
 	record     onceclient.Record
 	endedEpoch uint64
 	// attempts are those of the orders that have ended, one to a slot.
@@ -60,6 +62,9 @@ func (s *fakeService) Resolve(_ context.Context, _, _ string, r onceclient.Resol
 	}
 	s.settled = append(s.settled, fmt.Sprintf("%d%s", s.doubts[i].Position, r.Reply))
 	s.calls = append(s.calls, r.Call)
+	if r.Logged {
+		s.logged++
+	}
 	s.doubts = slices.Delete(s.doubts, i, i+1)
 	s.record.Replies = replies{engine.CallName(r.Call): r.Reply}
 	s.record.Resolutions = append(s.record.Resolutions, onceclient.Resolved{Call: r.Call, Performed: !r.Void, Why: r.Why})
@@ -130,6 +135,19 @@ func TestALogThatCannotBeTrustedSettlesNothing(t *testing.T) {
 		if err == nil || len(service.settled) > 0 {
 			t.Errorf("%s: settled %v, with error %v", name, service.settled, err)
 		}
+	}
+}
+
+func TestOnlyAReplyThatIsCopiedFromTheLogSaysSo(t *testing.T) {
+	service := inDoubt(3)
+	counted := Finding{Call: callAt(3), Why: "counted", Performed: true, Details: map[string]int{"remaining": 0}}
+	if _, err := Resolve(t.Context(), Pharmacy, service, counted); err != nil || service.logged != 0 {
+		t.Fatalf("%d findings passed for lines of the log, with error %v", service.logged, err)
+	}
+	log := `{"call":"a:1:h1:o1:cabinet:1","reply":{"ref":"r","released":true,"remaining":3}}` + "\n"
+	_, err := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(log), VoidAbsent: inDoubt(2).doubts}.Run(t.Context(), service)
+	if err != nil || len(service.settled) != 3 || service.logged != 1 {
+		t.Errorf("settled %v, %d of them as logged, with error %v", service.settled, service.logged, err)
 	}
 }
 
