@@ -36,3 +36,16 @@ func TestATaskFailsIfOneOfItsSideBySideCallsWasOvertaken(t *testing.T) {
 		})
 	}
 }
+
+// Were one handed back and the other sent, the task could neither fail nor keep its place in the lane.
+func TestNeitherOfTwoSideBySideCallsCarriesADeadline(t *testing.T) {
+	c := bank(t, func(t *once.Task, r transfer) error {
+		debit.Start(t, posting{r.From, -r.Cents})
+		credit.Start(t, posting{r.To, r.Cents})
+		return nil
+	})
+	c.submit("1", transfer{"a", "b", 5})
+	if votes := c.engine.Epoch("bank").Stream; len(votes) != 2 || votes[0].DeadlineMs != 0 || votes[1].DeadlineMs != 0 {
+		t.Errorf("the votes are %v", votes)
+	}
+}

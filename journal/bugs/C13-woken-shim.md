@@ -7,15 +7,23 @@
 **Fix.** `Shim.Advance` closes an epoch whose quorum has been silent, before any message is taken. The calls that were not forwarded are then void,
 and a late order fails. With X1, a pause in the middle of a turn is noticed too. One between the last look at the time and the write can't be, and docs/promises.md says so.
 
-A call could leave as late by another road: the replicas reach the shim but not each other, and the third vote comes when they meet again. So a replica
-that has applied no tick for a whole deadline says so, and no longer counts toward holding an epoch. A shorter stall must cost no epoch, as on slow disks.
-So a call that was bound late in its order's time can still leave after the deadline, by less than one more.
+A call could leave late by other roads too: its third vote was held up, or the replicas reached the shim but not each other. So the vote for a dose now carries its
+order's deadline (`internal/core/engine/deadline.go`), and the shim hands back a call that three of its voters find late. Its order then fails.
 
-**Test.** `TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing` and `TestAThirdVoteThatComesAfterTheCellHasLongStoodStillForwardsNothing`, and `TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs`. The reproduction holds.
+- Each replica says how far the cell's time is ahead of the shim's own clock, which no delay of the message can falsify. It reckons the cell's time from its machine's
+  uptime at the last tick, so a tick that took long to commit, or no tick at all, does not make it seem earlier.
+- Only that call is handed back. To close the epoch would let one bin's late orders hold up every other call.
+- The shim can be early, by the time that its own messages take. So the call is made again unless the deadline is within two ticks, or a later call of its bin may have left.
+- The call has used its number, and is void only on its own epoch's word, as with a call that finds no socket. So nothing can be sent twice.
 
-**Cost.** A shim that was paused for over `timing.silence` always opens a new epoch. So do the shims of a cell that has stood still for a deadline.
+That replaced the rule by which replicas that had stood still for a deadline cost the shims their epochs.
 
-**Still open:** a call that was bound in time leaves after the deadline if its third vote is held up for less than the shim's wait (`call_bound_late_test.go`).
-A vote does not say how long its order has left, and a shim can drop a call only by closing its epoch. No fix was tried.
+**Test.** `TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing`, `TestAThirdVoteThatComesAfterTheDeadlineHasOnlyItsOwnCallHandedBack`, the engine's `deadline_test.go`,
+and in the simulator `TestACallThatWasBoundLateDoesNotLeaveAfterTheDeadline`. The reproduction holds.
 
-**Reviewed.** A second engineer showed that case in the simulator. The shim's wait grows to as much as 10 s while most replicas keep stalling (O5), which docs/promises.md now says.
+**Cost.** A shim that was paused for over `timing.silence` always opens a new epoch. `Vote`, `Unsent`, `Task`, `ToShim` and `FromShim` have a new field each, and no call is
+handed back until its shim and three replicas have them. A task of another application that starts several calls side by side, or goes on before it waits for
+its first, is past its point of no return once they are bound. Those calls carry no deadline, and are now sent however long the cell has stood still.
+
+**Tests replaced.** `TestAThirdVoteThatComesAfterTheCellHasLongStoodStillForwardsNothing` and `TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs` held the rule
+that is gone. The shim's test above, and `TestNoDoseLeavesOnceTheReplicasHaveReachedOnlyTheShimsForAWholeDeadline`, hold what it was for.

@@ -3,14 +3,11 @@
 **Showed** in the simulator, on review of [N42](N42-dose-after-the-deadline-on-hung-disks.md). The deadline was 5 s, and the disks hung for 10.2 s while the
 entry that bound the cabinet's call was being synced. The dose then left, once, about 5 s after its deadline.
 
-**Cause.** Slow disks excuse a replica's standing still until they count as stuck, which takes about 11 s whatever the deadline is (`stalled` in
-internal/core/replica/lag.go).
+**Cause.** A shim dropped its calls only once the replicas had stood still for a deadline. Slow disks excused that until they counted as stuck, which takes
+about 11 s whatever the deadline is.
 
-**Fix.** None has been tried. To drop the excuse would cost the shims their epochs whenever a commit outlasts a short deadline. A vote that says how long
-its order has left would mend both this and what is open of [C13](C13-woken-shim.md).
+**Fix.** The vote for a dose carries its deadline, and the shim hands a late call back: see [C13](C13-woken-shim.md).
 
-**Test.** testdata/known-bugs/calls/short_deadline_on_hung_disks_test.go, which is expected to fail.
+**Test.** `TestNoDoseLeavesOnceMostDisksHaveHungForAShortDeadline`.
 
-**Cost.** None.
-
-**Still open:** all of it. It takes a deadline of under about 11 s.
+**Cost.** As for C13. An order whose commits take longer than its deadline now always fails.

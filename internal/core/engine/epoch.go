@@ -138,6 +138,9 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 		return
 	}
 	if b := call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil) {
+		if unsent.Late {
+			call.missedDeadline()
+		}
 		call.void()
 	}
 }

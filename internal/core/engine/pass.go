@@ -26,6 +26,8 @@ type pass struct {
 	// made has a bit for each call that the rules have made.
 	made  uint64
 	reads int
+	// staked is the call with which this pass took the task past its point of no return.
+	staked *call
 	// changes are not stored until they are committed. committed counts those that came
 	// before the rules called Commit.
 	changes     []Change
@@ -182,7 +184,7 @@ func (t *Task) awaitCalls() {
 		switch call := &t.calls[i]; {
 		case t.hasMade(i):
 			if call.Stage != wire.Call_ANSWERED {
-				t.engine.pass.waiting = true
+				t.await(call)
 			}
 		case call.changesOutside() && !call.isReplayed():
 			t.Misused("the rules made the call " + call.spec.Name + ", and left it out when they were run again")

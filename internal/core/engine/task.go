@@ -150,6 +150,7 @@ func (t *Task) Send(index int, request []byte) {
 	default:
 		if !call.spec.Harmless && t.canFail() {
 			t.stake(call)
+			t.engine.pass.staked = call
 		}
 		call.RequestMark = mark
 		call.bind(request)
@@ -164,7 +165,7 @@ func (t *Task) Reply(index int) (reply []byte, answered bool) {
 		t.Misused("the rules waited for the call " + call.spec.Name + ", which they have not made")
 	}
 	if !t.Stopped() && call.Stage != wire.Call_ANSWERED {
-		t.engine.pass.waiting = true
+		t.await(call)
 	}
 	return call.Reply, !t.Stopped()
 }

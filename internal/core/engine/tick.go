@@ -72,10 +72,6 @@ func (e *Engine) due(nowMS int64) (tasks []*Task) {
 	return slices.Compact(tasks)
 }
 
-func (e *Engine) late(task *Task, nowMS int64) bool {
-	return nowMS >= task.AdmittedMs+e.state.Settings.DeadlineMs || task.Admission <= e.state.Timekeeping.OverdueAdmission
-}
-
 // timeIsUp counts ticks and not the clock. While a cell has no majority, replies
 // can't be agreed and ticks can't either, so an outage puts no call in doubt. Nor does a slow
 // cell, whose leader marks its ticks as lagging.

@@ -33,8 +33,6 @@ type applier struct {
 	// freshUntil passes when no tick has been applied for longer than quick disks can explain.
 	// staleAt is when the replica was last not fresh.
 	freshUntil, staleAt time.Duration
-	// tickedAt is when it last applied a tick.
-	tickedAt time.Duration
 
 	unwritten unwritten
 	// digests has those of the latest checkpoints, oldest first.
@@ -100,7 +98,6 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 		r.checkpoint(id)
 		r.applier.unwritten.due = true
 	case entry.TickMs != 0:
-		r.applier.tickedAt = r.now
 		r.applier.freshUntil = r.now + stallElections*r.timeout() + r.farTime()
 		r.checkpointIfDue(id)
 	}

@@ -65,13 +65,6 @@ func (r *Replica) fresh() bool {
 	return r.now < until || until > 0 && r.now < until+2*r.majoritySync()
 }
 
-// stalled reports whether it has applied no tick for a whole deadline. Every task that could
-// still fail is then late, though the log does not say so yet. Disks that are stuck are no excuse.
-func (r *Replica) stalled() bool {
-	deadline := time.Duration(r.engine.Settings().GetDeadlineMs())*time.Millisecond - timeLag
-	return deadline > 0 && (!r.fresh() || r.disksAreStuck()) && r.now-r.applier.tickedAt > deadline
-}
-
 // ballotTime is how long an election may wait for the disks and the links. The candidate must sync, and
 // then its voters, and each may first wait for the sync before.
 //

@@ -17,6 +17,8 @@ type shimLink struct {
 	name, system string
 	heardAt      time.Duration
 	hearsUs      bool
+	// clockMS is what its own clock said in the message that came at heardAt.
+	clockMS int64
 	// able says that it could hold an epoch. gaps has its silences, and trips the round trips to it.
 	able  bool
 	gaps  latency.Peak
@@ -52,7 +54,7 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 	link := r.shims[i]
 	link.noteGap(r.now)
 	link.able = message.Able
-	link.heardAt, link.hearsUs = r.now, message.HearsYou
+	link.heardAt, link.hearsUs, link.clockMS = r.now, message.HearsYou, message.ClockMs
 	if trip, ok := latency.RoundTrip(message.EchoUs, r.now); ok {
 		link.trips.Add(trip)
 	}
@@ -104,16 +106,22 @@ func (r *Replica) vote(heartbeat bool) {
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
 			Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open,
-			First: link.voted + 1, Votes: votes, Committed: link.committed, Relays: r.relays(link),
+			First: link.voted + 1, Votes: votes, TimeLeadMs: r.timeLeadMS(link), Committed: link.committed, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(), Hashes: r.engine.HashesSince(link.toldIndex),
-			Fresh: r.fresh(), Stalled: r.stalled(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
+			Fresh: r.fresh(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
 			PatienceMs:   uint32(r.stallAllowance().Milliseconds()),
 			TakesReports: r.now-link.heardAt <= r.timeout() && r.serving(),
 		}})
 		link.voted += uint64(len(votes))
 		link.committed, link.told, link.toldIndex = nil, news, lineage.Index
 	}
+}
+
+// timeLeadMS is how far the cell's time is ahead of the shim's clock. It is too long by the time that
+// the shim's last message took to come, so a call may be held back that much early, but never sent late.
+func (r *Replica) timeLeadMS(link *shimLink) int64 {
+	return r.engine.TimeAtMS(r.ID, r.Boot, r.uptimeMS(r.now)) - link.clockMS - (r.now - link.heardAt).Milliseconds()
 }
 
 // silentEpochs lists the open epochs whose shims this replica does not hear.

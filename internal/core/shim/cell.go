@@ -39,7 +39,6 @@ type cell struct {
 type replica struct {
 	heard   bool
 	heardAt time.Duration
-	stalled bool
 	// patience is how long it has said that it may be silent, while most of its cell keeps stalling.
 	patience time.Duration
 	leading  bool
@@ -56,7 +55,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	recognized := c.check(id, message)
 	c.replicas[id] = replica{
 		heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized,
-		takesReports: message.TakesReports, echo: c.replicas[id].echo, stalled: message.Stalled,
+		takesReports: message.TakesReports, echo: c.replicas[id].echo,
 		patience: min(time.Duration(message.PatienceMs)*time.Millisecond, maxPatience),
 	}
 	c.replicas[id].echo.Hear(message.StampUs, s.now)
@@ -69,7 +68,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	}
 	c.relay(id, message.Relays)
 	if c.epoch != nil && message.Open && message.Nonce == c.epoch.nonce {
-		c.count(id, message.First, message.Votes)
+		c.count(id, message)
 	}
 }
 
@@ -83,12 +82,6 @@ func (c *cell) hears(id uint64) bool {
 }
 
 func (c *cell) hearsQuorum() bool { return c.quorumOf(c.hears) }
-
-// keepsTime reports whether three replicas are heard and have not stalled. A cell that stands
-// still fails no task at its deadline, so the calls that it had bound must not outlast that.
-func (c *cell) keepsTime() bool {
-	return c.quorumOf(func(id uint64) bool { return c.hears(id) && !c.replicas[id].stalled })
-}
 
 func (c *cell) heeds(id uint64) bool { return c.hears(id) && c.replicas[id].recognized }
 
@@ -110,7 +103,7 @@ func (c *cell) able() bool {
 // tendEpoch closes an epoch that can't go on, and opens one when none is open.
 func (c *cell) tendEpoch() {
 	s, latest := c.shim, c.latest
-	able := c.able() && c.keepsTime()
+	able := c.able()
 	if e := c.epoch; e != nil {
 		superseded := latest.number > e.number || latest.number == e.number && (latest.nonce != e.nonce || !latest.open)
 		if able && !superseded {

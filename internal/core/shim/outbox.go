@@ -86,7 +86,7 @@ func (c *cell) report(heartbeat bool) {
 		if !heartbeat && !c.announce && (id != o.to || from == len(o.sent)) {
 			continue
 		}
-		message := &wire.FromShim{HearsYou: c.hears(id), Able: c.able()}
+		message := &wire.FromShim{HearsYou: c.hears(id), Able: c.able(), ClockMs: s.now.Milliseconds()}
 		if heartbeat {
 			message.EchoUs = c.replicas[id].echo.Take(s.now)
 		}

@@ -135,11 +135,14 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 	c.epoch.sent++
 	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")
 	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
-	if settling && vote.Apart && s.couldStopCalls(vote.Call) {
+	switch t := (ticket{vote, c.epoch.secret, number}); {
+	case c.isLate(vote):
+		c.handBack(t, true)
+	case settling && vote.Apart && s.couldStopCalls(vote.Call):
 		s.questions.add(c, vote.Call)
-		return
+	default:
+		s.write(c, t)
 	}
-	s.write(c, ticket{vote, c.epoch.secret, number})
 }
 
 // write puts a call or a question on the current connection.

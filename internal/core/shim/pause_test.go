@@ -2,6 +2,7 @@ package shim_test
 
 import (
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -22,14 +23,35 @@ func TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing(t *testing.T) {
 	}
 }
 
+// voteBy has each of the replicas vote for a call with a deadline. By each, the cell's time is that far ahead of the shim's clock.
+func (r *rig) voteBy(deadline, lead time.Duration, number uint64, request string, ids ...uint64) {
+	for _, id := range ids {
+		message := r.news(id)
+		message.First, message.TimeLeadMs = number, lead.Milliseconds()
+		message.Votes = []*wire.Vote{{Call: request, Request: []byte(request), DeadlineMs: deadline.Milliseconds()}}
+		r.FromReplica(0, id, message)
+		r.flush()
+	}
+}
+
 // Replicas that reach the shim and not each other can't fail an order at its deadline.
-func TestAThirdVoteThatComesAfterTheCellHasLongStoodStillForwardsNothing(t *testing.T) {
+func TestAThirdVoteThatComesAfterTheDeadlineHasOnlyItsOwnCallHandedBack(t *testing.T) {
 	r := newRig(t)
-	r.vote(1, "late", 1, 2)
-	r.stalled = true
-	r.wait(40 * silence)
-	r.stalled = false
-	r.vote(1, "late", 3)
+	deadline := time.Hour + r.now + silence
+	r.voteBy(deadline, time.Hour, 1, "late", 1, 2)
+	r.wait(silence)
+	r.voteBy(deadline, time.Hour, 1, "late", 3, 4, 5)
+	r.voteBy(deadline+time.Millisecond, time.Hour, 2, "in time", 1, 2, 3)
 	r.wait(heartbeat)
-	r.wantForwarded()
+	r.wantForwarded("in time")
+	if unsent := reported(r, (*wire.Command).GetUnsent); len(unsent) == 0 || !unsent[0].Late || unsent[0].Number != 1 || unsent[0].Call != "late" {
+		t.Errorf("the shim handed back %v", unsent)
+	}
+}
+
+func TestTwoClocksThatAreAheadHoldNoCallBack(t *testing.T) {
+	r := newRig(t)
+	r.voteBy(time.Minute, time.Hour, 1, "in time", 1, 2)
+	r.voteBy(time.Minute, 0, 1, "in time", 3)
+	r.wantForwarded("in time")
 }

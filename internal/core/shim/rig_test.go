@@ -22,8 +22,8 @@ type rig struct {
 	// epoch is the cell's latest.
 	epoch *wire.OpenEpoch
 	// lineage is how far the cell's log has got.
-	lineage                       wire.Lineage
-	fenced, takesReports, stalled bool
+	lineage              wire.Lineage
+	fenced, takesReports bool
 
 	// What the shim has done so far.
 	connection uint64
@@ -74,7 +74,7 @@ func (r *rig) flush() {
 // news is what every replica says. Replica 1 leads.
 func (r *rig) news(id uint64) *wire.ToShim {
 	return &wire.ToShim{
-		Leading: id == 1, Term: 1, Fresh: !r.stalled, Stalled: r.stalled, Fenced: r.fenced, TakesReports: r.takesReports,
+		Leading: id == 1, Term: 1, Fresh: true, Fenced: r.fenced, TakesReports: r.takesReports,
 		Stretch: r.lineage.Stretch, Index: r.lineage.Index, Parent: r.lineage.Parent, ParentEnd: r.lineage.ParentEnd, Hashes: r.lineage.Hashes,
 		Epoch: r.epoch.GetNumber(), Nonce: r.epoch.GetNonce(), Shim: r.epoch.GetShim(), Open: r.epoch != nil,
 	}

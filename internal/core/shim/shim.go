@@ -125,9 +125,9 @@ func (s *Shim) AddCell(name string) {
 func (s *Shim) Advance(now time.Duration) {
 	s.now = now
 	// Silence is judged before any message is taken. After a pause the sockets hold old votes,
-	// which would make the replicas seem heard, and send a call out long after its deadline.
+	// which would make the replicas seem heard, and send out calls that have long been in doubt.
 	for _, c := range s.cells {
-		if c.epoch != nil && !c.keepsTime() {
+		if c.epoch != nil && !c.hearsQuorum() {
 			c.closeEpoch(true)
 		}
 	}

@@ -39,6 +39,8 @@ type epoch struct {
 	// voted has the highest number that each replica says it has voted for.
 	voted     [cellSize + 1]uint64
 	forwarded [remembered]uint64
+	// timeLeadMS has how far the cell's time is ahead of the shim's clock, by each replica's latest votes.
+	timeLeadMS [cellSize + 1]int64
 	// dissented keeps one wrong replica from flooding the log with reports.
 	dissented [cellSize + 1]bool
 }
@@ -47,7 +49,7 @@ type epoch struct {
 type ballot [cellSize + 1]*wire.Vote
 
 func same(a, b *wire.Vote) bool {
-	return a != nil && b != nil && a.Call == b.Call && a.Apart == b.Apart && bytes.Equal(a.Request, b.Request)
+	return a != nil && b != nil && a.Call == b.Call && a.Apart == b.Apart && a.DeadlineMs == b.DeadlineMs && bytes.Equal(a.Request, b.Request)
 }
 
 func fingerprint(vote *wire.Vote) uint64 {
@@ -75,10 +77,13 @@ func (b *ballot) disputes(id uint64) bool {
 	return slices.ContainsFunc(b[:], func(other *wire.Vote) bool { return other != nil && !same(other, b[id]) })
 }
 
-func (c *cell) count(id, first uint64, votes []*wire.Vote) {
-	e := c.epoch
+func (c *cell) count(id uint64, message *wire.ToShim) {
+	e, first, votes := c.epoch, message.First, message.Votes
 	if first == 0 {
 		return
+	}
+	if len(votes) > 0 { // A message with none may be meant for an earlier incarnation, which had another clock.
+		e.timeLeadMS[id] = message.TimeLeadMs
 	}
 	e.voted[id] = first - 1 + uint64(len(votes))
 	for i, vote := range votes {
@@ -128,6 +133,14 @@ func (c *cell) forward() {
 		c.shim.send(c, e.next, winner)
 		e.next, e.ballots, e.begunAt = e.next+1, e.ballots[1:], e.begunAt[1:]
 	}
+}
+
+// isLate reports whether the next call is past its deadline by the clocks of three of its voters.
+func (c *cell) isLate(vote *wire.Vote) bool {
+	e := c.epoch
+	return vote.DeadlineMs != 0 && c.quorumOf(func(id uint64) bool {
+		return e.ballots[0][id] != nil && c.shim.now.Milliseconds()+e.timeLeadMS[id] >= vote.DeadlineMs
+	})
 }
 
 func (c *cell) dissent(id, number uint64) {

@@ -34,6 +34,12 @@ type ticket struct {
 	secret, number uint64
 }
 
+func (c *cell) handBack(t ticket, late bool) {
+	c.outbox.add(&wire.Command{Kind: &wire.Command_Unsent{Unsent: &wire.Unsent{
+		System: c.shim.System, Nonce: wire.NonceOf(t.secret), Secret: t.secret, Number: t.number, Call: t.vote.Call, Late: late,
+	}}})
+}
+
 // Unsent takes back a vote that was forwarded on that connection, and of which no byte has
 // been or will be written. A question is only forgotten: it says nothing of its call.
 func (s *Shim) Unsent(number uint64, vote *wire.Vote) {
@@ -44,9 +50,7 @@ func (s *Shim) Unsent(number uint64, vote *wire.Vote) {
 	if len(vote.Request) == 0 {
 		call.questions--
 	} else if t := call.ticket; t.vote == vote {
-		call.cell.outbox.add(&wire.Command{Kind: &wire.Command_Unsent{Unsent: &wire.Unsent{
-			System: s.System, Nonce: wire.NonceOf(t.secret), Secret: t.secret, Number: t.number, Call: vote.Call,
-		}}})
+		call.cell.handBack(t, false)
 		call.ticket = ticket{}
 	}
 	if call.sentAt >= conn.unheardSince {

@@ -1522,12 +1522,14 @@ func (x *Forwarded) GetSecret() uint64 {
 // Unsent hands back the call that has this number in its epoch. Though it counts as
 // forwarded, no byte of it has left the shim, and none will.
 type Unsent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Call          string                 `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
-	Secret        uint64                 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	System string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Nonce  uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Number uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Call   string                 `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	// Its deadline had passed.
+	Late          bool   `protobuf:"varint,5,opt,name=late,proto3" json:"late,omitempty"`
+	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1590,13 @@ func (x *Unsent) GetCall() string {
 		return x.Call
 	}
 	return ""
+}
+
+func (x *Unsent) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 func (x *Unsent) GetSecret() uint64 {
@@ -1807,12 +1816,13 @@ const file_log_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x17\n" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"z\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"\x8e\x01\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04call\x18\x04 \x01(\tR\x04call\x12\x16\n" +
+	"\x04call\x18\x04 \x01(\tR\x04call\x12\x12\n" +
+	"\x04late\x18\x05 \x01(\bR\x04late\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"~\n" +
 	"\aResolve\x12$\n" +
 	"\x05reply\x18\x01 \x01(\v2\x0e.unidose.ReplyR\x05reply\x12\x0e\n" +

@@ -1110,6 +1110,9 @@ func (this *Unsent) EqualVT(that *Unsent) bool {
 	if this.Call != that.Call {
 		return false
 	}
+	if this.Late != that.Late {
+		return false
+	}
 	if this.Secret != that.Secret {
 		return false
 	}
@@ -2780,6 +2783,16 @@ func (m *Unsent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe1
 	}
+	if m.Late {
+		i--
+		if m.Late {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Call) > 0 {
 		i -= len(m.Call)
 		copy(dAtA[i:], m.Call)
@@ -3610,6 +3623,9 @@ func (m *Unsent) SizeVT() (n int) {
 	l = len(m.Call)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Late {
+		n += 2
 	}
 	if m.Secret != 0 {
 		n += 10
@@ -7074,6 +7090,26 @@ func (m *Unsent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Call = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Late", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Late = bool(v != 0)
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -10795,6 +10831,26 @@ func (m *Unsent) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Call = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Late", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Late = bool(v != 0)
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)

@@ -748,9 +748,10 @@ type ToShim struct {
 	PatienceMs uint32 `protobuf:"varint,140,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// The replica has applied a tick lately.
 	Fresh bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// It has applied no tick for a whole deadline, so the calls that it has voted for must not leave.
-	Stalled bool `protobuf:"varint,143,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Fenced  bool `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// With votes: how far the cell's time is ahead of the shim's clock. Unlike a span of time, that
+	// stays true however long the message is on its way.
+	TimeLeadMs int64 `protobuf:"zigzag64,180,opt,name=time_lead_ms,json=timeLeadMs,proto3" json:"time_lead_ms,omitempty"`
+	Fenced     bool  `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Unless zero, the roll call that waits for this shim's testimony.
 	RollCall uint64   `protobuf:"fixed64,55,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Relays   []*Relay `protobuf:"bytes,60,rep,name=relays,proto3" json:"relays,omitempty"`
@@ -918,11 +919,11 @@ func (x *ToShim) GetFresh() bool {
 	return false
 }
 
-func (x *ToShim) GetStalled() bool {
+func (x *ToShim) GetTimeLeadMs() int64 {
 	if x != nil {
-		return x.Stalled
+		return x.TimeLeadMs
 	}
-	return false
+	return 0
 }
 
 func (x *ToShim) GetFenced() bool {
@@ -1027,7 +1028,9 @@ type FromShim struct {
 	// It could take over the system's calls now.
 	Able bool `protobuf:"varint,20,opt,name=able,proto3" json:"able,omitempty"`
 	// An echo of the receiver's stamp, if this is a heartbeat.
-	EchoUs        int64 `protobuf:"varint,70,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
+	EchoUs int64 `protobuf:"varint,70,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
+	// The shim's monotonic clock.
+	ClockMs       int64 `protobuf:"varint,180,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1103,13 @@ func (x *FromShim) GetAble() bool {
 func (x *FromShim) GetEchoUs() int64 {
 	if x != nil {
 		return x.EchoUs
+	}
+	return 0
+}
+
+func (x *FromShim) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
 	}
 	return 0
 }
@@ -1337,7 +1347,7 @@ const file_messages_proto_rawDesc = "" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\x83\x05\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\x93\x05\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1359,16 +1369,17 @@ const file_messages_proto_rawDesc = "" +
 	"\x06hashes\x18\r \x01(\fR\x06hashes\x12 \n" +
 	"\vpatience_ms\x18\x8c\x01 \x01(\rR\n" +
 	"patienceMs\x12\x14\n" +
-	"\x05fresh\x185 \x01(\bR\x05fresh\x12\x19\n" +
-	"\astalled\x18\x8f\x01 \x01(\bR\astalled\x12\x16\n" +
+	"\x05fresh\x185 \x01(\bR\x05fresh\x12!\n" +
+	"\ftime_lead_ms\x18\xb4\x01 \x01(\x12R\n" +
+	"timeLeadMs\x12\x16\n" +
 	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x1b\n" +
 	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
 	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\x12#\n" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
-	"\bstamp_us\x18F \x01(\x03R\astampUs\"A\n" +
+	"\bstamp_us\x18F \x01(\x03R\astampUsJ\x06\b\x8f\x01\x10\x90\x01\"A\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
-	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xb6\x01\n" +
+	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xd2\x01\n" +
 	"\bFromShim\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vrevote_from\x18\x02 \x01(\x04R\n" +
@@ -1376,7 +1387,8 @@ const file_messages_proto_rawDesc = "" +
 	"\areports\x18\x03 \x03(\v2\x0f.unidose.ReportR\areports\x12\x1b\n" +
 	"\thears_you\x18\x04 \x01(\bR\bhearsYou\x12\x12\n" +
 	"\x04able\x18\x14 \x01(\bR\x04able\x12\x17\n" +
-	"\aecho_us\x18F \x01(\x03R\x06echoUs\"F\n" +
+	"\aecho_us\x18F \x01(\x03R\x06echoUs\x12\x1a\n" +
+	"\bclock_ms\x18\xb4\x01 \x01(\x03R\aclockMs\"F\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12,\n" +
 	"\bcommands\x18\x02 \x03(\v2\x10.unidose.CommandR\bcommands\"\xba\x01\n" +

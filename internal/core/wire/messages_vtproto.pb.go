@@ -443,7 +443,7 @@ func (this *ToShim) EqualVT(that *ToShim) bool {
 	if this.PatienceMs != that.PatienceMs {
 		return false
 	}
-	if this.Stalled != that.Stalled {
+	if this.TimeLeadMs != that.TimeLeadMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -514,6 +514,9 @@ func (this *FromShim) EqualVT(that *FromShim) bool {
 		return false
 	}
 	if this.EchoUs != that.EchoUs {
+		return false
+	}
+	if this.ClockMs != that.ClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1309,17 +1312,12 @@ func (m *ToShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stalled {
+	if m.TimeLeadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.TimeLeadMs)<<1)^uint64((m.TimeLeadMs>>63))))
 		i--
-		if m.Stalled {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+		dAtA[i] = 0xb
 		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xf8
+		dAtA[i] = 0xa0
 	}
 	if m.PatienceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
@@ -1589,6 +1587,13 @@ func (m *FromShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.EchoUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUs))
@@ -2130,8 +2135,8 @@ func (m *ToShim) SizeVT() (n int) {
 	if m.PatienceMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
 	}
-	if m.Stalled {
-		n += 3
+	if m.TimeLeadMs != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.TimeLeadMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2181,6 +2186,9 @@ func (m *FromShim) SizeVT() (n int) {
 	}
 	if m.EchoUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUs))
+	}
+	if m.ClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4350,11 +4358,11 @@ func (m *ToShim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 143:
+		case 180:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeLeadMs", wireType)
 			}
-			var v int
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4364,12 +4372,13 @@ func (m *ToShim) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Stalled = bool(v != 0)
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.TimeLeadMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4658,6 +4667,25 @@ func (m *FromShim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMs", wireType)
+			}
+			m.ClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7134,11 +7162,11 @@ func (m *ToShim) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 143:
+		case 180:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeLeadMs", wireType)
 			}
-			var v int
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7148,12 +7176,13 @@ func (m *ToShim) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Stalled = bool(v != 0)
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.TimeLeadMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7446,6 +7475,25 @@ func (m *FromShim) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMs", wireType)
+			}
+			m.ClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

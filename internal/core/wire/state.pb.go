@@ -1118,7 +1118,9 @@ type Vote struct {
 	Call    string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
 	Request []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The answer to this question may hold up others, so it is not to go with the calls.
-	Apart         bool `protobuf:"varint,3,opt,name=apart,proto3" json:"apart,omitempty"`
+	Apart bool `protobuf:"varint,3,opt,name=apart,proto3" json:"apart,omitempty"`
+	// Unless zero, the cell's time from which the call must not be sent. See engine/deadline.go.
+	DeadlineMs    int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1174,13 @@ func (x *Vote) GetApart() bool {
 		return x.Apart
 	}
 	return false
+}
+
+func (x *Vote) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
 }
 
 // Task is a request in flight and, once ended_ms is set, its record.
@@ -1230,7 +1239,9 @@ type Task struct {
 	Inherited bool    `protobuf:"varint,32,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	Waits     []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
 	// The first resend through each other door. No client is shown them. See engine/resend.go.
-	Resends       []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
+	Resends []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
+	// Its shim has found it past its deadline, which the cell's time may not show yet.
+	Overdue       bool `protobuf:"varint,180,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1487,6 +1498,13 @@ func (x *Task) GetResends() []*Sending {
 		return x.Resends
 	}
 	return nil
+}
+
+func (x *Task) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
 }
 
 // Sending is a request as it came through one door.
@@ -2665,11 +2683,13 @@ const file_state_proto_rawDesc = "" +
 	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
 	"\x0eturns_given_up\x18\x0e \x01(\rR\fturnsGivenUp\x12\x1d\n" +
 	"\n" +
-	"probe_lost\x18\x0f \x01(\bR\tprobeLost\"J\n" +
+	"probe_lost\x18\x0f \x01(\bR\tprobeLost\"k\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
-	"\x05apart\x18\x03 \x01(\bR\x05apart\"\xaa\a\n" +
+	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
+	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
+	"deadlineMs\"\xc5\a\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2707,7 +2727,8 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
 	"\tinherited\x18  \x01(\bR\tinherited\x12#\n" +
 	"\x05waits\x18q \x03(\v2\r.unidose.WaitR\x05waits\x12+\n" +
-	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresendsJ\x04\b\x15\x10\x16\"7\n" +
+	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresends\x12\x19\n" +
+	"\aoverdue\x18\xb4\x01 \x01(\bR\aoverdueJ\x04\b\x15\x10\x16\"7\n" +
 	"\aSending\x12\x12\n" +
 	"\x04door\x18\x01 \x01(\tR\x04door\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xe4\x01\n" +

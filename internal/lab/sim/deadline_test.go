@@ -86,16 +86,23 @@ func (s scene) expectAFullDeadline(o *order) {
 	s.expect(s.setup.deadline <= waited && waited < s.setup.deadline+2*time.Second, "it failed after %v", waited)
 }
 
-func TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs(t *testing.T) {
+func TestNoDoseLeavesOnceTheReplicasHaveReachedOnlyTheShimsForAWholeDeadline(t *testing.T) {
 	setup := defaultSetup()
 	setup.deadline = 3 * time.Second
 	play(t, setup, func(s scene) {
+		o := s.placed(plainDrug)
+		s.await("the formulary has replied", func() bool { return s.performed("formulary", o) == 1 })
+		slowDown(s.cell.replicas, slowness{log: 300 * ms})
+		s.wait(250 * ms) // The entry that binds the cabinet's call is being synced.
 		replicas := processesOf(s.cell.replicas...)
 		mend := s.cut(replicas, replicas)
-		s.wait(setup.deadline + 200*ms)
+		s.wait(setup.deadline + time.Second)
+		s.expectReleases(o, 0)
+		slowDown(s.cell.replicas, slowness{})
 		mend()
+		s.await("the order ends", func() bool { return o.final })
+		s.expectReleases(o, 0)
 		s.awaitDispensed(s.placed(plainDrug))
-		s.expect(s.cell.furthest().Epoch("cabinet").Number > 1, "the cabinet's first epoch could still carry a late call")
 	})
 }
 
@@ -112,5 +119,49 @@ func TestNoDoseLeavesOnceMostDisksHaveHungForAWholeDeadline(t *testing.T) {
 		s.until(2*setup.deadline, func() bool { return o.final })
 		s.expect(o.final, "the order has not ended")
 		s.expectReleases(o, inTime)
+	})
+}
+
+// The disks hang for two deadlines, but not for long enough to count as stuck.
+func TestNoDoseLeavesOnceMostDisksHaveHungForAShortDeadline(t *testing.T) {
+	setup := defaultSetup()
+	setup.deadline = 5 * time.Second
+	play(t, setup, func(s scene) {
+		o := s.placed(plainDrug)
+		s.await("the formulary has replied", func() bool { return s.performed("formulary", o) == 1 })
+		slowDown(s.cell.replicas, slowness{log: 10200 * ms})
+		s.wait(setup.deadline + time.Second)
+		inTime := s.performed("cabinet", o)
+		slowDown(s.cell.replicas, slowness{})
+		s.until(30*time.Second, func() bool { return o.final })
+		s.expect(o.final, "the order has not ended")
+		s.expectReleases(o, inTime)
+	})
+}
+
+// The third vote is held up for less than timing.silence, so the shim keeps its epoch.
+func TestACallThatWasBoundLateDoesNotLeaveAfterTheDeadline(t *testing.T) {
+	setup := defaultSetup()
+	setup.deadline, setup.call, setup.silence = 3*time.Second, 5*time.Second, 2*time.Second
+	play(t, setup, func(s scene) {
+		s.system("formulary").pause()
+		o, placedAt := s.placed(plainDrug), s.now
+		s.wait(setup.deadline - 300*ms)
+
+		// The cabinet's shims get the votes of only two replicas, until the rest are back.
+		var shims []*process
+		for _, shim := range s.shims() {
+			if shim.system == s.system("cabinet") {
+				shims = append(shims, shim.process)
+			}
+		}
+		mend := s.cut(processesOf(s.cell.leaderFirst()[2:]...), shims)
+		s.system("formulary").resume()
+		s.wait(setup.silence / 2)
+		s.expectReleases(o, 0)
+		s.expect(s.now-placedAt > setup.deadline+500*ms, "the scenario ends before the deadline")
+		mend()
+		s.await("the order ends", func() bool { return o.final })
+		s.expectReleases(o, 0)
 	})
 }

@@ -1,0 +1,55 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// A call that is bound in time may reach its shim long afterwards: a vote is held up, or the disks
+// hang on the entry that bound it. So the vote for the call that takes a task past its point of no
+// return carries the task's deadline. After that the shim hands the call back, and the task fails.
+
+func (e *Engine) deadlineMS(task *Task) int64 { return task.AdmittedMs + e.state.Settings.DeadlineMs }
+
+func (e *Engine) late(task *Task, nowMS int64) bool {
+	return nowMS >= e.deadlineMS(task) || task.Overdue || task.Admission <= e.state.Timekeeping.OverdueAdmission
+}
+
+// await stops the pass at a call that has no reply yet.
+//
+// If this pass staked the task on that call, and on no other, nothing more can happen until the call
+// ends. So the task is sure to be able to fail if it is handed back. Any other call must be sent
+// however late it is, or the calls behind it in its lane would pass it.
+func (t *Task) await(call *call) {
+	p := &t.engine.pass
+	if p.waiting = true; p.staked != call {
+		return
+	}
+	for i := range t.calls {
+		if other := &t.calls[i]; other != call && !other.spec.Harmless && t.hasMade(i) {
+			return
+		}
+	}
+	system := call.system
+	system.Stream[call.Binding.Number-system.Forwarded-1].DeadlineMs = t.engine.deadlineMS(t)
+}
+
+// missedDeadline comes before a call that its shim found late is voided.
+//
+// The shim may be early, by as long as its messages take. So the call is made again, unless the next
+// tick would fail the task anyway, or a later call of its lane may have left meanwhile.
+func (c *call) missedDeadline() {
+	e, task := c.task.engine, c.task
+	c.system.forgetCall(c)
+	task.Overdue = e.late(task, e.state.NowMs+2*tickMS) || c.Overtaken || c.canBeOvertaken()
+}
+
+// TimeAtMS returns the cell's time at the moment when a replica's machine has that uptime. That is later
+// than NowMS by as long as the last tick took to be applied, and all the time since.
+func (e *Engine) TimeAtMS(replica, boot uint64, uptimeMS int64) int64 {
+	var atLastTick *wire.ExpectedUptime
+	if uptimes := e.state.Timekeeping.Uptimes; replica <= uint64(len(uptimes)) {
+		atLastTick = uptimes[replica-1]
+	}
+	if atLastTick == nil || !goesOn(atLastTick, boot, uptimeMS) {
+		return e.state.NowMs
+	}
+	return e.state.NowMs + max(0, uptimeMS-atLastTick.Ms)
+}

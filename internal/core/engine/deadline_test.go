@@ -1,0 +1,67 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// handBackLate plays the cabinet's shim, which finds the call with that number past its deadline.
+func handBackLate(c *et.Cell, id string, number uint64) {
+	unsent := &wire.Unsent{System: "cabinet", Nonce: c.Epoch("cabinet").Nonce, Number: number, Call: c.Call("cabinet", id, 1), Late: true}
+	c.Commit(&wire.Command{Kind: &wire.Command_Unsent{Unsent: unsent}})
+}
+
+func TestOnlyTheVoteForTheDoseCarriesTheDeadline(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("o", "p", "d"), et.Controlled)
+	if got, want := c.Epoch("cabinet").Stream[0].DeadlineMs, c.Now.Add(et.Deadline).UnixMilli(); got != want {
+		t.Errorf("the vote for the dose has the deadline %d, want %d", got, want)
+	}
+	c.Reply("cabinet", "o", et.Released)
+	for _, system := range []string{"billing", "register"} {
+		if c.Epoch(system).Stream[0].DeadlineMs != 0 {
+			t.Errorf("the call to %s could be handed back, though the dose has left", system)
+		}
+	}
+}
+
+func TestAnOrderThatItsShimFindsLateFailsAndLeavesTheCabinetInGoodStanding(t *testing.T) {
+	c := et.New(t)
+	c.Offer(c.Order("o", "p", "d"))
+	c.Tick(et.Deadline - 100*time.Millisecond)
+	c.Reply("formulary", "o", et.Free)
+	c.WantSent("cabinet", "o")
+	handBackLate(c, "o", 1)
+	c.Want("o", "failed deadline")
+	if c.TimeOut(); c.Epoch("cabinet").Health.Probation {
+		t.Error("the cabinet is on probation for not answering a call that it never got")
+	}
+}
+
+func TestACallThatIsHandedBackEarlyIsMadeAgain(t *testing.T) {
+	c := et.New(t)
+	c.Place(c.Order("o", "p", "d"), et.Free)
+	c.WantSent("cabinet", "o")
+	handBackLate(c, "o", 1)
+	c.WantSent("cabinet", "o")
+	c.ReplyTo(c.Call("cabinet", "o", 2), et.Released)
+	c.Want("o", "dispensed")
+}
+
+func TestALateCallIsNotMadeAgainBehindALaterOneOfItsBin(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		c := et.New(t)
+		c.Place(c.Order("first", "ann", "d"), et.Free)
+		c.Place(c.Order("second", "bob", "d"), et.Free)
+		c.WantSent("cabinet", "first", "second")
+		if answered {
+			c.Reply("cabinet", "second", et.Released)
+		}
+		handBackLate(c, "first", 1)
+		c.WantSent("cabinet")
+		c.Want("first", "failed deadline")
+	}
+}
