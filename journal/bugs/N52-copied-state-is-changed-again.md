@@ -1,16 +1,17 @@
-# N52. A replay changes a plain value again that an unfinished move had copied
+# N52. A replay changed a plain value again that an unfinished move had copied
 
 **Showed.** In a review of [N20](N20-replayed-dose-counts-twice.md), with an application that keeps balances. In the lost time a tenant arrived, a task committed, and a move
-back began. After the replay, one transfer of 5 had left a balance of 10. The pharmacy keeps no plain value, and is not affected.
+back began. After the replay, one transfer of 5 had left a balance of 10. A task that was replayed earlier also saw the changes and entries of later ones. The pharmacy keeps no plain value.
 
-**Cause.** The pages of an unfinished move overwrite the destination's own copy of the tenant's state. That cell is also the one from which the restored cell copies the tenant
-again, so the replay starts from a state that already has some of the forgotten tasks' changes. An entry of a history bears its task's id, and can be taken out. A plain value can't.
-By reading, a task that is replayed earlier also sees such changes and entries, which matters if its rules don't go by `Call.Logged`.
+**Cause.** The pages of an unfinished move overwrote the destination's own copy of the tenant's state. That cell is also the one from which the restored cell copies the tenant
+again, so the replay started from a state that already had some of the forgotten tasks' changes.
 
-**Fix.** None yet. The destination would have to keep an unfinished move's values and records apart from those that it handed over, until the receipt.
+**Fix.** See `engine/handedover.go`. A move back writes plain values under a second set of keys, which takes over with the receipt. So the values that are copied again are those that
+were handed over. The records of the lost tasks that claim one are withheld, and those tasks are replayed. A lost task's entry in a history comes only with its record, and at its
+old position. That replaces N20's fix. Every other record is still given, so the pharmacy gets back all the orders that it did before.
 
-**Test.** `copied_state_test.go` among the known bugs, which is expected to fail.
+**Test.** `TestAChangeThatAnUnfinishedMoveCopiedIsMadeOnceByAReplay`, which takes the place of `copied_state_test.go`, and `TestAReplayedTaskOverlooksALaterEntryThatAnUnfinishedMoveCopied`.
 
-**Cost.** None.
-
-**Still open:** all of it.
+**Cost.** A tenant's plain values take twice the room in a cell that it has moved back to. A lost task that claims one is forgotten like any other, though an unfinished move had copied its record.
+A tenancy, a page and an entry have new fields. Older disks load, but the unfinished moves on them are not mended, and an entry that one copied can count twice.
+Once a tenant with plain values has moved back, its cell can't return to a build that lacks the second set.

@@ -140,7 +140,7 @@ func (t *Task) store(changes []Change) {
 			entry.rank = uint64(i)
 			e.addEntry(t.Tenant, claim, entry)
 		} else {
-			e.setStored(t.Tenant, claim, changes[i].Value)
+			e.setValue(e.stateKey(t.Tenant, claim), changes[i].Value)
 		}
 	}
 }
@@ -155,30 +155,36 @@ func (t *Task) leaveClaims() {
 // stateKey is both the key on the disk and the name of the lane. It is valid until the
 // next use of the engine's scratch.
 func (e *Engine) stateKey(tenant string, claim Claim) []byte {
-	e.scratch = appendStateKey(e.scratch[:0], tenant, claim)
+	e.scratch = appendStateKey(e.scratch[:0], tenant, claim, !claim.History && e.tenancy(tenant).GetSecondSet())
 	return e.scratch
 }
 
-func appendStateKey(key []byte, tenant string, claim Claim) []byte {
-	kind := byte('s')
-	if claim.History {
-		kind = 'h'
+// appendStateKey is told which set a plain value is in. Histories have only one.
+func appendStateKey(key []byte, tenant string, claim Claim, secondSet bool) []byte {
+	kind := byte('h')
+	if !claim.History {
+		kind = kindOfValues(secondSet)
 	}
 	key = append(append(append(key, kind), tenant...), '/')
 	return append(append(append(key, claim.State...), '/'), claim.Key...)
 }
 
-// valuesPrefix begins the keys of a tenant's plain values, and no others.
-func valuesPrefix(tenant string) string { return "s" + tenant + "/" }
-
-// setStored replaces a value, or a whole history.
-func (e *Engine) setStored(tenant string, claim Claim, value []byte) {
-	if claim.History {
-		e.shelfOf(tenant, claim).replace(value)
-		return
+func kindOfValues(secondSet bool) byte {
+	if secondSet {
+		return 'v'
 	}
+	return 's'
+}
+
+// valuesPrefix begins the keys of one set of a tenant's plain values, and no others.
+func valuesPrefix(tenant string, secondSet bool) string {
+	return string(kindOfValues(secondSet)) + tenant + "/"
+}
+
+// setValue deletes a plain value that is empty.
+func (e *Engine) setValue(key, value []byte) {
 	if len(value) == 0 {
 		value = nil
 	}
-	e.table.set(string(e.stateKey(tenant, claim)), value)
+	e.table.set(string(key), value)
 }

@@ -41,7 +41,7 @@ func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte, parkedA
 	move, last := proto.CloneOf(tenant.Move), e.drained(name)
 	queue, again := e.queueOrEmpty(name), tenant.Home.From == e.cell
 	if again {
-		move, last = MoveInto(tenant.Home), queue.Head == queue.Live
+		move, last = MoveInto(tenant.Home), queue.Head == queue.Tail
 	}
 	if move.GetFrom() != e.cell || after > e.state.LastSlot {
 		return nil
@@ -52,9 +52,11 @@ func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte, parkedA
 	page := &wire.Page{
 		Move: move, After: after, SweptAfter: sweptAfter, Last: last, AsOf: e.state.Lineage.Index, Incarnation: e.state.Incarnation,
 		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.WindowStartMS(e.state.NowMs),
-		KeptWindowMs: e.keptWindowMS(), KeptStartMs: e.before(e.state.NowMs, e.keptWindowMS()),
+		KeptWindowMs: e.keptWindowMS(), KeptStartMs: e.before(e.state.NowMs, e.keptWindowMS()), SecondSet: tenant.SecondSet,
 	}
-	if page.Again = again; !again {
+	if page.Again = again; again {
+		page.Arrived = tenant.Home.Arrived
+	} else {
 		page.ParkedAfter, page.ParkedLive, page.ParkedTail = parkedAfter, queue.Live, queue.Tail
 	}
 	if page.Last {
@@ -73,7 +75,7 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 	superseded := v.table.keys(supersededKey(slotKey(after)), supersededKey(slotKey(after+maxScanSlots)), -1)
 	page.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
 		switch {
-		case record.Tenant != page.Move.Tenant || slices.Contains(superseded, supersededKey(slotKey(slot))):
+		case record.Tenant != page.Move.Tenant || slices.Contains(superseded, supersededKey(slotKey(slot))) || v.withholds(page, record):
 		case !record.Parked:
 			page.Records, bytes = append(page.Records, encoded), bytes+len(encoded)+v.addValues(page, record)
 		case page.Again:
@@ -182,9 +184,10 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 		return Accepted
 	}
 	e.state.WidestWindowMs = max(e.state.WidestWindowMs, page.KeptWindowMs)
+	secondSet := e.setToCopyTo(tenant, swept)
 	records, programs, ok := e.decodePage(page)
 	parked, resumable := e.decodeParked(page)
-	if !ok || !resumable || page.Unplanned != "" || !soundIncidents(page) || !e.adoptValues(page) {
+	if !ok || !resumable || page.Unplanned != "" || !soundIncidents(page) || !e.adoptValues(page, secondSet) {
 		return Malformed
 	}
 	for i, record := range records {
@@ -195,7 +198,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	e.adoptIncidents(page.Incidents)
 
 	tenant.CopiedFrom, tenant.CopiedThrough, tenant.CopiedAsOf = move.From, max(copied, page.Through), page.AsOf
-	tenant.CopiedIncarnation = page.Incarnation
+	tenant.CopiedIncarnation, tenant.CopiesToSecondSet = page.Incarnation, secondSet
 	tenant.SweptThrough = []byte(max(string(swept), string(page.SweptThrough)))
 	tenant.ForgottenMs = max(tenant.ForgottenMs, page.ForgottenMs)
 	if page.Last {

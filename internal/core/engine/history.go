@@ -29,6 +29,8 @@ type Entry struct {
 	// rank sorts the entries of one position.
 	rank     uint64
 	incident string
+	// moves is the tenant's count of moves when the task added it.
+	moves uint64
 }
 
 // CutEntry returns a history's first entry, which points into it, and the rest.
@@ -38,17 +40,17 @@ func CutEntry(history []byte) (entry Entry, rest []byte, err error) {
 	if err == nil {
 		err = decoded.UnmarshalVTUnsafe(field.Content)
 	}
-	return Entry{decoded.Id, decoded.AdmittedMs, decoded.Tag, decoded.Value, decoded.Position, decoded.Rank, decoded.Incident}, rest, err
+	return Entry{decoded.Id, decoded.AdmittedMs, decoded.Tag, decoded.Value, decoded.Position, decoded.Rank, decoded.Incident, decoded.Moves}, rest, err
 }
 
 func appendEntry(history []byte, e Entry) []byte {
 	return wire.AppendField(history, wire.HistoryEntries, &wire.HistoryEntry{
-		Id: e.ID, AdmittedMs: e.AdmittedMS, Tag: e.Tag, Value: e.Value, Position: e.position, Rank: e.rank, Incident: e.incident,
+		Id: e.ID, AdmittedMs: e.AdmittedMS, Tag: e.Tag, Value: e.Value, Position: e.position, Rank: e.rank, Incident: e.incident, Moves: e.moves,
 	})
 }
 
 func (t *Task) entryOf(change Change) Entry {
-	return Entry{ID: t.Id, AdmittedMS: t.AdmittedMs, Tag: t.plan.Claims[change.Claim].Tag, Value: change.Value, position: t.Position}
+	return Entry{ID: t.Id, AdmittedMS: t.AdmittedMs, Tag: t.plan.Claims[change.Claim].Tag, Value: change.Value, position: t.Position, moves: t.Moves}
 }
 
 // appendWanted adds those of a history's entries that are wanted. They point into it.

@@ -211,6 +211,7 @@ func (e *Engine) takeHome(tenant *wire.Tenancy, home *wire.Home) Refusal {
 	switch {
 	case home.Cell != e.cell, stayed:
 	case tenant.Move.GetStage() == wire.Move_COPIED && tenant.Move.Version == home.Version:
+		tenant.SecondSet = tenant.CopiesToSecondSet
 		e.amendArrived(home.Tenant)
 		e.inheritParked(home)
 	case home.Arrived == 0 || home.From == "" || home.From == e.cell:

@@ -21,7 +21,7 @@ func (e *Engine) shelfOf(tenant string, claim Claim) shelf {
 }
 
 func (v *View) shelfOf(tenant string, claim Claim) shelf {
-	return shelf{&v.table, string(appendStateKey(nil, tenant, claim)), v.get}
+	return shelf{&v.table, string(appendStateKey(nil, tenant, claim, false)), v.get}
 }
 
 // partKey gives the length of the history's key, since that and the tag may hold any bytes.

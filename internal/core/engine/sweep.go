@@ -29,7 +29,7 @@ func (v *View) sweep(page *wire.Page, room int) {
 		page.SweptAfter = nil
 	}
 	v.indexOpenWrites()
-	prefix := valuesPrefix(page.Move.Tenant)
+	prefix := valuesPrefix(page.Move.Tenant, page.SecondSet)
 	keys := v.table.keys(prefix+string(page.SweptAfter), prefix+SweepEnd, maxSweptValues+1)
 	page.SweptThrough = page.SweptAfter
 	for i, key := range keys {
@@ -52,9 +52,9 @@ func (v *View) addValue(page *wire.Page, claim Claim) int {
 	}
 	var value []byte
 	if claim.History {
-		value = v.shelfOf(page.Move.Tenant, claim).whole()
+		value = v.historyFor(page, claim)
 	} else {
-		value = v.get(string(appendStateKey(nil, page.Move.Tenant, claim)))
+		value = v.get(string(appendStateKey(nil, page.Move.Tenant, claim, page.SecondSet)))
 	}
 	page.Values = append(page.Values, &wire.StoredValue{State: claim.State, Key: []byte(claim.Key), History: claim.History, Value: value})
 	return len(claim.Key) + len(value)
@@ -70,36 +70,43 @@ func sweptBefore(tenant *wire.Tenancy, page *wire.Page, copiedSlot uint64) []byt
 
 // adoptValues makes this cell's values those of the page. It reports false, and changes
 // nothing, if the page is malformed.
-func (e *Engine) adoptValues(page *wire.Page) (sound bool) {
+func (e *Engine) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 	values := make([][]byte, len(page.Values))
 	for i, stored := range page.Values {
 		if values[i] = stored.Value; stored.History {
-			if values[i], sound = withoutPositions(stored.Value); !sound {
+			if values[i], sound = withoutPositions(page, stored.Value); !sound {
 				return false
 			}
 		}
 	}
 	// The tenant may have been here before, with values that it has since deleted.
-	if prefix := valuesPrefix(page.Move.Tenant); bytes.Compare(page.SweptAfter, page.SweptThrough) < 0 {
+	if prefix := valuesPrefix(page.Move.Tenant, secondSet); bytes.Compare(page.SweptAfter, page.SweptThrough) < 0 {
 		for _, key := range e.table.keys(prefix+string(page.SweptAfter), prefix+string(page.SweptThrough), -1) {
 			e.table.set(key, nil)
 		}
 	}
 	for i, stored := range page.Values {
-		e.setStored(page.Move.Tenant, Claim{State: stored.State, Key: string(stored.Key), History: stored.History}, values[i])
+		if claim := (Claim{State: stored.State, Key: string(stored.Key), History: stored.History}); claim.History {
+			e.shelfOf(page.Move.Tenant, claim).replace(values[i])
+		} else {
+			e.setValue(appendStateKey(nil, page.Move.Tenant, claim, secondSet), values[i])
+		}
 	}
 	return true
 }
 
 // withoutPositions is for another cell's history. Its positions mean nothing here, and
-// all its entries come before any of this cell's tasks.
-func withoutPositions(history []byte) (adopted []byte, sound bool) {
+// all its entries come before any of this cell's tasks. Only those that this cell itself added,
+// and then lost, keep their places.
+func withoutPositions(page *wire.Page, history []byte) (adopted []byte, sound bool) {
 	for rank := uint64(0); len(history) > 0; rank++ {
 		entry, rest, err := CutEntry(history)
 		if err != nil {
 			return nil, false
 		}
-		entry.position, entry.rank = 0, rank
+		if entry.rank = rank; !isAfterHandOver(page, entry.moves) {
+			entry.position = 0
+		}
 		adopted, history = appendEntry(adopted, entry), rest
 	}
 	return adopted, true

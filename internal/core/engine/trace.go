@@ -158,27 +158,12 @@ func (e *Engine) restart(suspended *Task, attempts []*wire.Evidence, acted *wire
 	}
 	e.enter(task, program)
 	task.joinLanes()
-	task.dropCopiedEntries()
 	for _, attempt := range attempts {
 		if !task.takeLogged(attempt) {
 			e.weighEvidence(attempt)
 		}
 	}
 	return nil
-}
-
-// dropCopiedEntries takes out what the task is about to add again. A move that began in the lost
-// time may have taken its entries to another cell without its record, and they came back from there.
-func (t *Task) dropCopiedEntries() {
-	wanted := func(entry Entry) bool { return entry.ID != t.Id || entry.position != 0 || entry.incident != "" }
-	for _, claim := range t.plan.Claims {
-		if claim.History {
-			shelf := t.engine.shelfOf(t.Tenant, claim)
-			for _, tag := range shelf.tags() {
-				shelf.keep(tag, wanted)
-			}
-		}
-	}
 }
 
 // takeOver keeps what a client may have seen of a suspended task, and the logs lack.

@@ -395,9 +395,13 @@ type Tenancy struct {
 	// The latest date of any request of the tenant whose record another cell forgot.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// Set while the tenant has been handed to this cell, which has forgotten its records.
-	Awaited       *Home `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Awaited *Home `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// Which of two sets of keys has the tenant's plain values, and which a move's pages write to.
+	// See engine/handedover.go.
+	SecondSet         bool `protobuf:"varint,12,opt,name=second_set,json=secondSet,proto3" json:"second_set,omitempty"`
+	CopiesToSecondSet bool `protobuf:"varint,13,opt,name=copies_to_second_set,json=copiesToSecondSet,proto3" json:"copies_to_second_set,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Tenancy) Reset() {
@@ -507,6 +511,20 @@ func (x *Tenancy) GetAwaited() *Home {
 	return nil
 }
 
+func (x *Tenancy) GetSecondSet() bool {
+	if x != nil {
+		return x.SecondSet
+	}
+	return false
+}
+
+func (x *Tenancy) GetCopiesToSecondSet() bool {
+	if x != nil {
+		return x.CopiesToSecondSet
+	}
+	return false
+}
+
 // Tenancies is what a cell knows of every tenant that has been part of a move.
 type Tenancies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -601,6 +619,10 @@ type Page struct {
 	// The tenant was handed over, and is being copied again to a destination that lost it. The
 	// parked tasks are then those that the source has left behind in these slots.
 	Again bool `protobuf:"varint,35,opt,name=again,proto3" json:"again,omitempty"`
+	// With again: the version of the move that handed it over.
+	Arrived uint64 `protobuf:"varint,36,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// As in the source's Tenancy. It tells the source's view where to read.
+	SecondSet bool `protobuf:"varint,37,opt,name=second_set,json=secondSet,proto3" json:"second_set,omitempty"`
 	// Unless empty, the id of a task whose entries may still count, and which the source's rules can't
 	// plan. Only its plan names its histories, so the page lacks them and must not be taken.
 	Unplanned string `protobuf:"bytes,71,opt,name=unplanned,proto3" json:"unplanned,omitempty"`
@@ -790,6 +812,20 @@ func (x *Page) GetParkedTail() uint64 {
 func (x *Page) GetAgain() bool {
 	if x != nil {
 		return x.Again
+	}
+	return false
+}
+
+func (x *Page) GetArrived() uint64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
+}
+
+func (x *Page) GetSecondSet() bool {
+	if x != nil {
+		return x.SecondSet
 	}
 	return false
 }
@@ -1187,7 +1223,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xa1\x03\n" +
+	"\x06COPIED\x10\x04\"\xf1\x03\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1203,10 +1239,13 @@ const file_placement_proto_rawDesc = "" +
 	"\rswept_through\x18\t \x01(\fR\fsweptThrough\x12%\n" +
 	"\x0esince_position\x18\x06 \x01(\x04R\rsincePosition\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12'\n" +
-	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\"I\n" +
+	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\x12\x1d\n" +
+	"\n" +
+	"second_set\x18\f \x01(\bR\tsecondSet\x12/\n" +
+	"\x14copies_to_second_set\x18\r \x01(\bR\x11copiesToSecondSet\"I\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\x8f\x06\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\xc8\x06\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1233,7 +1272,10 @@ const file_placement_proto_rawDesc = "" +
 	"parkedLive\x12\x1f\n" +
 	"\vparked_tail\x18\" \x01(\x04R\n" +
 	"parkedTail\x12\x14\n" +
-	"\x05again\x18# \x01(\bR\x05again\x12\x1c\n" +
+	"\x05again\x18# \x01(\bR\x05again\x12\x18\n" +
+	"\aarrived\x18$ \x01(\x04R\aarrived\x12\x1d\n" +
+	"\n" +
+	"second_set\x18% \x01(\bR\tsecondSet\x12\x1c\n" +
 	"\tunplanned\x18G \x01(\tR\tunplanned\x12!\n" +
 	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04seal\"e\n" +
 	"\vStoredValue\x12\x14\n" +

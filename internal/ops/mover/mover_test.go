@@ -15,17 +15,23 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-// cells is mover.Cells over real engines. around is given each step to take.
+// cells is mover.Cells over real engines. around is given each step to take, and pause, if set, each wait.
 type cells struct {
 	byName map[string]*et.Cell
 	around func(step *wire.MoveStep, take func())
+	pause  func()
 }
 
 var errDown = errors.New("the cell is down")
 
 func (c cells) Names() []string { return slices.Sorted(maps.Keys(c.byName)) }
 
-func (c cells) Pause(context.Context, time.Duration) error { return nil }
+func (c cells) Pause(context.Context, time.Duration) error {
+	if c.pause != nil {
+		c.pause()
+	}
+	return nil
+}
 
 func (c cells) Standing(_ context.Context, cell, hospital string) (*wire.Standing, error) {
 	standing := &wire.Standing{}

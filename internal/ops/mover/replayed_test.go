@@ -2,6 +2,7 @@ package mover_test
 
 import (
 	"testing"
+	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
@@ -58,4 +59,21 @@ func TestAnOrderThatIsRebuiltEarlierOwesNothingToADoseThatAnUnfinishedMoveCopied
 	if first.DailyTotal != 1 || second.DailyTotal != 2 || len(doses) != 3 || backup.OpenIncidents() > 0 {
 		t.Errorf("the orders are %+v and %+v, the chart has %+v, and the incidents are %v", first, second, doses, backup.Incidents())
 	}
+}
+
+// The move back has put the order in the first cell's queue, which is cleared only at that cell's next tick.
+func TestAnOwedOrderThatAnUnfinishedMoveCopiedBackIsCopiedAgain(t *testing.T) {
+	d := deploy(t, deferBilling)
+	d.owe("a", "owed")
+	backup := d.byName["b"].Backup()
+	d.byName["b"].Close("billing")
+	d.tick("b")
+	d.move("b")
+	d.tick("a")
+	d.moveUntil("a", isHandOver)
+	d.restore(backup)
+	d.pause = func() { d.tick("a") }
+	d.unfence("b")
+	backup.Tick(100 * time.Millisecond)
+	backup.WantSent("billing", "owed")
 }

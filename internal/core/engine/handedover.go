@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cell that has handed a tenant over may have to give it again, to a destination that was
+// restored (see lostmove.go). The replay then runs that cell's lost tasks once more, so what it
+// is given must lack their changes. But a move back may have begun to bring those here.
+//
+//   - A tenant's plain values are in one of two sets of keys. A move back writes to the other
+//     set, which takes over only with the receipt. So those that were handed over stay as they were.
+//   - The record of a lost task that claims a plain value is withheld, so that it is replayed.
+//   - Any other record is true, and is given. A lost task's entries go only with its record, and
+//     at its position, so that a task which is replayed before it overlooks them.
+
+// setToCopyTo reports whether a page writes to the second set. That changes only as a sweep begins.
+func (e *Engine) setToCopyTo(tenant *wire.Tenancy, swept []byte) (second bool) {
+	switch {
+	case len(swept) > 0:
+		return tenant.CopiesToSecondSet
+	case tenant.Home.From == e.cell:
+		return !tenant.SecondSet
+	}
+	return tenant.SecondSet
+}
+
+// isAfterHandOver reports whether the page is given again, and a task with that count of moves
+// ran after it was first given.
+func isAfterHandOver(page *wire.Page, moves uint64) bool {
+	return page.Arrived > 0 && moves >= page.Arrived
+}
+
+// isLost reports whether the page's destination ran the task, and has forgotten it.
+func isLost(page *wire.Page, record *wire.Task) bool {
+	return record.Cell == page.Move.To && isAfterHandOver(page, record.Moves)
+}
+
+// withholds makes an exception for a task that failed, which has changed nothing.
+func (v *View) withholds(page *wire.Page, record *wire.Task) bool {
+	isPlain := func(claim Claim) bool { return !claim.History }
+	return isLost(page, record) && record.Result != Failed && slices.ContainsFunc(programOf(v.rules, record).Plan().Claims, isPlain)
+}
+
+// historyFor returns the entries that the page is to have.
+func (v *View) historyFor(page *wire.Page, claim Claim) (history []byte) {
+	whole := v.shelfOf(page.Move.Tenant, claim).whole()
+	if !page.Again {
+		return whole
+	}
+	entries, err := appendWanted(nil, whole, anyEntry)
+	if err != nil {
+		v.table.fail(err)
+	}
+	for _, entry := range entries {
+		if isAfterHandOver(page, entry.moves) {
+			record := &wire.Task{}
+			if err := record.UnmarshalVTUnsafe(v.Record(page.Move.Tenant, entry.ID)); err != nil {
+				v.table.fail(err)
+			}
+			if !isAfterHandOver(page, record.Moves) || v.withholds(page, record) {
+				continue
+			}
+			if entry.position = 0; isLost(page, record) {
+				entry.position = record.Position
+			}
+		}
+		history = appendEntry(history, entry)
+	}
+	return history
+}
