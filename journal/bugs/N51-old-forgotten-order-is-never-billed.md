@@ -1,15 +1,20 @@
-# N51. A forgotten order that is older than retention is never billed
+# N51. A forgotten order that was older than retention was never billed
 
 **Showed.** In a review of [the replay](R1-replay.md). An order was parked after the backup, and billing stayed away for longer than retention. After `unfence` nothing billed it.
 
-**Cause.** A replay passes over every line that is older than retention, unless the restored cell has that order unfinished.
+**Cause.** A replay passed over every line that was older than retention, unless the restored cell had that order unfinished.
 
-**Fix.** None yet. To replay older lines is not enough. Nothing shows that billing's log reaches as far back as the cabinet's, since the cell knows of no call that old,
-and each order whose bill had been rotated away would be charged twice. Only the rules can tell which old orders still owe a call, and to run them brings back
-every one, which is [N28](N28-expired-order-replayed.md). A fix needs the operator's word for how far back each log is whole, and a replay that keeps no record of an old order that owes nothing.
+**Fix.** `unfence --whole-since TIME` is the operator's word that the logs are whole from further back. The forgotten orders since then are replayed like any other. One that
+the restored cell had seen end stays expired, as does an earlier order under an id that was used again, so [N28](N28-expired-order-replayed.md) holds.
 
-**Test.** `old_unbilled_test.go` among the known bugs, which is expected to fail.
+It can't be done without that word. A bill that is owed, one in a file that was left out, and one that a person made by hand and resolved all leave the same logs, and the cell
+knows of no call that old. To guess would charge patients twice.
 
-**Cost.** None.
+There is a new sign that a log is not whole: it begins after the release of such an order, and has no call of it. That holds without the flag too. An order whose register
+call came late was taken for recent, and was billed again if billing's log reached back only as far as retention.
 
-**Still open:** all of it. The runbook has the operator bill such an order by hand.
+**Test.** `TestAForgottenOrderThatIsOlderThanRetentionIsStillBilled`, which is `old_unbilled_test.go` with the operator's word added, and
+`TestAnOldOrderIsNotBilledAgainBecauseItsBillWasRotatedAway`.
+
+**Cost.** A flag, and a refusal that `--despite SYSTEM` passes over. An old order that owed nothing gets a record too, and keeps its id for one more retention: that is what makes it safe
+to run the command again. A system whose log is empty raises the sign falsely.

@@ -36,9 +36,7 @@ func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
 		lastMS, earlier = max(lastMS, e.timeOf(attempt)), earlier && e.precedes(attempt, held)
 	}
 	switch {
-	case held == nil && lastMS <= e.expiredMS(), earlier:
-		return nil // Its record has expired.
-	case held == nil && e.wasKnownAndExpired(attempts[first].Call, lastMS):
+	case earlier, held == nil && e.endedAndExpired(attempts[first].Call, lastMS):
 		return nil
 	case held == nil, held.Suspended:
 		return e.restart(task, attempts, attempts[first])
@@ -54,11 +52,12 @@ func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
 	return nil
 }
 
-// wasKnownAndExpired allows for a system's clock that is fast. Brought back, such a task would push
-// each forgotten one out of its position.
-func (e *Engine) wasKnownAndExpired(call string, lastMS int64) bool {
+// endedAndExpired reports whether a task that the cell does not hold has only outlived its record.
+// Brought back, it would push each forgotten one out of its position. One that the cell has forgotten
+// may owe a call however old it is, and the command shows it only if the logs reach back that far.
+func (e *Engine) endedAndExpired(call string, lastMS int64) bool {
 	cell, position := ParseOrigin(call)
-	return cell == e.cell && position <= e.state.Fence.Position && lastMS <= max(e.state.GoneMs, e.expiredMS())+e.skewMS()
+	return cell == e.cell && position <= e.state.Fence.Position && lastMS <= max(e.state.GoneMs, e.expiredMS())+e.skewMS() // A system's clock may be fast.
 }
 
 func (e *Engine) checkTrace(attempts []*wire.Evidence) error {

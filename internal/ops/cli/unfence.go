@@ -37,6 +37,8 @@ But one that was copied too early looks whole, so check your copy against the or
 
   - A {task} in flight that has changed nothing outside fails, with the reason "fenced".
   - A forgotten {task} that changed nothing outside is new if it is sent again.
+  - One that is older than retention comes back only with --whole-since. Give that if a
+    system had been away for so long, or the calls that are owed to it are never made.
   - Whatever else was done in the lost time is undone. Keys and tokens that were revoked
     then may work again.
 
@@ -48,7 +50,8 @@ is taken for fenced.`,
 	}
 	why, flags := requireWhy(cmd), cmd.Flags()
 	logs := flags.StringArray("log", nil, "a system's action log, as `SYSTEM=FILE`; give every system's, and each file of a rotated one, oldest first")
-	despite := flags.StringArray("despite", nil, "go on though a log does not look whole at this `CALL`, because you know that it is")
+	despite := flags.StringArray("despite", nil, "go on though a log does not look whole at this `CALL` or system, because you know that it is")
+	since := flags.Time("whole-since", time.Time{}, []string{time.RFC3339}, p.App.Say("you attest that every log is whole from this `TIME` on, so forgotten {task}s older than retention come back too"))
 	risk := flags.Bool("risk-two-owners", false, p.App.Say("go on if a cell can't be asked, though a {tenant} that moved there is then served by both"))
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		cell, err := deployment.Cell(flags.Arg(1))
@@ -58,7 +61,7 @@ is taken for fenced.`,
 		say := func(format string, args ...any) { fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...) }
 		replay := operator.Replay{
 			App: p.App, Cells: operator.Remote{Remote: mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}}, Cell: cell.Name,
-			Logs: map[string][]io.ReaderAt{}, Despite: *despite, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
+			Logs: map[string][]io.ReaderAt{}, Despite: *despite, WholeSince: *since, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
 		}
 		for _, log := range *logs {
 			system, path, _ := strings.Cut(log, "=")

@@ -63,9 +63,14 @@ func (s *search) findLives() error {
 		}
 		for i, lines := range lives {
 			acted := slices.IndexFunc(lines, func(line outside.Action) bool { return !isHarmless(s.App, line.Call) })
-			recent := s.cell.isRecent(&lines[len(lines)-1])
-			if acted < 0 || !recent && !s.unfinished[task] || (recent || i == len(lives)-1) && !s.checkLife(task, lines) {
+			// Of the older lives only the last can owe a call, since an id is not given up until then.
+			end, last := &lines[len(lines)-1], i == len(lives)-1
+			covered := s.cell.isRecent(end) || last && s.isCovered(end)
+			if acted < 0 || !covered && !s.unfinished[task] || (covered || last) && !s.checkLife(task, lines) {
 				continue
+			}
+			if !s.unfinished[task] && !s.cell.isRecent(&lines[acted]) {
+				s.checkReach(lines, lines[acted])
 			}
 			cell, position := engine.ParseOrigin(lines[acted].Call)
 			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, int32(i)})
@@ -148,6 +153,18 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 		s.suspect(lines[len(lines)-1].Call, "%s", s.App.Say("no line of its {task} has a request from which that can be rebuilt"))
 	}
 	return true // No rules will run. Its lines become incidents, which keep a resend from acting again.
+}
+
+// checkReach is for a task that acted before the retention began. A call that it seems to owe may
+// be in a file that was rotated away, and would then be made twice.
+func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
+	for _, spec := range s.App.Rules.Calls() {
+		system := engine.SystemOf(spec.Name)
+		if firstUS, dated := s.firstUS[system]; !spec.Harmless && !hasCall(lines, spec.Name) && (!dated || firstUS+s.slowUS[system] > acted.AtUS) {
+			s.suspect(system, "its log begins after %.300s, so it may lack a call that followed that one", acted.Call)
+			s.firstUS[system] = 0 // One sign is enough.
+		}
+	}
 }
 
 // trace lists a life's attempts in the order of the application's calls.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
@@ -36,6 +37,9 @@ type Replay struct {
 	Logs map[string][]io.ReaderAt
 	// Despite has the calls at which a log does not look whole, though the operator knows that it is.
 	Despite []string
+	// WholeSince, if it is before the retention began, is the operator's word that every log is
+	// whole from then on. A forgotten task that waited for longer than retention then comes back too.
+	WholeSince time.Time
 	// RiskTwoOwners goes on without the cells that can't be reached.
 	RiskTwoOwners bool
 	Why           string
@@ -81,6 +85,9 @@ func (r Replay) Run(ctx context.Context) error {
 		page, bytes, lift.Replay = nil, 0, &wire.Replay{Run: lift.Replay.Run, Pages: lift.Replay.Pages + 1}
 	}
 	lift.LoggedPosition, lift.Despite = found.highest, r.Despite
+	if !r.WholeSince.IsZero() {
+		r.Why += " (the logs are whole since " + r.WholeSince.Format(time.RFC3339) + ")"
+	}
 	return r.Cells.Act(ctx, r.Cell, &wire.Act{Id: r.Random() | 1, Why: r.Why, Kind: &wire.Act_Unfence{Unfence: lift}})
 }
 

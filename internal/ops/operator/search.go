@@ -50,6 +50,8 @@ type search struct {
 	unfinished, onWord, wanted map[uint64]bool
 	// slowUS has how far each system's clock is known to be behind the cell's.
 	slowUS map[string]int64
+	// firstUS has the time of the earliest line in each system's log.
+	firstUS map[string]int64
 	// latest has each log's last line of a call that the cell remembers, or of a task that it has not finished.
 	latest []*wire.Evidence
 	// signs are those that a log is not whole.
@@ -70,7 +72,7 @@ func taskOf(call string) uint64 {
 
 func (r Replay) search(ctx context.Context) (*search, error) {
 	s := &search{
-		Replay: r, owned: map[string]bool{}, slowUS: map[string]int64{},
+		Replay: r, owned: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
 		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{},
 	}
 	for _, system := range r.App.Systems() {
@@ -94,6 +96,11 @@ func (s *search) suspect(call, format string, args ...any) {
 	}
 }
 
+// isCovered reports whether the logs are said to be whole as far back as the line.
+func (s *search) isCovered(line *outside.Action) bool {
+	return s.cell.isRecent(line) || !s.WholeSince.IsZero() && line.AtUS >= s.WholeSince.UnixMicro()
+}
+
 // read shows visit each line of a system's log, and returns its files' torn last lines.
 func (s *search) read(system string, visit func(*outside.Action, io.ReaderAt, extent)) (torn [][]byte, err error) {
 	for i, file := range s.Logs[system] {
@@ -115,6 +122,9 @@ func (s *search) searchLog(ctx context.Context, system string) error {
 	index, tenants := newLogIndex(), map[string]bool{}
 	torn, err := s.read(system, func(action *outside.Action, _ io.ReaderAt, _ extent) {
 		index.add(action)
+		if us := timeOf(action); us != 0 {
+			s.firstUS[system] = min(us, cmp.Or(s.firstUS[system], us))
+		}
 		if tenant, _, _ := engine.ParseCall(action.Call); !tenants[tenant] && app.CheckName("tenant", tenant) == nil {
 			tenants[strings.Clone(tenant)] = true
 		}
@@ -186,7 +196,7 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 		case !s.owned[tenant]:
 			return
 		case !wellFormed || !performed(action):
-			if ours && s.cell.isRecent(action) {
+			if ours && s.isCovered(action) {
 				s.suspect(action.Call, "its line can't be understood, and to pass over it might forget a call")
 			}
 			return
@@ -201,10 +211,10 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 			latest.Call, latest.AtUS = strings.Clone(action.Call), action.AtUS
 		}
 		// Somebody may have changed a count by hand long ago. Only a gap where a forgotten call would be matters.
-		if skipped(action, known) && (!known && s.cell.isRecent(action) || cell == s.Cell && position > s.cell.firstInFlight) {
+		if skipped(action, known) && (!known && s.isCovered(action) || cell == s.Cell && position > s.cell.firstInFlight) {
 			s.suspect(action.Call, "its lane's count skips just before it")
 		}
-		if task := taskOf(action.Call); (!known || surveyed.disputed[hash]) && !isHarmless(s.App, action.Call) && (s.cell.isRecent(action) || s.unfinished[task]) {
+		if task := taskOf(action.Call); (!known || surveyed.disputed[hash]) && !isHarmless(s.App, action.Call) && (s.isCovered(action) || s.unfinished[task]) {
 			s.wanted[task] = true
 		}
 	})
@@ -223,7 +233,7 @@ func (s *search) followCounts(system string) func(action *outside.Action, known 
 		if !counted || strictjson.Check(action.Reply) != nil {
 			return false
 		}
-		reachesBack = reachesBack || known || !s.cell.isRecent(action)
+		reachesBack = reachesBack || known || !s.isCovered(action)
 		tenant, _, _ := engine.ParseCall(action.Call)
 		lane := tenantLane{strings.Clone(tenant), count.Lane(action.Request)}
 		skipped, followed := lanes[lane]
