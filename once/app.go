@@ -112,6 +112,7 @@ func (a *App[R]) rules(recordFields []string) *rules[R] {
 	}
 	for _, call := range a.Calls {
 		spec := call.spec()
+		spec.Follows = a.Recovery.Follows[spec.Name]
 		if _, twice := engine.FindCall(r, spec.Name); twice {
 			panic("once: two calls are named " + spec.Name + `; to call one system twice, use names such as "` + engine.SystemOf(spec.Name) + `.second"`)
 		}

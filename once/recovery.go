@@ -62,7 +62,7 @@ type Detail struct {
 func (a *App[R]) recovery() app.Recovery {
 	r := app.Recovery{
 		ReplyFields: map[string][]string{}, Counts: map[string]app.Count{}, ReplyByHand: a.Recovery.ReplyByHand,
-		Rebuilds: a.Recovery.Rebuild != nil, Follows: a.Recovery.Follows,
+		Rebuilds:     a.Recovery.Rebuild != nil,
 		DoubtColumns: a.Recovery.DoubtColumns, IncidentColumns: a.Recovery.IncidentColumns,
 	}
 	var names, systems []string
@@ -76,7 +76,7 @@ func (a *App[R]) recovery() app.Recovery {
 		}
 		r.Counts[system] = app.Count(count)
 	}
-	for later, earlier := range r.Follows {
+	for later, earlier := range a.Recovery.Follows {
 		if !slices.Contains(names, later) || !slices.Contains(names, earlier) {
 			panic("once: Follows names " + later + " and " + earlier + ", which must both be in App.Calls")
 		}

@@ -9,7 +9,6 @@ type Recovery struct {
 	ReplyFields map[string][]string
 	// Rebuilds says that the rules can rebuild a forgotten task.
 	Rebuilds bool
-	Follows  map[string]string
 	// Counts is by the system's name.
 	Counts map[string]Count
 	// Details and ReplyByHand are both set, or neither.

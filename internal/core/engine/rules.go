@@ -36,6 +36,8 @@ type CallSpec struct {
 	// Deferrable makes the call's system one of the Settings' Deferrable by default. The
 	// engine goes by the Settings alone.
 	Deferrable bool
+	// Follows, unless it is empty, names a call whose reply the rules always have before they make this one.
+	Follows string
 }
 
 // SystemOf returns the outside system in a call's name.

@@ -121,6 +121,9 @@ func (c *call) repeatsForgotten(incident *wire.Incident) bool {
 // it. A moment later, it would have been refused.
 func (t *Task) takeUnrecorded(attempt *wire.Evidence) {
 	index := t.engine.specOf(attempt).index
+	if t.Result == "" {
+		t.doubtCallBefore(attempt)
+	}
 	mayAct := false
 	for i := range index {
 		mayAct = mayAct || !t.calls[i].spec.Harmless && t.calls[i].unfinished()
@@ -134,6 +137,24 @@ func (t *Task) takeUnrecorded(attempt *wire.Evidence) {
 		call.takeProof()
 	case t.takeLogged(attempt):
 		t.takePosition()
+	}
+}
+
+// doubtCallBefore follows proof of a call that the rules make only after another. That one was
+// performed too, so the task may neither make it nor fail. It is in doubt until its own log is shown.
+// Its id is taken to be a first attempt's. If that was void, the log's later attempt answers it.
+func (t *Task) doubtCallBefore(attempt *wire.Evidence) {
+	index, follows := FindCall(t.engine.rules, t.engine.specOf(attempt).Follows)
+	if !follows || t.calls[index].spec.Harmless || t.calls[index].made() {
+		return
+	}
+	call, forgotten := &t.calls[index], &wire.Task{Tenant: t.Tenant, Id: t.Id}
+	forgotten.Cell, forgotten.Position = ParseOrigin(attempt.Call)
+	before := &wire.Evidence{Call: AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
+	if t.takeLogged(before) && call.inDoubt() {
+		call.Binding.Stopped = true // The task would go on to calls whose logs may be still to come.
+		t.takePosition()
+		t.doubtCallBefore(before)
 	}
 }
 

@@ -63,11 +63,35 @@ func TestAResendInFlightTakesTheReleaseThatALogShowsInPlaceOfItsOwn(t *testing.T
 	}
 }
 
-func TestAResendInFlightReleasesNothingOnceALogShowsItsBill(t *testing.T) {
-	c := et.New(t)
-	offerResend(c, "ann")
-	showLine(c, "a:77:h1:o1:billing:1", `{}`, `{"ref":"r"}`)
-	c.Want("o1", "failed fenced")
+func TestAResendInFlightNeitherReleasesNorFailsOnceALogShowsItsBill(t *testing.T) {
+	resolve := func(c *et.Cell, reply string) {
+		c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: &wire.Reply{Call: lostRelease, Body: []byte(reply)}}}})
+	}
+	for name, reconcileCabinet := range map[string]func(*et.Cell){
+		"released by its first attempt": func(c *et.Cell) { resolve(c, et.Released) },
+		"released by its second": func(c *et.Cell) {
+			showLine(c, "a:77:h1:o1:cabinet:2", lostWithdrawal, et.Released)
+			resolve(c, et.Void)
+		},
+	} {
+		for _, total := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				c := et.New(t, func(s *wire.Settings) { s.Total = total })
+				offerResend(c, "ann")
+				showLine(c, "a:77:h1:o1:billing:1", `{}`, `{"ref":"r"}`)
+				c.Reply("formulary", "o1", et.Priced)
+				c.Tick(2 * et.Deadline)
+				c.Want("o1", "in_doubt")
+				reconcileCabinet(c)
+				c.WantSent("cabinet")
+				c.WantSent("billing")
+				c.Want("o1", "dispensed")
+				if doses := c.Doses("ann", c.LastPosition()).Doses; len(doses) != 1 {
+					t.Errorf("one dose left, and the chart has %v", doses)
+				}
+			})
+		}
+	}
 }
 
 func TestAParkedResendIsNotBilledOnceALogShowsItsBill(t *testing.T) {

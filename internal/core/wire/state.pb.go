@@ -1695,14 +1695,16 @@ func (x *History) GetEntries() []*HistoryEntry {
 }
 
 type HistoryEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	AdmittedMs    int64                  `protobuf:"varint,3,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
-	Tag           string                 `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`
-	Value         []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	Incident      string                 `protobuf:"bytes,6,opt,name=incident,proto3" json:"incident,omitempty"`
-	Rank          uint64                 `protobuf:"varint,7,opt,name=rank,proto3" json:"rank,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Position   uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	AdmittedMs int64                  `protobuf:"varint,3,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	Tag        string                 `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	Value      []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Incident   string                 `protobuf:"bytes,6,opt,name=incident,proto3" json:"incident,omitempty"`
+	Rank       uint64                 `protobuf:"varint,7,opt,name=rank,proto3" json:"rank,omitempty"`
+	// As its task has them.
+	Moves         uint64 `protobuf:"varint,8,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,6 +1784,13 @@ func (x *HistoryEntry) GetIncident() string {
 func (x *HistoryEntry) GetRank() uint64 {
 	if x != nil {
 		return x.Rank
+	}
+	return 0
+}
+
+func (x *HistoryEntry) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
 	}
 	return 0
 }
@@ -2745,7 +2754,7 @@ const file_state_proto_rawDesc = "" +
 	"\vSYSTEM_AWAY\x10\x02\x12\x0f\n" +
 	"\vSYSTEM_FULL\x10\x03\":\n" +
 	"\aHistory\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.unidose.HistoryEntryR\aentries\"\xb3\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.unidose.HistoryEntryR\aentries\"\xc9\x01\n" +
 	"\fHistoryEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -2754,7 +2763,8 @@ const file_state_proto_rawDesc = "" +
 	"\x03tag\x18\x04 \x01(\tR\x03tag\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
 	"\bincident\x18\x06 \x01(\tR\bincident\x12\x12\n" +
-	"\x04rank\x18\a \x01(\x04R\x04rank\"\xae\x01\n" +
+	"\x04rank\x18\a \x01(\x04R\x04rank\x12\x14\n" +
+	"\x05moves\x18\b \x01(\x04R\x05moves\"\xae\x01\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +

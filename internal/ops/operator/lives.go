@@ -135,10 +135,10 @@ func hasCall(lines []outside.Action, name string) bool {
 func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 	sound = true
 	for _, line := range lines {
-		before, follows := s.App.Recovery.Follows[engine.CallName(line.Call)]
-		if follows && !hasCall(lines, before) && !s.onWord[task] {
+		index, _ := engine.FindCall(s.App.Rules, engine.CallName(line.Call))
+		if before := s.App.Rules.Calls()[index].Follows; before != "" && !hasCall(lines, before) && !s.onWord[task] {
 			s.suspect(line.Call, "the log of %s lacks the call that came before it", engine.SystemOf(before))
-			index, _ := engine.FindCall(s.App.Rules, before)
+			index, _ = engine.FindCall(s.App.Rules, before)
 			sound = sound && s.App.Rules.Calls()[index].Harmless
 		}
 	}
