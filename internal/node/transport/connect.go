@@ -38,7 +38,10 @@ func (p Protocol) idle() time.Duration {
 }
 
 const (
-	handshakeTimeout = 2 * time.Second
+	// handshakeTimeout allows for two round trips of the longest that idle does.
+	handshakeTimeout = 6 * time.Second
+	// attemptGap is how long an attempt to connect goes on alone.
+	attemptGap = 2 * time.Second
 	minRedialGap     = 20 * time.Millisecond
 	maxRedialGap     = 200 * time.Millisecond
 )
@@ -46,12 +49,41 @@ const (
 // limits cover only the handshake. After it a node has one link, and at most one snapshot.
 var limits = gate.Limits{Strangers: 1024, StrangerBytes: 16 << 20, Grace: 250 * time.Millisecond, Patience: handshakeTimeout}
 
-// Dial connects to the node with that name, at that address.
+// Dial connects to the node with that name, at that address. An attempt that gets no answer may have a
+// slow link, or may have been lost in a cut that is now mended. So it goes on, and another starts beside it.
 func Dial(ctx context.Context, identity *keys.Identity, name, address string, protocol Protocol) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	type result struct {
+		conn *Conn
+		err  error
+	}
+	first := make(chan result)
+	for {
+		go func() {
+			conn, err := attempt(ctx, identity, name, address, protocol)
+			select {
+			case first <- result{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					conn.Close()
+				}
+			}
+		}()
+		select {
+		case r := <-first:
+			return r.conn, r.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("connecting to %s: %w", address, ctx.Err())
+		case <-time.After(attemptGap):
+		}
+	}
+}
+
+func attempt(ctx context.Context, identity *keys.Identity, name, address string, protocol Protocol) (*Conn, error) {
 	config := identity.Dialing(name)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(protocol)}, true
-	dialer := net.Dialer{Timeout: handshakeTimeout}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

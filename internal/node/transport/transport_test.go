@@ -28,6 +28,10 @@ type port struct {
 }
 
 func serve(t testing.TB, handle func(*transport.Conn)) port {
+	return serveThrough(t, func(listener net.Listener) net.Listener { return listener }, handle)
+}
+
+func serveThrough(t testing.TB, wrap func(net.Listener) net.Listener, handle func(*transport.Conn)) port {
 	dir := t.TempDir()
 	authority, err := keys.NewAuthority(dir)
 	must(t, err)
@@ -39,7 +43,7 @@ func serve(t testing.TB, handle func(*transport.Conn)) port {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	go transport.Serve(t.Context(), listener, identity("a1"), handle)
+	go transport.Serve(t.Context(), wrap(listener), identity("a1"), handle)
 	return port{listener.Addr().String(), identity("a2")}
 }
 

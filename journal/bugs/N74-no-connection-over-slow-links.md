@@ -1,0 +1,12 @@
+# N74. No connection could be made over a link whose round trip took 2 s
+
+**Showed** on review of [O4](O4-slow-links.md), whose test plays such links only in the simulator. With real sockets, both ends gave the handshake up.
+
+**Cause.** An attempt had 2 s, so that one which was lost in a cut would soon be made again.
+
+**Fix.** It has 6 s, and another starts beside it every 2 s (`Dial` in `internal/node/transport/connect.go`). A connection that is silent for 3 s is still closed, so that
+is now the longest round trip over which a new one lasts. To lengthen that would slow the recovery from every cut.
+
+**Test.** `TestAConnectionIsMadeOverASlowLinkAndAfterAnAttemptThatWasLost`.
+
+**Cost.** A stranger may stay at a node's port for 6 s, and not 2, unless its place is needed. A snapshot for a peer that is cut off fails 4 s later.
