@@ -9,13 +9,19 @@ import (
 	"testing"
 )
 
+// cannotTrace skips a test, except in CI, where nobody would notice.
+func cannotTrace(t *testing.T, why any) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf("CI may not skip a test for want of strace, or of leave to trace: %v", why)
+	}
+	t.Skipf("it needs strace, and leave to trace: %v", why)
+}
+
 // failingSyncs returns a strace that fails each thread's syncs, from that one on.
 func (c *cell) failingSyncs(from int, target ...string) *exec.Cmd {
-	if _, err := exec.LookPath("strace"); err != nil && os.Getenv("CI") != "" {
-		c.t.Fatalf("CI may not skip a test for want of a tool: %v", err)
-	}
-	if exec.Command("strace", "-o", os.DevNull, "true").Run() != nil {
-		c.t.Skip("it needs strace, and leave to trace")
+	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
+		cannotTrace(c.t, err)
 	}
 	const syncs = "fsync,fdatasync"
 	args := []string{"-fqq", "-o", os.DevNull, "-e", "trace=" + syncs, "-e", "inject=" + syncs + ":error=EIO:when=" + strconv.Itoa(from) + "+"}
@@ -31,7 +37,7 @@ func TestALeaderWhoseSyncFailsStopsAndSaysWhy(t *testing.T) {
 	traffic := c.play()
 	leader := c.byRank()[0]
 	if output, err := c.failingSyncs(1, "-p", strconv.Itoa(c.PID(leader))).CombinedOutput(); strings.Contains(string(output), "not permitted") {
-		t.Skipf("it needs leave to trace: %v", err)
+		cannotTrace(t, err)
 	}
 	c.awaitRefusal(leader, "input/output error")
 	traffic.awaitAcknowledged()

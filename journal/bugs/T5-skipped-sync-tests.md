@@ -4,11 +4,12 @@
 
 **Cause.** A missing tool was a reason to skip everywhere, and every cell in `e2e` began with slack timeouts.
 
-**Fix.** `.ci/run` installs `strace` and sets `CI`, under which its absence is a failure. One test kills the leader under load with the timeouts and the
+**Fix.** `.ci/run` installs `strace` and sets `CI`, under which its absence, or a lack of leave to trace, is a failure. One test kills the leader under load with the timeouts and the
 deadline that `init` writes.
 
 **Test.** `TestKillingTheLeaderUnderTheTimeoutsThatShipFailsNoOrder`, and the two tests in `e2e/fsync_linux_test.go`.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read `.ci/run` and both tests. A missing `strace` fails under `CI`. One that the system does not let trace still skips.
+**Reviewed.** A second engineer read `.ci/run` and both tests. A missing `strace` fails under `CI`. One that the system did not let trace still skipped.
+A third engineer made that fail too, and saw both outcomes with a `strace` that only refuses.
