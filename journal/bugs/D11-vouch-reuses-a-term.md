@@ -18,3 +18,4 @@ three trusted peers does not leap, since no later term can have been won, and it
 
 **Reviewed.** A second engineer read both ways to vouch, the exception and a backup that is restored twice, and looked for a term that is cut to 32 bits. Nothing
 was found. The replaced test demands the same as before.
+A third engineer took out the leap at the start alone, and the case of a vouch before the start then failed under all eight seeds.

@@ -9,7 +9,7 @@ nothing expire. The check allowed a thousandth of only the time that was simulat
 **Fix** It allows for the skipped time too, but only if three clocks have been fast. The simulated operator then confirms the time, as it does for any cell that three
 wrong clocks have misled, but only if the error is no more than that slew.
 
-**Test** None is kept, since no scenario is pinned to a seed. The seed that failed was run again, and passes.
+**Test** `TestTheSlewOverALongOutageIsNotTakenForATimeThatRunsAhead`, which fails without the allowance. The seed that failed was run again, and passes.
 
 **Cost** None.
 

@@ -15,6 +15,8 @@
 3. A dropped task's reply counts as being on its way. Dropped tasks count nowhere else in that check.
 
 **Test.** The four seeds, which failed before this change and pass with it. No limit was changed. A seed replays only on one build, so they are not kept as tests.
+`TestACellThatWrongClocksMisledIsProbedOnlyOnceATickHasCarriedTheMendedOnes` holds the second change, and `TestASystemIsNotTakenForSilentWhileItsReplyToADroppedOrderIsOnItsWay`
+the third. Each fails without it. The first has no test, since it has been removed.
 
 **Cost.** None.
 

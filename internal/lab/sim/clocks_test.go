@@ -191,3 +191,36 @@ func TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose(t *testing.T) {
 		s.expect(e.WindowStartMS(e.NowMS()) <= s.clock().Add(-s.setup.window).UnixMilli(), "the window has moved on by more than the outage")
 	})
 }
+
+func TestTheSlewOverALongOutageIsNotTakenForATimeThatRunsAhead(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.awaitDispensed(s.placed(plainDrug))
+		for _, r := range s.cell.replicas[:3] {
+			r.setClock(100 * time.Second)
+		}
+		s.wait(time.Second)
+		s.cell.stopFor(35 * time.Hour)
+		s.start()
+		s.await("the time has slewed all the way", func() bool { return s.cell.time.lead > 90*time.Second })
+	})
+}
+
+func TestACellThatWrongClocksMisledIsProbedOnlyOnceATickHasCarriedTheMendedOnes(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		for _, r := range s.cell.replicas {
+			r.losePower()
+			r.setClock(-30 * time.Minute)
+		}
+		s.cell.stopFor(time.Hour)
+		s.start()
+		s.wait(5 * time.Second)
+		s.expect(s.cell.time.lead < -20*time.Minute, "the cell's time is off by only %v", s.cell.time.lead)
+		ticks := s.cell.furthest().AllTicks()
+		s.await("a tick has just passed", func() bool { return s.cell.furthest().AllTicks() > ticks })
+		for _, r := range s.cell.replicas {
+			r.setClock(0)
+		}
+		s.demandService(s.unfinished, nil)
+		s.expect(s.attempts[0].HTTP < http.StatusBadRequest, "the first probe got %d", s.attempts[0].HTTP)
+	})
+}

@@ -79,3 +79,28 @@ func TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp(t *testing.T) {
 		s.expect(epoch.Open && epoch.Health.Probation, "its epoch is %v", epoch.Health)
 	})
 }
+
+func TestASystemIsNotTakenForSilentWhileItsReplyToADroppedOrderIsOnItsWay(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		o, register := s.placed(controlledDrug), s.system("register")
+		register.pause()
+		s.await("its dose is released", func() bool { return s.performed("cabinet", o) == 1 })
+		o.final, o.dropped = true, true
+		s.system("formulary").pause()
+		s.placed(controlledDrug) // The check looks at a system only while a task may need it.
+		s.wait(300 * ms) // The first one's call reaches the register.
+		for _, shim := range register.shims {
+			shim.pause()
+		}
+		register.resume()
+		s.await("the register has replied", func() bool { return register.replies > 0 })
+		s.wait(300 * ms)
+		s.expect(s.cell.silences[register] == nil, "the register passes for silent")
+		for _, shim := range register.shims {
+			shim.resume()
+		}
+		s.system("formulary").resume()
+		o.final, o.dropped = false, false
+		s.place(o)
+	})
+}
