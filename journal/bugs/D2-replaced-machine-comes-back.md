@@ -21,8 +21,8 @@ planted bug in which a new machine keeps the old life. 5,300 runs that dwelt on 
 
 **Cost.** A message between replicas has 42 bytes more, and the log's head too. A suspect is trusted two syncs and a round trip later, and
 must itself reach three peers, not just the leader. Until it has heard three, its peers show a blank replica as silent. Two machines that
-both run under one name, and both hear their peers, keep taking it from each other. After a power cut of the whole cell, each of the five must
-finish a sync before any is trusted, so one hung disk then calls for a vouch. A clone that has the same marker as a running machine has the same life, and is not told apart.
+both run under one name, and both hear their peers, keep taking it from each other. After a power cut of the whole cell, four of the five must
+finish a sync before any is trusted (see [N73](N73-hung-disk-after-a-power-cut.md)). A clone that has the same marker as a running machine has the same life, and is not told apart.
 
 **Reviewed.** A second engineer read the code against each trap, and reasoned through late votes and acknowledgments, several replacements, power cuts and
 rolled-back disks. In the simulator, both old machines of a name that was replaced twice came back harmlessly, and so did two old machines after a power cut.

@@ -11,7 +11,7 @@ treated as behind, and sends no snapshot. It does not stop.
   install. No peer has to confirm it.
 - Its heartbeats say so, and no leader hands over to it, or two such replicas would pass the lead between them
   (`TestTwoOutvotedReplicasDoNotPassTheLeadBetweenThem`).
-- The verdict outlasts the silence of those who gave it, and is saved with the next checkpoint, so it outlasts a restart too. It ends with a later poll that
+- The verdict outlasts the silence of those who gave it, and is kept in the log's head, so it outlasts a restart too. It ends with a later poll that
   has three on its side, or includes them and has two. It also ends when all of them come back with empty disks, as in the runbook's recovery from one disk.
 
 A replica that no two peers have yet contradicted can't know that it is wrong, so a state can still be copied if the sound replicas fall silent before its next
@@ -21,7 +21,7 @@ checkpoint.
 sound", `TestAnOutvotedReplicaSendsNoSnapshotWhileThoseWhoOutvotedItAreSilent` and `TestACellGoesOnFromOneDiskThatWasOutvoted`. In the core,
 `TestALeaderThatIsOutvotedDuringASnapshotDoesNotStandByIt`.
 
-**Cost.** A snapshot takes a quarter of an election timeout longer, and one more message. A checkpoint and a heartbeat each have one more field.
+**Cost.** A snapshot takes a quarter of an election timeout longer, and one more message. The log's head and a heartbeat each have one more field.
 
-**Reviewed.** A second engineer read each rule that ends a verdict, and broke one: see [N32](N32-verdict-ends-with-a-lost-disk.md). A verdict is also lost if
-the replica restarts before it has written another checkpoint. That lets its state out only if both sound peers fall silent in the same second.
+**Reviewed.** A second engineer read each rule that ends a verdict, and broke one: see [N32](N32-verdict-ends-with-a-lost-disk.md). A third played a restart
+before the next checkpoint, which let the state out: see [N71](N71-verdict-lost-at-a-restart.md).

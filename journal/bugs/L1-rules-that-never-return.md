@@ -31,6 +31,5 @@ knows what that replica had acted on, and the cell stays halted. To sync the not
 bound the calls that were made, but not the answers, which one replica gives alone. `reboot_after_a_hang_test.go` shows it.
 
 **Reviewed.** A second engineer read the takeover against a return to the old build at each step, a second takeover, unsynced terms, new lives and vouched
-disks, and found no way to a second call or a changed answer. A leader that has restarted or taken a snapshot no longer names a takeover that its log has
-dropped. A replica on the old build that has the entries committed, but lacks the takeover, may then decide them. It is far behind by then, so it answers
-nobody, and a snapshot replaces its state. The three changed tests were checked: none accepts a rewritten order, and the wait in the third changes no assertion.
+disks, and found no way to a second call or a changed answer. A leader did not name a takeover that its log had
+dropped: see [N75](N75-leader-forgets-a-takeover.md). The three changed tests were checked: none accepts a rewritten order, and the wait in the third changes no assertion.

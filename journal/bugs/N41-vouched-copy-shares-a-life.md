@@ -16,3 +16,7 @@ that have both been away since the vouch. Nothing that those three hold could te
 **Reviewed.** A second engineer read how the new life meets claims, messages in flight and a crash before the marker is written. In the simulator, three replicas
 were vouched for five times over, in both ways, with power cuts 1 ms to 1 s after each but the last. They then served, and the other two rejoined. The older tests
 that were rearranged check all that they did.
+
+A third engineer played the case of two that were away since the vouch, and sees no fix. Those three hold and hear exactly what they would if the other two were merely
+cut off, and then they must serve. A shim has seen the lost history, so the cell is fenced and no second dose leaves:
+`TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSecondDose`.

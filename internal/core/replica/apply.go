@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -80,7 +81,11 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 	}
 	entry, err := r.applier.decoder.Decode(committed.Data)
 	if err != nil {
-		r.fail(fmt.Errorf("%w: entry %d: %w", ErrUndecodable, committed.GetIndex(), err))
+		why := ErrUndecodable
+		if errors.Is(err, wire.ErrSpoiled) { // It was sound when it came, and may since have been written as it is now.
+			why = ErrDamaged
+		}
+		r.fail(fmt.Errorf("%w: entry %d: %w", why, committed.GetIndex(), err))
 		return 0
 	}
 	r.engine.Begin(entry)

@@ -61,6 +61,19 @@ func newCellPreferring(t *testing.T, preferred uint64) *cell {
 	return c
 }
 
+// restartAll starts each replica again from that, and no stored values.
+func (c *cell) restartAll(saved replica.Saved) {
+	c.now = 0
+	for id := uint64(1); id <= replica.Size; id++ {
+		var err error
+		c.disks[id] = enginetest.Disk{}
+		saved.Disk = c.disks[id]
+		if c.replicas[id], err = replica.New(c.replicas[id].Config, saved); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
 func (c *cell) run(d time.Duration) {
 	for end := c.now + d; c.now < end; c.now += 10 * time.Millisecond {
 		for id := uint64(1); id <= replica.Size; id++ {

@@ -30,7 +30,7 @@ func (r *Replica) checkpoint(id entryID) {
 	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
 	a.unwritten.add(&wire.Checkpoint{
 		Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved,
-		Build: a.span.build, SpanOpen: !a.span.closed, OutvotedBy: uint32(a.outvotedBy),
+		Build: a.span.build, SpanOpen: !a.span.closed,
 	}, writes)
 }
 
@@ -93,7 +93,7 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	a.index, a.unwritten = checkpoint.GetIndex(), unwritten{}
 	a.span = span{checkpoint.GetBuild(), !checkpoint.GetSpanOpen(), a.index}
 	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest(), Stretch: restored.Lineage().Stretch}}
-	a.outvotedBy, a.outvotedAt = replicaSet(checkpoint.GetOutvotedBy())&^(1<<r.ID), a.index
+	a.outvotedBy, a.outvotedAt = 0, a.index
 	copy(a.seqs[:], checkpoint.GetSeqs())
 	return nil
 }

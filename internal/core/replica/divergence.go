@@ -61,7 +61,7 @@ func (r *Replica) outvoted() bool { return r.applier.outvotedBy.count() > 0 }
 // poll must have three on its side, or include them and have two. A peer that has no checkpoint left is
 // past asking: the last disk of a cell must be able to feed four empty ones.
 func (r *Replica) compareDigests() {
-	a := &r.applier
+	a, before := &r.applier, r.applier.outvotedBy
 	for id, peer := range r.heard() {
 		if digests := peer.heartbeat.Digests; len(digests) > 0 && digests[0].Index == 0 && len(digests) == 1 {
 			a.outvotedBy &^= 1 << id
@@ -77,6 +77,7 @@ func (r *Replica) compareDigests() {
 			a.outvotedBy = 0
 		}
 	}
+	r.log.dirty = r.log.dirty || a.outvotedBy != before
 }
 
 // comparison is that of the newest checkpoint whose digests prove something, or nil. The leader

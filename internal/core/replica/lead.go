@@ -121,7 +121,7 @@ func (r *Replica) lead() {
 
 // append reports false if the lead is being handed over, or too much is uncommitted.
 func (r *Replica) append(entry *wire.Entry) bool {
-	if r.node.Propose(wire.Marshal(entry)) != nil {
+	if r.node.Propose(wire.EncodeEntry(entry)) != nil {
 		return false
 	}
 	*r.leader.span = span{entry.Build, entry.ClosesSpan, r.log.last().index + 1}

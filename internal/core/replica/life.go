@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"larchfield.example/unidose/internal/core/latency"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // A marker proves only that a disk has what its own machine wrote. If the name has since been
@@ -16,6 +19,10 @@ import (
 // earlier life could join then has one of those in it. Every message lists the latest lives that
 // its sender knows of, so that one tells the others, and they ignore the earlier life. That life
 // hears of it too, and turns suspect.
+//
+// So that a disk which hangs after a power cut holds nobody up, the last of the four need not have synced it,
+// if that one has no marker and speaks after the other three. Should it crash and forget, it must rejoin
+// before it counts, and one of those three then tells it again.
 //
 // A process that only crashed keeps its life.
 type lives struct {
@@ -41,6 +48,8 @@ type claim struct {
 	// told says whose lists have been heard. repeated says who has repeated the claim, and
 	// backed who has done so while trusted.
 	told, repeated, backed peerSet
+	// repeatedUS is the stamp of the moment when the latest of them first repeated it.
+	repeatedUS int64
 }
 
 type peerSet [Size + 1]bool
@@ -113,15 +122,32 @@ func (r *Replica) takeVouchedLife() {
 	r.log.dirty = true
 }
 
-// takeRepeat reports whether a heartbeat repeats this suspect's claim, and notes it if so.
-func (r *Replica) takeRepeat(from, life uint64, trusted bool) bool {
-	c := &r.trust.claim
-	if !c.made || life != r.lives.known[r.ID] {
-		return false
+// heardLife is what a replica may say of a peer's life before it has synced it.
+func (r *Replica) heardLife(id uint64) uint64 {
+	if !r.trust.unmarked {
+		return 0
 	}
-	c.repeated[from], c.backed[from] = true, c.backed[from] || trusted
-	c.stands = c.stands || c.backed.count() >= quorum || c.repeated.count() == Size-1
-	return true
+	return r.lives.known[id]
+}
+
+// takeRepeat reports whether a heartbeat repeats this suspect's claim, and notes it if so.
+func (r *Replica) takeRepeat(from uint64, heartbeat *wire.Heartbeat) bool {
+	c, life := &r.trust.claim, r.lives.known[r.ID]
+	switch {
+	case !c.made:
+		return false
+	case heartbeat.RepeatsLife == life:
+		if !c.repeated[from] {
+			c.repeated[from], c.repeatedUS = true, latency.Stamp(r.now)
+		}
+		c.backed[from] = c.backed[from] || heartbeat.Trusted
+		c.stands = c.stands || c.backed.count() >= quorum || c.repeated.count() == Size-1
+		return true
+	case heartbeat.HeardLife == life && !c.repeated[from] && c.repeated.count() == Size-2 && heartbeat.AfterStampUs > c.repeatedUS:
+		c.stands = true
+		return true
+	}
+	return false
 }
 
 // forgetEarlierLife stops counting whatever a peer has said, since it may have been replaced by then.
@@ -138,7 +164,7 @@ func (r *Replica) turnSuspect() {
 	r.node.Withdraw()
 	r.drainRaft()
 	r.cancelAll()
-	r.trust = trust{round: 1, loss: r.trust.loss}
+	r.trust = trust{round: 1, loss: r.trust.loss, unmarked: r.trust.unmarked}
 	r.Incarnation, r.joined, r.learner.synced = r.random.Uint64(), false, [Size + 1]entryID{}
 
 	// What has yet to leave was promised by the earlier life, and would pass for the next one's.

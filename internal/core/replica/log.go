@@ -37,7 +37,7 @@ type log struct {
 	recount    recount
 	// foundBytes is the least that it has had since the start.
 	foundBytes int
-	// takeovers has those that it has held since the start, oldest first, unless they were overwritten.
+	// takeovers has those that it has held since it restarted, oldest first, unless they were overwritten.
 	takeovers []takeover
 	// saved is the newest checkpoint on the disk.
 	saved entryID
@@ -157,7 +157,8 @@ func (l *log) restart(base entryID) {
 	l.MemoryStorage = raft.NewMemoryStorage()
 	must(l.ApplySnapshot(etcdraft.SnapshotAt(base.term, base.index)))
 	l.bytes, l.dirty = 0, true
-	l.forgetTakeovers(base.index + 1)
+	// Any entry up to the base may have been a takeover, which a leader must still allow for.
+	l.takeovers = []takeover{{after: base.index, index: base.index}}
 }
 
 // compact drops old entries, but none after limit, while more than keep remain.
@@ -202,6 +203,7 @@ func (r *Replica) writeLog() {
 		Head: &wire.LogHead{
 			Term: l.term, Vote: l.vote, BaseIndex: base.index, BaseTerm: base.term, LastIndex: last.index,
 			Marker: marker, Inherited: r.trust.inherited, Loss: r.trust.loss, Lives: slices.Clone(r.lives.known[1:]),
+			OutvotedBy: uint32(r.applier.outvotedBy),
 		},
 		Entries: l.slice(max(l.dirtyFrom, base.index+1), last.index),
 	}

@@ -146,6 +146,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 	if err := r.restore(saved.Checkpoint); err != nil {
 		return nil, err
 	}
+	r.applier.outvotedBy = replicaSet(saved.Head.GetOutvotedBy())
 	if r.applier.span.build != r.Build {
 		// A peer of this build might not be able to replay the other build's entries.
 		// Without them, it is sent the checkpoint.

@@ -26,3 +26,16 @@ func TestAReplicaDecidesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted(t *
 	c.run(time.Second)
 	c.wantServing()
 }
+
+// A takeover may be among the entries that its log has dropped, and a follower may not have got that far.
+func TestALeaderThatHasRestartedNamesNoTakeoverEarlierThanOneItMayHaveDropped(t *testing.T) {
+	c := newCell(t)
+	dropped := &wire.Checkpoint{Index: 100, Term: 1}
+	c.restartAll(replica.Saved{Checkpoint: dropped})
+	var named uint64
+	c.garble = func(_ uint64, message *wire.PeerMessage) { named = max(named, message.Heartbeat.GetAfterTakeover()) }
+	c.run(time.Second)
+	if c.wantServing(); named <= dropped.Index {
+		t.Errorf("it lets a replica decide once the entries before %d are committed", named)
+	}
+}

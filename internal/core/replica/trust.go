@@ -25,6 +25,8 @@ type trust struct {
 	rejoinAt  time.Duration
 	// loss is empty unless the disk is known not to be current.
 	loss string
+	// unmarked says that it started with no marker, and has not been trusted since.
+	unmarked bool
 	// claim must stand before it proposes anything: see life.go.
 	claim claim
 
@@ -53,7 +55,7 @@ func newTrust(saved Saved) trust {
 	if saved.matchesMarker() {
 		return trust{trusted: true, inherited: saved.Marker}
 	}
-	return trust{round: 1, loss: saved.Loss()}
+	return trust{round: 1, loss: saved.Loss(), unmarked: saved.Marker == nil}
 }
 
 func (r *Replica) becomeTrusted() {
@@ -92,7 +94,7 @@ func (r *Replica) informSuspects() {
 // first round, so the second finds it.
 func (r *Replica) takeProbeAnswer(id uint64, heartbeat *wire.Heartbeat) {
 	t := &r.trust
-	if t.trusted || !r.takeRepeat(id, heartbeat.RepeatsLife, heartbeat.Trusted) || heartbeat.AnswersProbe != t.round {
+	if t.trusted || !r.takeRepeat(id, heartbeat) || heartbeat.AnswersProbe != t.round {
 		return
 	}
 	t.answered[id] = true

@@ -31,6 +31,9 @@ func (d *EntryDecoder) Decode(data []byte) (*Entry, error) {
 		k.admit, k.reply = Admit{}, Reply{}
 	}
 	d.used = 0
+	if isSpoiled(data) {
+		return nil, ErrSpoiled
+	}
 	entry := &Entry{}
 	for len(data) > 0 {
 		field, rest, err := CutField(data)

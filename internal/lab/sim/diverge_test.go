@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 )
@@ -245,4 +247,52 @@ func TestTwoOutvotedReplicasDoNotPassTheLeadBetweenThem(t *testing.T) {
 		}
 		s.keepOneDisk()
 	})
+}
+
+// The checkpoint that is contradicted may be on its disk already, and the next is a second away.
+func TestAnOutvotedReplicaThatRestartsBeforeItsNextCheckpointIsStillOutvoted(t *testing.T) {
+	play(t, shortLogSetup(), func(s scene) {
+		bad, away, sound := s.spoilLeader()
+		s.await("it stops serving", func() bool { return !bad.status().Serving })
+		s.wait(50 * ms)
+		for _, r := range sound {
+			r.crash()
+		}
+		bad.crash()
+		bad.start()
+		s.expect(bad.core.Engine().Settings().WindowMs != s.setup.settings().WindowMs, "its disk is sound, which shows nothing")
+		for _, r := range away {
+			r.start()
+		}
+		s.wait(10 * time.Second)
+		for _, r := range sound {
+			r.start()
+		}
+		s.expectOnlyItStops(bad)
+	})
+}
+
+// Its log would have another hash from there on, and pass for a history that the cell has forgotten.
+func TestAnEntryThatIsSpoiledInOneReplicasMemoryFencesNothing(t *testing.T) {
+	for name, rank := range map[string]int{"the leader's": 0, "a follower's": 1} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				bad := s.cell.leaderFirst()[rank]
+				bad.tampered = true
+				var entries []*raftpb.Entry
+				s.await("it has an entry that it has not applied", func() bool {
+					if bad.logWrite != nil {
+						entries = bad.logWrite.Entries
+					}
+					return len(entries) > 0 && entries[0].GetIndex() > bad.status().Applied
+				})
+				entries[0].Data[7] ^= 1 // It is in the stamp, so the entry still decodes.
+				s.wait(2 * time.Second)
+				s.expect(errors.Is(bad.stopped, replica.ErrDamaged), "it has stopped with %v", bad.stopped)
+				s.awaitDispensed(s.placed(plainDrug))
+				bad.swapDisk(blankDisk())
+				bad.tampered = false
+			})
+		})
+	}
 }

@@ -125,3 +125,49 @@ func TestPowerCutsInTheMidstOfAClaimLeaveADiskThatCanBeVouchedFor(t *testing.T) 
 		}
 	})
 }
+
+// Those three see just what they would if the other two were merely cut off. Only a shim knows better.
+func TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSecondDose(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, defaultSetup(), nil)
+	s := scene{w, t, w.cells[0]}
+	w.start()
+	w.demandRest()
+	knowing, r, ignorant := s.cell.replicas[:2], s.cell.replicas[2], s.cell.replicas[3:]
+	for _, away := range s.cell.replicas[2:] {
+		away.crash()
+	}
+	old := oldMachine{r.disk.clone(), r.marker, r.acted}
+	r.losePower()
+	r.start()
+	r.vouch()
+	o := s.placed(plainDrug)
+	s.awaitDispensed(o)
+
+	knowing[0].crash()
+	knowing[1].crash()
+	s.cell.forget()
+	r.bringBack(old)
+	ignorant[0].start()
+	ignorant[1].start()
+	s.await("the cell is fenced", func() bool {
+		s.expectNoService()
+		return r.status().Fence != nil
+	})
+	s.expectAnswer(o, r, http.StatusServiceUnavailable)
+	s.expectReleases(o, 1)
+}
+
+func TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		hung := oneOf(s.random, s.cell.replicas...)
+		hung.slowness.log = time.Hour
+		for _, r := range s.cell.replicas {
+			r.losePower()
+			r.start()
+		}
+		s.awaitDispensed(s.placed(plainDrug))
+		hung.slowness.log = 0
+		hung.crash()
+	})
+}

@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Disks and connections have checksums of their own, but an entry also waits in memory. If it were
+// spoiled there and still decoded, that replica's log would have another hash than its peers'. It
+// would pass for the witness of a forgotten history, and the whole cell would be fenced.
+
+const (
+	entryChecksum protowire.Number = 131
+	checksumBytes                  = 4
+)
+
+var (
+	checksumTag = protowire.AppendTag(nil, entryChecksum, protowire.Fixed32Type)
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// ErrSpoiled means that an entry is no longer as its leader made it.
+var ErrSpoiled = errors.New("its checksum is wrong")
+
+// EncodeEntry encodes an entry for the log, with a checksum that EntryDecoder checks.
+func EncodeEntry(entry *Entry) []byte {
+	size, start := entry.SizeVT(), len(checksumTag)+checksumBytes
+	encoded := Append(make([]byte, start, start+size), entry, size)
+	copy(encoded, checksumTag)
+	binary.LittleEndian.PutUint32(encoded[len(checksumTag):], crc32.Checksum(encoded[start:], castagnoli))
+	return encoded
+}
+
+// isSpoiled is false of an entry that has no checksum, as those of earlier builds have not.
+func isSpoiled(entry []byte) bool {
+	rest, found := bytes.CutPrefix(entry, checksumTag)
+	return found && len(rest) >= checksumBytes && binary.LittleEndian.Uint32(rest) != crc32.Checksum(rest[checksumBytes:], castagnoli)
+}

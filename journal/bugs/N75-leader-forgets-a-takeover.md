@@ -1,0 +1,13 @@
+# N75. A leader that had restarted said that there had been no takeover
+
+**Showed** on review of [L1](L1-rules-that-never-return.md). Once its log had dropped the takeover, a leader that restarted or took a snapshot told its followers that
+they need wait for none. One on the old build that lacked the takeover was then free to decide the entries that had been given away. The test shows the false
+word. No wrong answer was made of it.
+
+**Cause.** A log knew only of the takeovers that it had held since it started.
+
+**Fix.** A log that starts from a checkpoint counts its base as a takeover of no entries. A follower then decides nothing until it has committed that far.
+
+**Test.** `TestALeaderThatHasRestartedNamesNoTakeoverEarlierThanOneItMayHaveDropped`.
+
+**Cost.** None.
