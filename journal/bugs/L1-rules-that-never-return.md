@@ -13,12 +13,16 @@
   Nothing is decided until that entry is committed.
 - A replica may give its note and then start again on the old build. So one that has just started decides nothing until a leader that knows of its start has
   named the latest takeover, and that is committed.
+- A replica whose core has been stuck for half a second also syncs its note to its disk, and durably removes it before it acts again (`internal/node/store/lasting.go`).
+  After a reboot that note counts once the disk is vouched for, since an older copy of the disk could hold an older one.
 
 **Test.** `TestANewBuildTakesOverFromOneThatWasKilledWithOrdersInFlight`, `TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed`,
 `TestReplicasThatGoBackToTheOldBuildDuringATakeoverAgreeWithTheRest` and `TestAReplicaDecidesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted`.
+For a reboot, `TestAMendedBuildTakesOverAfterARebootOnceTheDisksThatWereStuckAreVouchedFor` and `TestASyncedNoteLastsUntilTheReplicaActsAgain`. With real processes, a reboot
+of all five and a vouch, each of the script's three mistakes got 503 before that part of the fix, and 200 with it.
 
 **Cost.** One unsynced write of 60 bytes in each turn that applies an entry. A replica that starts waits for one of the leader's heartbeats before it applies.
-Entries have one more field, and heartbeats two.
+Entries have one more field, and heartbeats two. A turn that follows a stall of half a second waits for up to three syncs. A reboot calls for a vouch.
 
 **Tests replaced.** `TestAChangedRuleRewritesNoFinishedOrder` demanded that a crashed cell never serve on another build. It now may, if a checkpoint already
 covers the order, so the test also accepts a 200, but only with the order still `dispensed`.
@@ -26,9 +30,10 @@ covers the order, so the test also accepts a 200, but only with the order still 
 `TestRestoredDisksThatAreVouchedForWinNoTermOfTheLostHistory` wiped the shims while messages of the lost history were on their way to them, so by chance the cell
 was rightly fenced. It now lets those arrive first.
 
-**Still open:** if a machine reboots or loses its disk after the rules have hung, its note is gone and the old build can't join to make another. Nobody then
-knows what that replica had acted on, and the cell stays halted. To sync the note would add a sync to every step of every order, and would not help a lost disk. Four notes
-bound the calls that were made, but not the answers, which one replica gives alone. `reboot_after_a_hang_test.go` shows it.
+**Still open:** if a machine loses its disk after the rules have hung, or loses power before it has synced its note, nobody knows what that replica had acted on, and
+the cell stays halted. Four notes bound the calls that were made, but not the answers, which one replica gives alone. To bound those, each answer would have to wait
+until three replicas had applied its entry. That the other four are stuck at one entry does not prove that the fifth was,
+since the rules may only be slow. `reboot_after_a_hang_test.go` shows it.
 
 **Reviewed.** A second engineer read the takeover against a return to the old build at each step, a second takeover, unsynced terms, new lives and vouched
 disks, and found no way to a second call or a changed answer. A leader did not name a takeover that its log had

@@ -74,6 +74,8 @@ type Saved struct {
 	Marker *wire.Marker
 	// Acted is the note that is kept with the marker, or nil.
 	Acted *wire.Digest
+	// Lasting is the copy of that note which is on the disk, or nil. It is true if the disk is current.
+	Lasting *wire.Digest
 	// SetAside says that a damaged disk is kept beside this one.
 	SetAside bool
 }
@@ -169,6 +171,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 	if r.trust.trusted && !saved.Marker.GetVouched() && saved.Acted.GetIndex() != 0 {
 		r.notes.acted = saved.Acted
 	}
+	r.notes.lasting = saved.Lasting
 	r.proposer.reports = map[uint64]bool{}
 	r.clients.watching = map[uint64][]*Request{}
 	r.controller = controller{window: calmWindow, limit: MaxQueue}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -10,6 +12,9 @@ import (
 // So a replica notes how far it has applied, and its digest there, before any effect leaves it. If all
 // five have a note and none runs that build, then nobody has acted on anything beyond the highest. A build
 // that reaches the same digest there may decide the rest. The leader says so in the log: a takeover.
+//
+// A note ends with its machine's boot. But the shell of a replica that is stuck copies it to the disk, and
+// removes the copy before it acts again. So a disk that an operator vouches for may bring its note with it.
 //
 // A replica that gave its note may start again on the old build. It must not then decide what a takeover
 // is about to give away. So no replica decides anything until a leader that knows of its start has told it
@@ -24,6 +29,8 @@ type notes struct {
 	// that is not known. given says that the shell has it.
 	acted *wire.Digest
 	given bool
+	// lasting is Saved.Lasting, until the replica is trusted.
+	lasting *wire.Digest
 	// afterTakeover is what a leader last said, or zero.
 	afterTakeover uint64
 }
@@ -32,11 +39,12 @@ type notes struct {
 // replays. One that has none can begin it once it has joined, since that entry is later than its start.
 func (r *Replica) noteActed() {
 	n := &r.notes
-	acted := n.acted
-	if !r.trust.trusted {
-		acted = nil
-	} else if (acted != nil || r.joined) && r.applier.index > acted.GetIndex() {
-		acted = &wire.Digest{Index: r.applier.index, Value: r.engine.Digest(), Stretch: r.engine.Lineage().Stretch}
+	var acted *wire.Digest
+	if r.trust.trusted {
+		acted, n.lasting = cmp.Or(n.acted, n.lasting), nil
+		if (acted != nil || r.joined) && r.applier.index > acted.GetIndex() {
+			acted = &wire.Digest{Index: r.applier.index, Value: r.engine.Digest(), Stretch: r.engine.Lineage().Stretch}
+		}
 	}
 	if acted == n.acted && n.given {
 		return

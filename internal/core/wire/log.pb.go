@@ -56,7 +56,9 @@ type Entry struct {
 	// In a tick: the newest that the leader has been able to make.
 	Comparison *Comparison `protobuf:"bytes,16,opt,name=comparison,proto3" json:"comparison,omitempty"`
 	// This entry's build decides the entries since `decided` too. See replica/takeover.go.
-	TakesOver     bool `protobuf:"varint,130,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
+	TakesOver bool `protobuf:"varint,130,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
+	// It comes first, and covers all that follows. See EncodeEntry.
+	Checksum      uint32 `protobuf:"fixed32,131,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *Entry) GetTakesOver() bool {
 		return x.TakesOver
 	}
 	return false
+}
+
+func (x *Entry) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // Comparison is what the replicas' digests of one checkpoint prove: either that three of
@@ -1690,7 +1699,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x9d\x04\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xba\x04\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -1710,7 +1719,8 @@ const file_log_proto_rawDesc = "" +
 	"comparison\x18\x10 \x01(\v2\x13.unidose.ComparisonR\n" +
 	"comparison\x12\x1e\n" +
 	"\n" +
-	"takes_over\x18\x82\x01 \x01(\bR\ttakesOver\":\n" +
+	"takes_over\x18\x82\x01 \x01(\bR\ttakesOver\x12\x1b\n" +
+	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksum\":\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +

@@ -112,6 +112,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.TakesOver != that.TakesOver {
 		return false
 	}
+	if this.Checksum != that.Checksum {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1186,6 +1189,14 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Checksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x9d
 	}
 	if m.TakesOver {
 		i--
@@ -2961,6 +2972,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.TakesOver {
 		n += 3
 	}
+	if m.Checksum != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4129,6 +4143,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesOver = bool(v != 0)
+		case 131:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7803,6 +7827,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TakesOver = bool(v != 0)
+		case 131:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -244,6 +244,8 @@ type Heartbeat struct {
 	AnswersProbe uint64 `protobuf:"varint,8,opt,name=answers_probe,json=answersProbe,proto3" json:"answers_probe,omitempty"`
 	// The latest life of the receiver that is on the sender's disk.
 	RepeatsLife uint64 `protobuf:"fixed64,140,opt,name=repeats_life,json=repeatsLife,proto3" json:"repeats_life,omitempty"`
+	// From a sender that has no marker, the latest that it has heard of. See replica/life.go.
+	HeardLife uint64 `protobuf:"fixed64,143,opt,name=heard_life,json=heardLife,proto3" json:"heard_life,omitempty"`
 	// The nonces of the open epochs whose shims the sender does not hear.
 	SilentEpochs []uint64 `protobuf:"fixed64,9,rep,packed,name=silent_epochs,json=silentEpochs,proto3" json:"silent_epochs,omitempty"`
 	// The sender's latest checkpoints.
@@ -283,7 +285,7 @@ type Heartbeat struct {
 	Flooded bool `protobuf:"varint,64,opt,name=flooded,proto3" json:"flooded,omitempty"`
 	// The furthest that the sender may ever have acted, if it knows. See replica/takeover.go.
 	Acted *Digest `protobuf:"bytes,130,opt,name=acted,proto3" json:"acted,omitempty"`
-	// From a leader that has committed an entry: the index after its latest takeover, or 1.
+	// From a leader that has committed an entry: an index that is after its latest takeover.
 	AfterTakeover uint64 `protobuf:"varint,131,opt,name=after_takeover,json=afterTakeover,proto3" json:"after_takeover,omitempty"`
 	// The sender's state is in doubt, and it should not be made leader. See replica/divergence.go.
 	Outvoted      bool `protobuf:"varint,132,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
@@ -401,6 +403,13 @@ func (x *Heartbeat) GetAnswersProbe() uint64 {
 func (x *Heartbeat) GetRepeatsLife() uint64 {
 	if x != nil {
 		return x.RepeatsLife
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetHeardLife() uint64 {
+	if x != nil {
+		return x.HeardLife
 	}
 	return 0
 }
@@ -1301,7 +1310,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xa3\b\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xc3\b\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
@@ -1315,7 +1324,9 @@ const file_messages_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x14\n" +
 	"\x05probe\x18\a \x01(\x04R\x05probe\x12#\n" +
 	"\ranswers_probe\x18\b \x01(\x04R\fanswersProbe\x12\"\n" +
-	"\frepeats_life\x18\x8c\x01 \x01(\x06R\vrepeatsLife\x12#\n" +
+	"\frepeats_life\x18\x8c\x01 \x01(\x06R\vrepeatsLife\x12\x1e\n" +
+	"\n" +
+	"heard_life\x18\x8f\x01 \x01(\x06R\theardLife\x12#\n" +
 	"\rsilent_epochs\x18\t \x03(\x06R\fsilentEpochs\x12)\n" +
 	"\adigests\x18\n" +
 	" \x03(\v2\x0f.unidose.DigestR\adigests\x12\x18\n" +

@@ -261,6 +261,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.AfterStampUs != that.AfterStampUs {
 		return false
 	}
+	if this.HeardLife != that.HeardLife {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -851,6 +854,14 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardLife != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeardLife))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf9
 	}
 	if m.AfterStampUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterStampUs))
@@ -2002,6 +2013,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.AfterStampUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterStampUs))
+	}
+	if m.HeardLife != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3562,6 +3576,16 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 143:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardLife", wireType)
+			}
+			m.HeardLife = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6365,6 +6389,16 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 143:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardLife", wireType)
+			}
+			m.HeardLife = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

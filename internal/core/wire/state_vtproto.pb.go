@@ -54,9 +54,6 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	if this.SpanOpen != that.SpanOpen {
 		return false
 	}
-	if this.OutvotedBy != that.OutvotedBy {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1071,6 +1068,9 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 			return false
 		}
 	}
+	if this.OutvotedBy != that.OutvotedBy {
+		return false
+	}
 	if this.Loss != that.Loss {
 		return false
 	}
@@ -1202,11 +1202,6 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.OutvotedBy != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutvotedBy))
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.SpanOpen {
 		i--
@@ -3139,6 +3134,11 @@ func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.OutvotedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutvotedBy))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Lives) > 0 {
 		for iNdEx := len(m.Lives) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3391,9 +3391,6 @@ func (m *Checkpoint) SizeVT() (n int) {
 	}
 	if m.SpanOpen {
 		n += 2
-	}
-	if m.OutvotedBy != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutvotedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4205,6 +4202,9 @@ func (m *LogHead) SizeVT() (n int) {
 	if len(m.Lives) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lives)*8)) + len(m.Lives)*8
 	}
+	if m.OutvotedBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutvotedBy))
+	}
 	l = len(m.Loss)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4492,25 +4492,6 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpanOpen = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutvotedBy", wireType)
-			}
-			m.OutvotedBy = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutvotedBy |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9804,6 +9785,25 @@ func (m *LogHead) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutvotedBy", wireType)
+			}
+			m.OutvotedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutvotedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
@@ -10435,25 +10435,6 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SpanOpen = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutvotedBy", wireType)
-			}
-			m.OutvotedBy = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutvotedBy |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15839,6 +15820,25 @@ func (m *LogHead) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutvotedBy", wireType)
+			}
+			m.OutvotedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutvotedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 50:
 			if wireType != 2 {

@@ -20,12 +20,14 @@ type disk struct {
 	stored     map[string][]byte
 	// beganBlank lasts until its replica writes to it as a trusted one.
 	beganBlank bool
+	// lasting is the note that a replica synced when it was stuck, or nil.
+	lasting *wire.Digest
 }
 
 func blankDisk() *disk { return &disk{stored: map[string][]byte{}, beganBlank: true} }
 
 func (d *disk) clone() *disk {
-	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored), d.beganBlank}
+	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored), d.beganBlank, d.lasting}
 }
 
 // Get implements engine.Disk.

@@ -78,7 +78,7 @@ func (r *replicaNode) boot() {
 		Boot: r.bootName(), Uptime: r.counter() - r.machine.bootedAt, Witnesses: w.shimNames(), Preferred: w.setup.preferred,
 		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
-		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker, Acted: r.acted,
+		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker, Acted: r.acted, Lasting: r.disk.lasting,
 	})
 	if err != nil {
 		r.stop(err)
@@ -111,6 +111,9 @@ func (r *replicaNode) flush() {
 		return
 	}
 	r.acted = cmp.Or(effects.Acted, r.acted)
+	if effects.Acted.GetIndex() > r.disk.lasting.GetIndex() {
+		r.disk.lasting = nil
+	}
 	r.sometimes(r.core.Verify)
 	r.observe(r.core.Status())
 	for _, out := range effects.Peers {

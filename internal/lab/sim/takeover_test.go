@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -108,4 +109,31 @@ func TestAReplicaThatMissedAnUpgradeWaitsForItsSnapshotAndNotForTheOldBuild(t *t
 		s.expect(late.status().AwaitedBuild == 0, "it waits for the old build")
 		s.demandRest()
 	})
+}
+
+func TestAMendedBuildTakesOverAfterARebootOnceTheDisksThatWereStuckAreVouchedFor(t *testing.T) {
+	for name, startVouched := range waysToVouch {
+		for _, rebooted := range []int{1, replica.Size} {
+			t.Run(fmt.Sprint(rebooted, " ", name), func(t *testing.T) {
+				play(t, defaultSetup(), func(s scene) {
+					finished := s.placed(plainDrug)
+					s.awaitDispensed(finished)
+					s.crashWithAnEntryThatNobodyApplied()
+					for _, r := range s.cell.replicas[:rebooted] {
+						r.disk.lasting = r.acted
+						r.losePower()
+					}
+					s.startAllOn(s.newBuild(false))
+					s.wait(3 * time.Second)
+					s.expectNoService() // The disks could be copies from an earlier time that they were stuck.
+					for _, r := range s.cell.replicas[:rebooted] {
+						r.crash()
+						startVouched(r)
+					}
+					s.awaitDispensed(s.placed(plainDrug))
+					s.expectStillDispensed(finished)
+				})
+			})
+		}
+	}
 }

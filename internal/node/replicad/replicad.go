@@ -59,6 +59,8 @@ type Node struct {
 	// These are the engine's, as of the last flush.
 	tokens            atomic.Pointer[wire.Tokens]
 	nowMS, earliestMS atomic.Int64
+	// flushes rises as each of the core's begins, and as it ends.
+	flushes atomic.Uint64
 
 	// The rest belongs to the loop.
 	loop     *loop.Loop
@@ -124,6 +126,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx)) })
 	n.workers.Go(n.writeLog)
 	n.workers.Go(n.writeCheckpoints)
+	n.workers.Go(n.syncNoteWhenStuck)
 	n.latest.Store(deployment)
 	go deployment.Watch(n.ctx, n.latest.Store)
 	n.connect(listener)
@@ -193,7 +196,9 @@ func (n *Node) flush() (more bool, err error) {
 		n.floodSigns = signs
 		n.core.NoteFlood()
 	}
+	n.flushes.Add(1)
 	effects := n.core.Flush()
+	n.flushes.Add(1)
 	if effects.Stop != nil {
 		return false, effects.Stop
 	}

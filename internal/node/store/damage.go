@@ -52,7 +52,7 @@ func (s *Store) setAside(why error) error {
 	if err := errors.Join(s.marker.write(nil), s.keepEarlierDamage(), os.MkdirAll(s.path(damagedFolder), 0o700)); err != nil {
 		return err
 	}
-	for _, name := range []string{logFolder, stateFolder, replacedFolder, labelFile, damagedFile} {
+	for _, name := range []string{logFolder, stateFolder, replacedFolder, labelFile, lastingFile, damagedFile} {
 		if err := os.Rename(s.path(name), s.path(damagedFolder, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -43,6 +43,9 @@ func (s *Store) readActed() *wire.Digest {
 // NoteActed keeps the note of how far the replica has acted. An error must stop the replica,
 // since a note that is too low would let another build decide an entry again.
 func (s *Store) NoteActed(acted *wire.Digest) (err error) {
+	if err := s.lasting.follow(acted); err != nil {
+		return err
+	}
 	if s.marker.boot == nil {
 		return nil
 	}

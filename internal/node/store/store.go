@@ -3,6 +3,7 @@
 //	label   whose disk this is, and in which format
 //	log/    the Raft log, synced before anything is acknowledged
 //	state/  the latest checkpoint, with the records and stored values under it
+//	acted   how far the replica had acted, if it was stuck there
 //	builds/ copies of the last few executables that have run on it
 //
 // The state is a Pebble database and the records' segments, which a snapshot replaces
@@ -45,7 +46,8 @@ type Store struct {
 	lock   io.Closer
 	marker *marker
 	// acted is the file for NoteActed, once that has been called.
-	acted *os.File
+	acted   *os.File
+	lasting lastingNote
 
 	log log
 
@@ -124,7 +126,8 @@ func (s *Store) load() (saved replica.Saved, err error) {
 	}
 	saved.Disk, saved.Marker, saved.SetAside = s, s.marker.read(), s.exists(damagedFolder)
 	saved.Acted = s.readActed()
-	return saved, nil
+	saved.Lasting, err = s.lasting.read(s.path(lastingFile))
+	return saved, err
 }
 
 func (s *Store) loadFiles(saved *replica.Saved) (err error) {
