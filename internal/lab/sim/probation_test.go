@@ -88,7 +88,7 @@ func TestASystemIsNotTakenForSilentWhileItsReplyToADroppedOrderIsOnItsWay(t *tes
 		o.final, o.dropped = true, true
 		s.system("formulary").pause()
 		s.placed(controlledDrug) // The check looks at a system only while a task may need it.
-		s.wait(300 * ms) // The first one's call reaches the register.
+		s.wait(300 * ms)         // The first one's call reaches the register.
 		for _, shim := range register.shims {
 			shim.pause()
 		}

@@ -41,9 +41,9 @@ const (
 	// handshakeTimeout allows for two round trips of the longest that idle does.
 	handshakeTimeout = 6 * time.Second
 	// attemptGap is how long an attempt to connect goes on alone.
-	attemptGap = 2 * time.Second
-	minRedialGap     = 20 * time.Millisecond
-	maxRedialGap     = 200 * time.Millisecond
+	attemptGap   = 2 * time.Second
+	minRedialGap = 20 * time.Millisecond
+	maxRedialGap = 200 * time.Millisecond
 )
 
 // limits cover only the handshake. After it a node has one link, and at most one snapshot.
