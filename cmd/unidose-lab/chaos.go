@@ -39,6 +39,11 @@ every order ends, acknowledged orders can be read back, and the audit is clean.
 With settle, no doubt may outlive a healing by 5 s. With --faults replicas, no
 order may fail. A run that fails keeps its folder.
 
+With --overload the rate is the machine's capacity, so under faults not every order can
+end. Instead every order that was admitted must end, every other must have been refused or
+never sent, and have left no trace, and between faults 90% of the rate must be served.
+It needs settle. The report gives that verdict with or without the flag.
+
 With --floods there are no such faults. Instead strangers and hostile tokens flood
 every port while honest orders come through every door, and a shim is restarted. No
 honest order may fail or take over 10 s, no election may happen, and each replica
@@ -58,6 +63,7 @@ must stay under 1 GiB. It needs about 16,000 file descriptors.`,
 	flags.IntVar(&f.Round, "round", 25, "heal everything after this many faults")
 	flags.DurationVar(&f.Gap, "gap", time.Second, "the mean time from one fault to the next")
 	flags.StringVar(&f.faults, "faults", "all", "all, or replicas: only two of a cell's replicas at a time")
+	flags.BoolVar(&f.Overload, "overload", false, "let orders be refused for good, but none that was admitted")
 	flags.DurationVar(&f.floods, "floods", 0, "flood every port for this long, in place of faults")
 	flags.StringVar(&f.abilities, "abilities", "both", "of the outside systems: both, ordered, settle or neither")
 	flags.StringVar(&f.Protocol, "protocol", config.ProtocolLines, "of the outside systems: lines, mllp or http, which can't be ordered")
@@ -79,6 +85,9 @@ func (f *chaosFlags) run(cmd *cobra.Command) (err error) {
 	}
 	if f.Minority = f.faults == "replicas"; !f.Minority && f.faults != "all" {
 		return errors.New("--faults must be all or replicas")
+	}
+	if f.Overload && (!f.Settle || f.floods > 0) {
+		return errors.New("--overload needs settle, and no --floods")
 	}
 	if !cmd.Flags().Changed("seed") {
 		f.Seed = uint64(rand.Uint32())

@@ -32,6 +32,8 @@ type Options struct {
 	Gap           time.Duration
 	// Minority confines the faults to two replicas of a cell at a time.
 	Minority bool
+	// Overload says that Rate is the cells' capacity, so that under faults some requests must be turned away.
+	Overload bool
 	// Disks, if set, lets slow disks be drawn. Watching them changes the whole process for
 	// good, so that is left to a program of its own.
 	Disks *slow.Disks
@@ -58,11 +60,22 @@ type Report struct {
 	MostAtOnce int `json:"most_at_once"`
 	// DoubtsLasted has, with settle, how long doubts outlived each healing.
 	DoubtsLasted []time.Duration `json:"doubts_lasted_ns"`
+	// Calms has the time from the end of each healing's doubts until the faults went on, or the traffic ended.
+	Calms []Span `json:"calms"`
 	// Performed and Void count the calls that the operator reconciled.
 	Performed int `json:"performed"`
 	Void      int `json:"void"`
 	ReadBack  int `json:"read_back"`
 }
+
+// A Span is a stretch of a run.
+type Span struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+// Holds reports whether t is within the span.
+func (s Span) Holds(t time.Time) bool { return !t.Before(s.From) && t.Before(s.To) }
 
 // Run returns an error unless every check passed. It leaves the evidence in Dir.
 func Run(ctx context.Context, workload Workload, options Options) (Report, error) {

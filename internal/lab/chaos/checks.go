@@ -31,6 +31,7 @@ func (r *Rig) checkRecovery(ctx context.Context) error {
 		}
 		return r.clearDoubts(ctx)
 	}
+	healedAt := time.Now()
 	lasted, err := r.timeDoubts(ctx)
 	if err != nil {
 		return err
@@ -39,8 +40,13 @@ func (r *Rig) checkRecovery(ctx context.Context) error {
 	if lasted > doubtLimit {
 		return fmt.Errorf("doubts lasted for %v, and the limit is %v", lasted, doubtLimit)
 	}
-	return r.AwaitServing(ctx)
+	err = r.AwaitServing(ctx)
+	r.report.Calms = append(r.report.Calms, Span{healedAt.Add(lasted), time.Now()})
+	return err
 }
+
+// Calms returns those of the report so far.
+func (r *Rig) Calms() []Span { return r.report.Calms }
 
 // timeDoubts returns how long from now it is until the cells say for good that
 // they have no doubts. A cell that can't answer has not said so. It watches for

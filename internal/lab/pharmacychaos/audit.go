@@ -24,6 +24,9 @@ const (
 // then holds them against what was acknowledged.
 func (r *run) readBack(ctx context.Context) (int, error) {
 	attempts, err := history.Read[history.Attempt](r.loadHistory)
+	if err == nil && len(r.Calms()) > 0 {
+		r.admitted, err = r.export(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -64,10 +67,21 @@ func (r *run) audit() error {
 		return err
 	}
 	r.auditReport = new(audit.Check(evidence))
+	if r.admitted != nil {
+		if r.overloadReport, err = judgeOverload(evidence, r.admitted, r.Calms(), r.Rate); err != nil {
+			return err
+		}
+	}
 	switch counts := r.auditReport.Counts; {
 	case !r.auditReport.OK():
 		return errors.New("the audit did not pass")
-	case counts.Unfinished()+counts.Refused > 0:
+	case r.Overload && r.overloadReport == nil:
+		return errors.New("the run can't be judged as an overload")
+	case r.Overload && r.overloadReport.check() != nil:
+		return r.overloadReport.check()
+	case r.gaveUp != nil && !r.Overload:
+		return r.gaveUp
+	case counts.Refused > 0, counts.Unfinished() > 0 && !r.Overload:
 		return fmt.Errorf("%d orders never ended", counts.Unfinished()+counts.Refused)
 	case counts.Failed > 0 && r.floodFor > 0:
 		return fmt.Errorf("%d honest orders failed", counts.Failed)

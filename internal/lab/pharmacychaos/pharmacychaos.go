@@ -20,6 +20,8 @@ type Report struct {
 	Floods *FloodReport `json:"floods,omitempty"`
 	// Audit is nil if the run did not get that far.
 	Audit *audit.Report `json:"audit"`
+	// Overload is nil unless the run had calms between its faults, and the cells were exported.
+	Overload *OverloadReport `json:"overload,omitempty"`
 }
 
 func (r Report) String() string {
@@ -29,6 +31,9 @@ func (r Report) String() string {
 	}
 	if r.Audit != nil {
 		text += fmt.Sprint(r.Audit)
+	}
+	if r.Overload != nil {
+		text += r.Overload.String()
 	}
 	return text
 }
@@ -43,9 +48,14 @@ type run struct {
 	histories   []string
 	loadHistory string
 	lastLine    atomic.Value
+	// gaveUp is the load's complaint, if it left orders unfinished.
+	gaveUp error
+	// admitted is nil until the cells have been exported.
+	admitted []orderName
 
-	floodReport *FloodReport
-	auditReport *audit.Report
+	floodReport    *FloodReport
+	auditReport    *audit.Report
+	overloadReport *OverloadReport
 }
 
 // Run returns an error unless every check passed. Unless floodFor is zero, it floods the
@@ -66,7 +76,7 @@ func Run(ctx context.Context, options chaos.Options, floodFor time.Duration) (Re
 		workload.Attack = func(ctx context.Context, _ *chaos.Rig) error { return r.floodPorts(ctx) }
 	}
 	report, err := chaos.Run(ctx, workload, options)
-	return Report{report, r.floodReport, r.auditReport}, err
+	return Report{report, r.floodReport, r.auditReport, r.overloadReport}, err
 }
 
 func (r *run) prepare(rig *chaos.Rig) error {

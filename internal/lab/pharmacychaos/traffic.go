@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 
 	"larchfield.example/unidose/internal/lab/chaos"
 )
@@ -42,10 +43,14 @@ func (r *run) play(ctx context.Context, end <-chan struct{}) error {
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		r.lastLine.Store(lines.Text())
 	}
-	if err := cmd.Wait(); err != nil {
-		return fmt.Errorf("%w: %s", err, r.lastLine.Load())
+	if err = cmd.Wait(); err != nil {
+		err = fmt.Errorf("%w: %s", err, r.lastLine.Load())
 	}
-	return nil
+	if err != nil && strings.HasSuffix(err.Error(), "orders were left unfinished") {
+		// The audit reports that, once the cells have said which of those they admitted.
+		r.gaveUp, err = fmt.Errorf("the load: %w", err), nil
+	}
+	return err
 }
 
 // newHistory names a history that the audit will read.
