@@ -165,13 +165,16 @@ func (p *play) ask(ctx context.Context, e Event, refusedBefore bool) (state clie
 		defer cancel()
 	}
 	ctx = client.WithObserver(ctx, func(a client.Attempt) {
-		if refused = p.OnRefusal != nil && a.HTTP == http.StatusTooManyRequests; refused {
+		// A refusal need not be the last attempt that is shown: one that it was a hedge for is then given up.
+		refusal := p.OnRefusal != nil && a.HTTP == http.StatusTooManyRequests
+		if refusal {
+			refused = true
 			cancel()
 		}
 		if p.Leave != nil && a.HTTP == http.StatusAccepted && p.Leave(e, a.Body) {
 			cancel()
 		}
-		if !refused || !refusedBefore {
+		if !refusal || !refusedBefore {
 			p.record(e, a)
 		}
 	})
@@ -185,7 +188,7 @@ func (p *play) ask(ctx context.Context, e Event, refusedBefore bool) (state clie
 	default:
 		state = p.place(ctx, e)
 	}
-	return state, refused
+	return state, refused && !state.Final()
 }
 
 // place is like the client's Place, except that it decodes only the state. The rest of a record

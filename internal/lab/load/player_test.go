@@ -22,12 +22,20 @@ import (
 func playerFor(t *testing.T, handle http.HandlerFunc) Player {
 	routes := http.NewServeMux()
 	routes.Handle("/v1/hospitals/", handle)
-	server := httptest.NewUnstartedServer(routes)
-	server.EnableHTTP2 = true
-	server.StartTLS()
-	t.Cleanup(server.Close)
-	trust := server.Client().Transport.(*http.Transport).TLSClientConfig
-	c, err := client.New(client.Options{Cells: [][]string{{server.URL}}, TLS: trust, Silence: time.Minute})
+	return playerForCell(t, routes)
+}
+
+func playerForCell(t *testing.T, replicas ...http.Handler) Player {
+	options := client.Options{Cells: [][]string{nil}, Silence: time.Minute}
+	for _, replica := range replicas {
+		server := httptest.NewUnstartedServer(replica)
+		server.EnableHTTP2 = true
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		options.Cells[0] = append(options.Cells[0], server.URL)
+		options.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
+	}
+	c, err := client.New(options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -142,5 +150,35 @@ func TestARefusalPolicyTakesOverFromTheClient(t *testing.T) {
 		if err != nil || fmt.Sprint(got) != want {
 			t.Errorf("recorded %v, want %v (%v)", got, want, err)
 		}
+	}
+}
+
+func TestAnOrderWhoseHedgeIsRefusedIsSentAgain(t *testing.T) {
+	var requests atomic.Int64
+	replica := func() http.Handler {
+		var stuck atomic.Bool
+		routes := http.NewServeMux()
+		routes.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
+			if stuck.Load() {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
+		routes.HandleFunc("/v1/hospitals/", func(w http.ResponseWriter, r *http.Request) {
+			switch requests.Add(1) {
+			case 1:
+				stuck.Store(true)
+				<-r.Context().Done()
+			case 2:
+				w.WriteHeader(http.StatusTooManyRequests)
+			default:
+				fmt.Fprint(w, `{"state":"dispensed"}`)
+			}
+		})
+		return routes
+	}
+	player := playerForCell(t, replica(), replica(), replica())
+	player.OnRefusal = Pester(0)
+	if progress, err := player.Play(t.Context(), slices.Values([]Event{orderAt(0, "o1")})); err != nil || progress.Acknowledged != 1 {
+		t.Errorf("got %v, %v", progress, err)
 	}
 }
