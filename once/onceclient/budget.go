@@ -21,9 +21,8 @@ const (
 type budget struct {
 	mu sync.Mutex
 	// debt is the answers that it would take to earn back the extras made.
-	debt int
-	// lines has a channel for each line and one for commonLine. The first in a line fills it.
-	lines sync.Map
+	debt  int
+	queue queue
 }
 
 // spend reports whether an extra attempt may be made.
@@ -44,33 +43,17 @@ func (b *budget) earn(answers int) {
 	b.debt = max(b.debt-answers, 0)
 }
 
-// A line is where one tenant's resends wait. Those of admitted tasks have their own: they cost the cell
-// little, and must not stand behind new tasks that it has no room for.
-type line struct {
-	tenant   string
-	admitted bool
-}
-
-// wait returns when an extra attempt may be made, or ctx or closed has ended. Only the first of each
-// line is in the common line, so that a tenant's backlog holds up no other.
-func (b *budget) wait(ctx, closed context.Context, own line) error {
-	for _, name := range []any{own, commonLine{}} {
-		stored, _ := b.lines.LoadOrStore(name, make(chan struct{}, 1))
-		front := stored.(chan struct{})
-		select {
-		case front <- struct{}{}:
-			defer func() { <-front }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+// wait returns when an extra attempt may be made, or ctx or closed has ended.
+func (b *budget) wait(ctx, closed context.Context, own line, t ticket) error {
+	if err := b.queue.enter(ctx, own, t); err != nil {
+		return err
 	}
+	defer b.queue.leave(own)
 	if !b.spend() && closed.Err() == nil {
 		time.Sleep(trickleGap)
 	}
 	return ctx.Err()
 }
-
-type commonLine struct{}
 
 // budgetAfter returns the budget that pays for the attempt after this one. A full lane refuses most of its tasks for
 // as long as it is crowded, and would use up the turns of every other lane.

@@ -67,7 +67,7 @@ func TestABacklogIsResentAsFastAsItGetsThroughAndHoldsUpNoOtherTenant(t *testing
 		var resent atomic.Int64
 		for range 3 * maxExtras {
 			go func() {
-				if b.wait(ctx, t.Context(), line{tenant: "loud"}) == nil {
+				if b.wait(ctx, t.Context(), line{tenant: "loud"}, newTicket()) == nil {
 					resent.Add(1)
 				}
 			}()
@@ -82,11 +82,11 @@ func TestABacklogIsResentAsFastAsItGetsThroughAndHoldsUpNoOtherTenant(t *testing
 			t.Errorf("%d were resent once 500 had been earned", got)
 		}
 		began := time.Now()
-		if err := b.wait(ctx, t.Context(), line{tenant: "quiet"}); err != nil || time.Since(began) > 2*trickleGap {
+		if err := b.wait(ctx, t.Context(), line{tenant: "quiet"}, newTicket()); err != nil || time.Since(began) > 2*trickleGap {
 			t.Errorf("another tenant waited %v: %v", time.Since(began), err)
 		}
 		began = time.Now()
-		if err := b.wait(ctx, t.Context(), line{tenant: "loud", admitted: true}); err != nil || time.Since(began) > 2*trickleGap {
+		if err := b.wait(ctx, t.Context(), line{tenant: "loud", admitted: true}, newTicket()); err != nil || time.Since(began) > 2*trickleGap {
 			t.Errorf("the same tenant's admitted task waited %v: %v", time.Since(began), err)
 		}
 		giveUp()

@@ -45,8 +45,13 @@ type request struct {
 
 func (c *Client) resend(ctx context.Context, r request, out any) error {
 	tenant := c.tenantOf(r.Path)
-	// paid is the budget that the latest round was taken from, if any.
-	var paid *budget
+	place := newTicket()
+	// paid is the budget that its latest turn was taken from, if any. A turn lasts through a brief outage, which
+	// says nothing of how much the cell can take.
+	paid, err := c.awaitOverdue(ctx, r, tenant, place)
+	if err != nil {
+		return err
+	}
 	for rounds, backoff := 0, minBackoff; ; rounds, backoff = rounds+1, min(backoff*3/2, maxBackoff) {
 		round := c.round
 		if r.task != nil && r.task.deferred {
@@ -76,15 +81,29 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 			paid.earn(answersPerExtra)
 		}
 		// The random part keeps those who were refused together from returning together.
-		paid, err = nil, c.pause(ctx, wait+rand.N(wait/2))
+		err = c.pause(ctx, wait+rand.N(wait/2))
 		// An outage that has lasted builds a backlog just as an overload does.
 		if err == nil && (overloaded || backoff == maxBackoff) {
-			paid, err = ration, ration.wait(ctx, c.closed, line{tenant, r.task != nil && r.task.admitted})
+			paid, err = ration, ration.wait(ctx, c.closed, line{tenant, r.task != nil && r.task.admitted}, place)
 		}
 		if err != nil {
 			return fmt.Errorf("%w (last attempt: %v)", err, last.decode(nil))
 		}
 	}
+}
+
+// awaitOverdue keeps a new task from passing those of its tenant that are overdue. It returns the budget
+// that the task had a turn from, if it had to wait.
+func (c *Client) awaitOverdue(ctx context.Context, r request, tenant string, place ticket) (*budget, error) {
+	ration, own := &c.home(tenant, 0).budget, line{tenant: tenant}
+	if r.task == nil || r.task.admitted || !ration.queue.hasOverdue(own) {
+		return nil, nil
+	}
+	if err := ration.wait(ctx, c.closed, own, place); err != nil {
+		err = fmt.Errorf("%w (it waited behind earlier requests, and was not sent)", err)
+		return nil, observed(ctx, Attempt{Start: place.issued, Err: err}).Err
+	}
+	return ration, nil
 }
 
 // round offers the request to one replica after another, with no pause, until

@@ -1,0 +1,134 @@
+package onceclient
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+)
+
+// overdueAfter is how long a request may be passed by later ones. If that went on for as long as an overload
+// lasts, the largest tenants' requests would get through only as their callers gave up, and nobody would
+// learn how those tasks had ended.
+const overdueAfter = 20 * time.Second
+
+// A line is where one tenant's resends wait. Those of admitted tasks have their own: they cost the cell
+// little, and must not stand behind new tasks that it has no room for.
+type line struct {
+	tenant   string
+	admitted bool
+}
+
+// A ticket is a request's place in any line, however often it has to come back.
+type ticket struct {
+	number uint64
+	issued time.Time
+}
+
+var ticketsIssued atomic.Uint64
+
+func newTicket() ticket { return ticket{ticketsIssued.Add(1), time.Now()} }
+
+func (t ticket) overdue() bool { return time.Since(t.issued) > overdueAfter }
+
+// A queue lets one request at a time to its front. The lines take turns, so that a tenant's backlog holds up
+// no other. But while any request is overdue, every second turn goes to the oldest of all.
+type queue struct {
+	mu sync.Mutex
+	// taken says that a request is at the front, and byAge that it got there for being the oldest.
+	taken, byAge bool
+	all          waiters
+	// rota has the *waiters of each line that has any, in the order of their turns.
+	rota  list.List
+	lines map[line]*list.Element
+}
+
+// waiters are kept by the numbers of their tickets.
+type waiters = btree.Map[uint64, *waiter]
+
+type waiter struct {
+	line
+	ticket
+	called chan struct{}
+}
+
+// enter returns once the request is at the front, which it must then leave, or with ctx's error.
+func (q *queue) enter(ctx context.Context, own line, t ticket) error {
+	w := &waiter{own, t, make(chan struct{})}
+	q.mu.Lock()
+	if q.add(w); !q.taken {
+		q.callNext()
+	}
+	q.mu.Unlock()
+	select {
+	case <-w.called:
+		return nil
+	case <-ctx.Done():
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if _, waits := q.all.Get(w.number); waits {
+		q.remove(w)
+	} else { // It was called meanwhile.
+		q.callNext()
+	}
+	return ctx.Err()
+}
+
+func (q *queue) leave(own line) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if place := q.lines[own]; place != nil {
+		q.rota.MoveToBack(place)
+	}
+	q.callNext()
+}
+
+// hasOverdue reports whether a request in that line is overdue.
+func (q *queue) hasOverdue(own line) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	place := q.lines[own]
+	return place != nil && oldest(place.Value.(*waiters)).overdue()
+}
+
+func (q *queue) callNext() {
+	if q.taken = q.all.Len() > 0; !q.taken {
+		return
+	}
+	next := oldest(&q.all)
+	if q.byAge = !q.byAge && next.overdue(); !q.byAge {
+		next = oldest(q.rota.Front().Value.(*waiters))
+	}
+	q.remove(next)
+	close(next.called)
+}
+
+func (q *queue) add(w *waiter) {
+	if q.lines == nil {
+		q.lines = map[line]*list.Element{}
+	}
+	if q.lines[w.line] == nil {
+		q.lines[w.line] = q.rota.PushBack(new(waiters))
+	}
+	q.lines[w.line].Value.(*waiters).Set(w.number, w)
+	q.all.Set(w.number, w)
+}
+
+func (q *queue) remove(w *waiter) {
+	q.all.Delete(w.number)
+	place := q.lines[w.line]
+	own := place.Value.(*waiters)
+	if own.Delete(w.number); own.Len() == 0 {
+		q.rota.Remove(place)
+		delete(q.lines, w.line)
+	}
+}
+
+func oldest(among *waiters) *waiter {
+	_, w, _ := among.Min()
+	return w
+}
