@@ -21,7 +21,7 @@ func (e *Engine) trySettle(call *call) {
 	if !early && binding.BadReplies > 0 && !call.mayAskAgain() {
 		return
 	}
-	if e.state.Ticks < binding.Tick+call.graceTicks() {
+	if call.inGrace() {
 		return
 	}
 	if !call.Overtaken && call.canBeOvertaken() {
@@ -60,6 +60,13 @@ func (c *call) graceTicks() uint64 {
 		unit = max(unit, uint64(settings.DeadlineMs/10/tickMS))
 	}
 	return unit << (min(c.SettledVoids, backedOffVoids) - 1)
+}
+
+// inGrace goes by the cell's time as well, since most of a busy cell's ticks lag. The question takes as long
+// to leave such a cell as the call did, so the system is given no less. The ticks are for a time that is set back.
+func (c *call) inGrace() bool {
+	state, grace := c.task.engine.state, c.graceTicks()
+	return state.Ticks < c.Binding.Tick+grace && state.NowMs < c.Binding.BoundMs+int64(grace)*tickMS
 }
 
 // canBeOvertaken reports whether a later call of the lane may still arrive.

@@ -150,6 +150,23 @@ func TestACallThatSettleKeepsVoidingIsGivenLongerUpToFourTimesACallsTime(t *test
 	}
 }
 
+func TestASecondDoubtLastsNoLongerInACellWhoseTicksLag(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.DeadlineMs = 1000 * int64(s.CallTicks) })
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	awaitSettle(c)
+	c.ReplyTo(c.Call("cabinet", "o1", 1), et.Void)
+	c.Open("cabinet", et.Settle)
+	ticks := uint32(0)
+	for ; len(c.Epoch("cabinet").Stream) == 0 && ticks < 100; ticks++ {
+		c.Now = c.Now.Add(100 * time.Millisecond)
+		c.Begin(&wire.Entry{TickMs: c.Now.UnixMilli(), Lagging: ticks%4 > 0})
+		c.End()
+	}
+	if ticks != c.Settings().CallTicks {
+		t.Errorf("it was asked after %d ticks, want a call's time", ticks)
+	}
+}
+
 func replyUnasked(c *et.Cell, call, body string) {
 	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body), Unasked: true}}})
 }
