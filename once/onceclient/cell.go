@@ -34,8 +34,9 @@ type cell struct {
 	doubting atomic.Bool
 	doubts   int
 	// waiting counts the requests under way, and used says that one began since the last probe.
-	waiting atomic.Int64
-	used    atomic.Bool
+	waiting      atomic.Int64
+	used         atomic.Bool
+	overloadedAt atomic.Pointer[time.Time]
 }
 
 type replica struct {

@@ -31,8 +31,8 @@ type Options struct {
 	OneByOne bool
 	// Silence is how long a replica may send nothing, not even the answer to a
 	// ping, before its requests go elsewhere. The default is 350 ms. Keep it
-	// above twice the round trip. A replica that keeps falling silent, but still
-	// takes new connections at once, is given up to 16 times as long.
+	// above twice the round trip. The replicas of a cell that has lately said that
+	// it is overloaded are given 16 times as long.
 	Silence time.Duration
 	// Stragglers, unless zero, is how long a list of every cell's doubts or incidents waits for
 	// the other cells once one has answered.

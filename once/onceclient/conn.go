@@ -69,8 +69,8 @@ func dial(ctx context.Context, address string, options Options) (c *conn, err er
 }
 
 // watch closes the connection, and returns, once it is of no more use or the replica has sent
-// nothing for longer than its patience allows, or ctx ends.
-func (c *conn) watch(ctx context.Context, silence time.Duration, p *patience) {
+// nothing for as many ticks as patience says, or ctx ends.
+func (c *conn) watch(ctx context.Context, silence time.Duration, patience func() int) {
 	defer c.web.Close()
 	defer c.socket.Close()
 	changed := make(chan struct{}, 1)
@@ -81,7 +81,7 @@ func (c *conn) watch(ctx context.Context, silence time.Duration, p *patience) {
 	})
 	ticker := time.NewTicker(max(silence/ticksToSilence, time.Millisecond))
 	defer ticker.Stop()
-	for quiet := 0; !p.exhaustedBy(quiet); {
+	for quiet := 0; quiet < patience(); {
 		select {
 		case <-ticker.C:
 		case <-changed:

@@ -42,20 +42,17 @@ func (l *link) open() (*conn, error) {
 }
 
 // keep returns when ctx has ended and its connection is closed.
-func (l *link) keep(ctx context.Context, address string, options Options) {
+func (l *link) keep(ctx context.Context, to *replica, options Options) {
 	markTried := sync.OnceFunc(func() { close(l.tried) })
-	var p patience
-	for gap, fellSilent := minRedialGap, false; ; gap = min(2*gap, maxRedialGap) {
-		began := time.Now()
-		conn, err := dial(ctx, address, options)
-		p.redialled(fellSilent, err == nil && time.Since(began) < options.Silence<<p.doublings)
+	for gap := minRedialGap; ; gap = min(2*gap, maxRedialGap) {
+		conn, err := dial(ctx, to.address, options)
 		l.mu.Lock()
 		l.conn, l.err = conn, err
 		l.mu.Unlock()
 		markTried()
-		if fellSilent = false; err == nil {
-			conn.watch(ctx, options.Silence, &p)
-			gap, fellSilent = minRedialGap, conn.socket.silent.Load()
+		if err == nil {
+			conn.watch(ctx, options.Silence, to.cell.patience)
+			gap = minRedialGap
 		}
 		select {
 		case <-time.After(gap):

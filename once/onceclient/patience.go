@@ -1,36 +1,29 @@
 package onceclient
 
-const (
-	maxDoublings = 4
-	// calmTicks is about half a minute, by default.
-	calmTicks = 600
+import (
+	"net/http"
+	"time"
 )
 
-// patience is how long a link bears its replica's silence. An overloaded replica stops reading a connection
-// whose requests it keeps refusing, so even pings go unanswered. To hang up would send it all of that connection's
-// requests again, and it would serve still fewer. Hedges look after those requests meanwhile.
-type patience struct {
-	doublings int
-	// calm counts the ticks since a silence that would have ended the least patience.
-	calm int
+// An overloaded replica stops reading a connection whose requests it keeps refusing, so even pings go unanswered.
+// To hang up would send all of that connection's requests again, at once and to replicas that are as busy, until
+// nothing got through. So for a while after a cell has said that it is overloaded, its silences are borne for longer.
+const (
+	overloadPatience = 16
+	overloadMemory   = 30 * time.Second
+)
+
+// noteOverload is told of each answer.
+func (c *cell) noteOverload(last Attempt) {
+	if last.HTTP == http.StatusTooManyRequests && !last.metFullLane() {
+		c.overloadedAt.Store(new(last.End))
+	}
 }
 
-// exhaustedBy is told at each tick for how many the replica has been quiet.
-func (p *patience) exhaustedBy(quiet int) bool {
-	if p.calm++; quiet >= ticksToSilence {
-		p.calm = 0
-	} else if p.calm >= calmTicks {
-		p.doublings = 0
+// patience is the ticks of silence that end a connection to the cell.
+func (c *cell) patience() int {
+	if at := c.overloadedAt.Load(); at != nil && time.Since(*at) < overloadMemory {
+		return overloadPatience * ticksToSilence
 	}
-	return quiet >= ticksToSilence<<p.doublings
-}
-
-// redialled is told of each dial. A replica that had fallen silent and yet took this one promptly was only busy. One
-// that is frozen or cut off can't do that.
-func (p *patience) redialled(afterSilence, promptly bool) {
-	if afterSilence && promptly {
-		p.doublings = min(p.doublings+1, maxDoublings)
-	} else if !promptly {
-		p.doublings = 0
-	}
+	return ticksToSilence
 }

@@ -199,7 +199,7 @@ func (c *Client) connect(cell *cell) *cell {
 		c.keepers.Go(func() { cell.probe(c.closed) })
 		for _, replica := range cell.replicas {
 			for _, link := range replica.links {
-				c.keepers.Go(func() { link.keep(c.closed, replica.address, c.options) })
+				c.keepers.Go(func() { link.keep(c.closed, replica, c.options) })
 			}
 		}
 	})

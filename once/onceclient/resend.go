@@ -122,6 +122,7 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 		}
 		asked := len(tried)
 		last, to = hedge(ctx, r, to, via, &tried)
+		to.cell.noteOverload(last)
 		if r.task != nil && (len(tried) > asked+1 || last.leavesFateOpen()) {
 			r.task.mayBeAdmitted = true
 		}
