@@ -877,7 +877,7 @@ None of these is a bug in the product.
 | The whole engine could import a randomly seeded hash. All replicas of a simulated run shared the seed, so they would have agreed on a decision that used it. | One file may use it, and lets no hash out. Each index has its own seed. |
 | A replica whose sync failed was reported to have ended with a line about a stall, which another goroutine had logged after the reason. | Logging ends before the reason is printed. | `TestTheReasonForFailingIsTheLastLineThoughOthersAreStillLogging` |
 
-**Still open: `unidose-lab chaos --floods` fails.** With load averages of about 60 and 200 on 32 cores, every honest order was
+**`unidose-lab chaos --floods` failed,** until [T2](bugs/T2-flood-moves-the-lead.md) was mended. With load averages of about 60 and 200 on 32 cores, every honest order was
 served within 10 s. But the flooded leader was far slower than its peers, so it handed over the lead and answered `/readyz` with 503, as
 it is now meant to. The run counts both as failures. At the lower load the lead moved as the floods began, and that may have been an election.
 A third run, at a load of about 35, failed the same two checks, and its logs look like an election: a follower gave the leader up as the floods began.

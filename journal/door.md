@@ -61,7 +61,7 @@ for each core, up to six, by not reading. It forgives large debts, so we have se
 With both, a backlog of 100,000 drained in 6 s, and one of 76,000 that was resent every second (`slow-storm`) in 7. So did
 80,000 behind 15,000 HTTP/1.1 connections of `net/http`, in 4, and 140,000 over its HTTP/2 in 8.
 A storm still costs a quarter of what the cell could serve,
-and our client may take a braked connection for a silent one, and resend. HL7 [got its brake later](bugs/A4-unpaid-hl7-messages.md).
+and our client [took a braked connection for a silent one](bugs/O11-client-hangs-up.md), and resent. HL7 [got its brake later](bugs/A4-unpaid-hl7-messages.md).
 
 **"Normal again after 19 s"** did not come back: the same command gave 1 s before any of these changes. The row judges
 each second's p99, so one bad second is enough, and we found two sources of those: a base rate at the edge of capacity,
