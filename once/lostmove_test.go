@@ -73,15 +73,23 @@ func loseAmidAMoveBack(a, b *cell[transfer], traces ...*wire.Trace) *cell[transf
 	a.step(&wire.MoveStep{Kind: &wire.MoveStep_Undo{Undo: back}})
 
 	b = startAs(b.t, "b", ledger)
+	copyAgainAndReplay(a, b, traces...)
+	return b
+}
+
+func (c *cell[R]) beginReplay(home *wire.Home) {
+	c.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: &wire.Replay{Run: 1}, Homes: []*wire.Home{home}}}})
+}
+
+func copyAgainAndReplay(a, b *cell[transfer], traces ...*wire.Trace) {
 	run, home := &wire.Replay{Run: 1}, a.engine.Moved()[0]
-	b.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run, Homes: []*wire.Home{home}}}})
+	b.beginReplay(home)
 	b.step(firstPage(a))
 	b.step(&wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: home}})
 	b.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run, Traces: traces}}})
 	b.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 2, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: &wire.Replay{Run: 1, Pages: 1}}}}}})
 	open := &wire.OpenEpoch{System: "bank", Number: b.engine.Epoch("bank").Number + 1, Nonce: 2, Ordered: true}
 	b.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
-	return b
 }
 
 func TestAChangeThatAnUnfinishedMoveCopiedIsMadeOnceByAReplay(t *testing.T) {
@@ -114,4 +122,14 @@ func TestAReplayedTaskOverlooksALaterEntryThatAnUnfinishedMoveCopied(t *testing.
 	b.wantNotes("unfinished", `"earlier":0`)
 	b.submit("next", transfer{"x", "y", 0})
 	b.wantNotes("next", `"earlier":2`)
+}
+
+func TestAChangeThatARestoredSourceHadMadeIsNotMadeAgainByARestoredDestination(t *testing.T) {
+	a, b := startAs(t, "a", ledger), startAs(t, "b", ledger)
+	trace := pay(a, "unfinished", transfer{"x", "y", 5}, debit)
+	a.commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: &wire.Testimony{Witness: "shim", Point: &wire.Point{Cell: "a", Stretch: 99, Index: 150}}}})
+	a.beginReplay(&wire.Home{Tenant: "t", Cell: "b", Version: 1, From: "a", Arrived: 1})
+	copyAgainAndReplay(a, b, trace)
+	b.submit("next", transfer{"x", "y", 1})
+	b.wantNotes("next", `"earlier":1,"before":5`)
 }

@@ -22,4 +22,6 @@ Another engineer looked for a way to fence a cell that was never restored. It mu
 giving its word and getting the receipt. No late or repeated step does that: `TestNoOrderOfLateAndRepeatedStepsFencesACellThatWasNeverRestored` plays thousands
 among three cells. By reading, only an `undo` at the destination does, and the door takes that only if the source is fenced or has never had an order. An admin's token can
 so fence the destination of such a source, as SECURITY.md says that it can by a lie in a replay. So can a receipt that comes after its source was restored and unfenced.
+`TestAReceiptFromTheLostTimeCostsAReplayAndNoOrder` confirms that, and shows that no order is lost. It needs a `move` that outlives the whole restore, so the runbook has the operator stop it. The
+destination can't just refuse that receipt: were the source's newer disks put back, each cell would name the other for good. `move --undo` sends its step only to the source.
 The replaced test wanted the very behaviour that loses orders. What it guarded is held by the door's test, whose hand-over would otherwise be taken, and by the new one.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -74,9 +76,29 @@ func (e *Engine) fenceForLostMove(home *wire.Home) {
 func (e *Engine) discardTasks(tenant string) {
 	for _, task := range slices.Collect(e.tasks.all()) {
 		if task.Tenant == tenant {
+			task.leaveCopyBehind()
 			task.abandonCalls()
 			e.remove(task)
 		}
 	}
 	e.endDecided()
+}
+
+// leaveCopyBehind is for a task that is discarded after it has stored its changes. Should the tenant's
+// new cell have lost it too, that cell gets those changes from here, and must not run it from the top.
+// What became of its calls that are out is for the action logs to say.
+func (t *Task) leaveCopyBehind() {
+	if t.HoldsClaims || t.Suspended {
+		return
+	}
+	left := proto.CloneOf(&t.Task)
+	if left.Resumed, left.Parked = 0, left.Result == ""; !left.Parked {
+		left.EndedMs = t.engine.state.NowMs
+	}
+	for _, call := range left.Calls {
+		if call.Stage == wire.Call_BOUND {
+			call.Stage, call.Binding = wire.Call_NEEDED, nil
+		}
+	}
+	t.engine.leaveBehind(left, t.program)
 }

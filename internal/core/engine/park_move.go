@@ -45,7 +45,7 @@ func (e *Engine) decodeParked(page *wire.Page) (tasks []*wire.Task, ok bool) {
 		task := &wire.Task{}
 		if task.UnmarshalVT(encoded) != nil || task.Tenant != page.Move.Tenant || !task.Parked || task.EndedMs != 0 || task.Result != "" ||
 			task.HoldsClaims || task.CallNames != e.callNames || !NamesItsCalls(task) || len(task.Reads) != len(task.ReadMarks) ||
-			slices.ContainsFunc(task.Calls, isOut) || e.state.Settings.GetTotal() {
+			slices.ContainsFunc(task.Calls, isOut) || e.state.Settings.GetTotal() && !page.Again {
 			return nil, false
 		}
 		if !e.isPastFailing(task) {

@@ -1,6 +1,7 @@
 package mover_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,4 +77,59 @@ func TestAnOwedOrderThatAnUnfinishedMoveCopiedBackIsCopiedAgain(t *testing.T) {
 	d.unfence("b")
 	backup.Tick(100 * time.Millisecond)
 	backup.WantSent("billing", "owed")
+}
+
+// Both cells have forgotten the move, and the third tells them of it.
+func TestADoseThatARestoredSourceHadInFlightCountsOnceInARestoredDestination(t *testing.T) {
+	for _, total := range []bool{false, true} {
+		t.Run(fmt.Sprint("total ordering ", total), func(t *testing.T) {
+			d := deploy(t, func(s *wire.Settings) { s.Total = total })
+			a, trace := d.byName["a"], &wire.Trace{}
+			a.Dispense(a.Order("ended", "ann", "aspirin"))
+			a.Offer(a.Order("unbilled", "ann", "saline"))
+			for _, line := range [][2]string{{"formulary", et.Priced}, {"cabinet", et.Released}} {
+				request, call := a.WantSent(line[0], "unbilled")[0], a.Call(line[0], "unbilled", 1)
+				trace.Attempts = append(trace.Attempts, &wire.Evidence{Call: call, Request: []byte(request), Replies: [][]byte{[]byte(line[1])}})
+				a.ReplyTo(call, line[1])
+			}
+			source, destination := a.Backup(), d.byName["b"].Backup()
+			bill := a.Call("billing", "unbilled", 1)
+			a.ReplyTo(bill, et.Done)
+			d.move("b")
+			d.restore(source)
+			d.restore(destination)
+			d.unfence("a")
+			trace.Attempts = append(trace.Attempts, &wire.Evidence{Call: bill, Replies: [][]byte{[]byte(et.Done)}})
+			d.unfence("b", trace)
+			d.tick("b")
+			destination.WantSent("billing")
+			destination.Want("unbilled", "dispensed")
+			if doses := destination.Doses("ann", destination.LastPosition()).Doses; len(doses) != 2 || destination.OpenIncidents() > 0 {
+				t.Errorf("two doses were released, and the chart has %+v", doses)
+			}
+		})
+	}
+}
+
+// The source has served the hospital since a hand-over that it had forgotten, and is fenced again with an order in flight.
+func TestAnEntryThatARestoredSourceOwedIsMadeOnceByTheDestination(t *testing.T) {
+	for _, total := range []bool{false, true} {
+		t.Run(fmt.Sprint("total ordering ", total), func(t *testing.T) {
+			d := deploy(t, func(s *wire.Settings) { s.Total = total })
+			a, b := d.byName["a"].Backup(), d.byName["b"].Backup()
+			d.move("b")
+			d.restore(a)
+			d.lift("a", &wire.Fence{LoggedPosition: 5_000_000})
+			a.Place(a.Order("owed", "ann", "morphine"), et.Controlled)
+			a.Reply("cabinet", "owed", et.Released)
+			a.Commit(&wire.Command{Kind: &wire.Command_Move{Move: &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: d.byName["c"].Moved()[0]}}}})
+			d.restore(b)
+			d.unfence("a")
+			d.unfence("b")
+			b.Tick(100 * time.Millisecond)
+			b.Place(b.Order("next", "bob", "morphine"), et.Controlled)
+			b.Reply("cabinet", "next", et.Released)
+			b.WantSent("register", "owed", "next")
+		})
+	}
 }

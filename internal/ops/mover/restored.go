@@ -30,7 +30,7 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 		return nil, err
 	}
 	if !own.Fenced {
-		return nil, fmt.Errorf("cell %s is not fenced", fenced)
+		return nil, fmt.Errorf(`cell %s is not fenced. If its disks are old all the same, stop it now: see "A restore with no witness" in the runbook`, fenced)
 	}
 	latest := homes{}
 	latest.add(own.List...)

@@ -394,3 +394,22 @@ func TestAReplayGoesOnIfAMoverFinishesItsCopyForIt(t *testing.T) {
 	d.unfence("b")
 	d.wantDispensed("b", "o1")
 }
+
+// A mover that was paused all through a restore brings the receipt of a hand-over that has since been undone.
+func TestAReceiptFromTheLostTimeCostsAReplayAndNoOrder(t *testing.T) {
+	d := deploy(t)
+	d.dispense("a", "before")
+	backup := d.byName["a"].Backup()
+	receipt := d.moveUntil("b", isReceipt)
+	d.restore(backup)
+	d.unfence("a")
+	_ = d.Step(t.Context(), "b", et.Hospital, receipt) // It may be refused.
+	d.dispense("a", "after")
+	for _, fenced := range []string{"a", "b"} {
+		if d.tryMove("b") == nil {
+			t.Fatalf("the move went through, though cell %s has had no replay", fenced)
+		}
+		d.unfence(fenced)
+	}
+	d.wantDispensed("b", "before", "after")
+}
