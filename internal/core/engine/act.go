@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -56,12 +55,13 @@ func (e *Engine) carryOut(act *wire.Act) error {
 // ActCount returns how many acts have taken effect.
 func (e *Engine) ActCount() uint64 { return e.state.Acts }
 
-// Acts returns up to limit of the latest acts, oldest first, each an encoded wire.Act.
-func (e *Engine) Acts(limit uint64) [][]byte {
-	return slices.Collect(actsAfter(e.table.get, e.state.Acts-min(limit, e.state.Acts), e.state.Acts))
+// ActsAfter yields all acts but the first so many, oldest first, each an encoded wire.Act. They
+// are kept for good and may not fit in memory, so it reads one at a time.
+func (e *Engine) ActsAfter(after uint64) iter.Seq[[]byte] {
+	return actsAfter(e.table.get, after, e.state.Acts)
 }
 
-// ActsAfter yields all acts but the first so many, oldest first, each an encoded wire.Act.
+// ActsAfter is the engine's, as of the view.
 func (v *View) ActsAfter(after uint64) iter.Seq[[]byte] { return actsAfter(v.get, after, v.acts) }
 
 func actsAfter(get func(key string) []byte, after, last uint64) iter.Seq[[]byte] {

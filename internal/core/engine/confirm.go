@@ -28,6 +28,8 @@ func (e *Engine) confirmTime(statedMS int64) error {
 		stepMS = 0
 	case far(stepMS):
 		return fmt.Errorf("that is over an hour from the cell's time, %s, and no three of its clocks are within five minutes of it", formatMS(nowMS))
+	case agreed && !far(offsetMS) && far(offsetMS-stepMS): // Or many short steps would make a long one.
+		return fmt.Errorf("that is over an hour from %s, on which three of the cell's clocks agree", formatMS(nowMS+offsetMS))
 	}
 	if -toleranceMS <= stepMS && stepMS < 0 {
 		stepMS = 0 // The clocks agree with the cell, and to set it back would fail its tasks.

@@ -32,3 +32,13 @@ func TestATypedTimeOnlyChoosesBetweenTheCellsOwnAndItsClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestManyShortStepsDoNotTakeTheTimeFarFromItsClocks(t *testing.T) {
+	for _, step := range []time.Duration{50 * minute, -50 * minute} {
+		c := et.New(t)
+		c.TickWith(0, rightClocks)
+		confirm(t, c, step, engine.Accepted)
+		confirm(t, c, 2*step, engine.Declined)
+		wantLead(t, c, step, "")
+	}
+}

@@ -144,6 +144,14 @@ func (e *Engine) wouldAge(page *wire.Page) bool {
 		page.KeptWindowMs > 0 && TooFarAhead(e.state.NowMs-page.KeptWindowMs, page.KeptStartMs)
 }
 
+// wouldForgetEarly reports whether a task is dated beyond this cell's retention, as one may be whose own cell
+// lets dates lie far ahead. Once it had expired, every new request of its tenant would be too old until that date.
+func (e *Engine) wouldForgetEarly(tasks []*wire.Task) bool {
+	return slices.ContainsFunc(tasks, func(task *wire.Task) bool {
+		return e.dateMS(task, programOf(e.rules, task)) > task.AdmittedMs+e.retentionMS()+maxOffsetMS
+	})
+}
+
 // CopiedFrom reports whether a tenant's cursors count that cell's slots and entries. A
 // cell that was restored uses the same numbers again, for other records.
 func CopiedFrom(tenant *wire.Tenancy, cell string, incarnation uint64) bool {
@@ -187,7 +195,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	secondSet := e.setToCopyTo(tenant, swept)
 	records, programs, ok := e.decodePage(page)
 	parked, resumable := e.decodeParked(page)
-	if !ok || !resumable || page.Unplanned != "" || !soundIncidents(page) || !e.adoptValues(page, secondSet) {
+	if !ok || !resumable || page.Unplanned != "" || !soundIncidents(page) || e.wouldForgetEarly(records) || e.wouldForgetEarly(parked) || !e.adoptValues(page, secondSet) {
 		return Malformed
 	}
 	for i, record := range records {

@@ -43,3 +43,17 @@ func TestANarrowedWindowDoesNotHideThatTheDestinationIsAhead(t *testing.T) {
 	begin(t, a, b)
 	step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.OutOfStep)
 }
+
+// Its date would be taken for forgotten after a week, and every order until then for too old.
+func TestAnOrderThatIsDatedBeyondTheDestinationsRetentionDoesNotMove(t *testing.T) {
+	const year = 365 * day
+	founding := &wire.Placement{Cells: []string{"a"}}
+	lax := func(s *wire.Settings) { s.AheadMs, s.RetentionMs = year.Milliseconds(), 2*year.Milliseconds() }
+	a := et.NewIn(t, "a", founding, lax)
+	order := a.Order("o1", "ann", "aspirin")
+	order.OrderedAt = a.Now.Add(year / 2).Format(time.RFC3339)
+	a.Dispense(order)
+	step(t, a, offer(&wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "b"}), engine.Accepted)
+	step(t, et.NewIn(t, "b", founding), copyOf(a.Page(et.Hospital, 0)), engine.Malformed)
+	step(t, et.NewIn(t, "b", founding, lax), copyOf(a.Page(et.Hospital, 0)), engine.Accepted)
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -79,8 +80,14 @@ func IsCallID(rules Rules, id string) bool {
 	cell, number := ParseOrigin(id)
 	_, declared := FindCall(rules, parts[4])
 	task := &wire.Task{Cell: cell, Position: number, Tenant: parts[2], Id: parts[3]}
-	return declared && !slices.Contains(parts[:], "") && 0 < number && number < maxSeenPosition && attemptNumber(id) > 0 &&
+	return declared && !slices.ContainsFunc(parts[:4], isNoName) && 0 < number && number < maxSeenPosition && attemptNumber(id) > 0 &&
 		id == AttemptID(task, parts[4], attemptNumber(id))
+}
+
+// isNoName bounds what an incident keeps of a call's id, and what a list of them prints.
+func isNoName(part string) bool {
+	const maxNameBytes = 64
+	return part == "" || len(part) > maxNameBytes || strings.ContainsFunc(part, func(r rune) bool { return r <= ' ' || r > '~' })
 }
 
 // specOf is for an attempt whose id has been checked.

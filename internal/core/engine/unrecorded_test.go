@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"strings"
 	"testing"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -163,5 +164,16 @@ func TestAnAttemptThatWasNeverSentIsBorneOutByTheOneThatItStoodFor(t *testing.T)
 				t.Errorf("the incidents are %v", c.Incidents())
 			}
 		})
+	}
+}
+
+func TestEvidenceOfACallThatNoCellCouldHaveNamedRaisesNothing(t *testing.T) {
+	c := et.New(t)
+	for _, part := range []string{strings.Repeat("x", 60_000), "\x1b[2J"} {
+		showLine(c, part+":77:h1:o1:cabinet:1", lostWithdrawal, et.Released)
+		showLine(c, "a:77:h1:"+part+":cabinet:1", lostWithdrawal, et.Released)
+	}
+	if showLine(c, lostRelease, lostWithdrawal, et.Released); c.OpenIncidents() != 1 {
+		t.Errorf("%d incidents are open", c.OpenIncidents())
 	}
 }

@@ -116,10 +116,13 @@ func slotAfter(r *http.Request) (uint64, error) {
 	return after, nil
 }
 
+// writeMessage does not escape for HTML. That makes six bytes of one, so a list of tokens could outgrow what a client reads.
 func writeMessage(w http.ResponseWriter, message proto.Message) error {
 	body, err := protojson.Marshal(message)
-	if err != nil {
+	var compact bytes.Buffer
+	if err := cmp.Or(err, json.Compact(&compact, body)); err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, json.RawMessage(body))
+	httpdoor.Write(w, http.StatusOK, "application/json", compact.Bytes())
+	return nil
 }

@@ -2,7 +2,6 @@ package replicad
 
 import (
 	"log/slog"
-	"slices"
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -17,8 +16,7 @@ func (n *Node) readRevocations() {
 	if count <= n.actsRead {
 		return
 	}
-	// The newest come first, so that those which they supersede need not be verified.
-	for _, encoded := range slices.Backward(engine.Acts(count - n.actsRead)) {
+	for encoded := range engine.ActsAfter(n.actsRead) {
 		act := &wire.Act{}
 		err := act.UnmarshalVT(encoded)
 		if err == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -381,7 +382,7 @@ func TestAReplayIsAnActFromItsFirstStep(t *testing.T) {
 	for range 2 {
 		w.Commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: &wire.Replay{Run: 7}, By: "thief"}}})
 	}
-	act, acts := &wire.Act{}, w.Acts(10)
+	act, acts := &wire.Act{}, slices.Collect(w.ActsAfter(0))
 	if len(acts) != 1 || act.UnmarshalVT(acts[0]) != nil || act.By != "thief" || wire.KindOfAct(act) != "replay" {
 		t.Errorf("there are %d acts, and the first is %v", len(acts), act)
 	}
