@@ -86,7 +86,7 @@ func (d *Door) attend(ctx context.Context, socket once.Conn) {
 		}
 		x := d.open(ctx, socket.Authenticate, frame, err != nil)
 		socket.Digested()
-		if x.header.Field(9) == "ACK" && patience == maxIdle {
+		if valueOf(x.header, 9).String() == "ACK" && patience == maxIdle {
 			continue // Senders acknowledge our ACKs, and to answer could start a loop.
 		}
 		held := exchangeBytes(frame)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -41,6 +42,8 @@ type order struct {
 	// sequence counts the message's ORC segments from 1.
 	sequence int
 	period   intake.Period
+	// subject is its patient, if that is known to be the hospital's own number.
+	subject string
 	// understood says that it is all read, and has no flaw but a name that today's tables lack.
 	understood bool
 	// problem is why it has not dispensed. It is also nil until it is placed.
@@ -56,7 +59,7 @@ type order struct {
 func (d *Door) open(ctx context.Context, authenticate func(token string) (once.Grant, error), frame []byte, tooLong bool) *exchange {
 	message, err := er7.Parse(frame)
 	x := &exchange{service: d.service, header: message.Header()}
-	grant, denial := authenticate(x.header.Field(8))
+	grant, denial := authenticate(valueOf(x.header, 8).String())
 	x.grant, x.known = grant, denial == nil
 	switch {
 	case tooLong:
@@ -77,7 +80,7 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 	}
 	unrecorded := errors.Is(denial, once.ErrUnavailable)
 	for _, o := range x.orders {
-		unrecorded = unrecorded || errors.Is(x.noteRefusal(x.service.MaySubmit(x.grant, o.Hospital), o.Order), once.ErrUnavailable)
+		unrecorded = unrecorded || errors.Is(x.noteRefusal(x.service.MaySubmit(x.grant, o.Hospital), o.about()), once.ErrUnavailable)
 	}
 	if unrecorded {
 		x.orders, x.refusal = nil, explainError(once.ErrUnavailable)
@@ -87,7 +90,7 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 
 // answer places the orders and returns the first ACK, or nil if the sender wants none.
 func (x *exchange) answer(ctx context.Context) []byte {
-	onAccept, onOutcome := x.header.Field(15), x.header.Field(16)
+	onAccept, onOutcome := ackConditions(x.header)
 	if onAccept != "" || onOutcome != "" {
 		return x.accept(ctx, cmp.Or(onAccept, never), cmp.Or(onOutcome, never))
 	}
@@ -120,10 +123,15 @@ func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byt
 // outcome returns enhanced mode's second ACK, or nil if the sender wants none.
 func (x *exchange) outcome(ctx context.Context) []byte {
 	x.await(ctx, outcomeWait)
-	if !wants(x.header.Field(16), len(x.troubled()) == 0) {
+	if _, onOutcome := ackConditions(x.header); !wants(onOutcome, len(x.troubled()) == 0) {
 		return nil
 	}
 	return x.acknowledge(outcomeCodes)
+}
+
+// ackConditions returns MSH-15 and MSH-16, whose rule takes them in any case.
+func ackConditions(header er7.Segment) (onAccept, onOutcome string) {
+	return strings.ToUpper(valueOf(header, 15).String()), strings.ToUpper(valueOf(header, 16).String())
 }
 
 func wants(condition string, success bool) bool {
@@ -172,7 +180,7 @@ func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
 	case errors.Is(err, once.ErrUnauthorized) && o.problem != nil && o.problem.admitted:
 		// The token ended while the order ran. A refusal would say that nothing was placed.
 	default:
-		o.problem = explainRefusal(x.noteRefusal(err, o.Order), o.period)
+		o.problem = explainRefusal(x.noteRefusal(err, o.about()), o.period)
 	}
 }
 

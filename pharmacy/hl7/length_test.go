@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/gate/gatetest"
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -78,5 +79,12 @@ func TestAMessageOfVeryManyPartsIsDroppedIfItsConnectionEndsBeforeItHasPaid(t *t
 	gate.From(ctx).Close()
 	if x := f.open(ctx, f.keeper.Check, f.complete(message("d1")+strings.Repeat("ZZZ\r", 30_000)), false); x.orders != nil || !x.refusal.again {
 		t.Errorf("it read %d orders", len(x.orders))
+	}
+}
+
+func TestAStrangersMessageIsInNoPatientsTrailUnlessItsNumberIsTheHospitals(t *testing.T) {
+	f := newConfiguredFixture(t, vocabulary(intake.Tables{PatientIDAuthorities: []string{"STMARY"}}))
+	if about := f.firstOrder(parsed(t, message("d1"))); about.Patient != "" {
+		t.Errorf("it is about %s", about.Patient)
 	}
 }

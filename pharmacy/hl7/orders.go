@@ -42,7 +42,7 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 		ownProblem := s.readOrder(o, toRead[i])
 		o.problem = ownProblem
 		o.Digest = intake.Digest(shared, s.digest(group))
-		if !slices.Contains(s.controls, group[0].Field(1)) {
+		if !slices.Contains(s.controls, valueOf(group[0], 1).String()) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+": an order cannot be changed, held or cancelled here")
 		}
 		if o.problem = cmp.Or(refusal, o.problem); o.problem == nil {
@@ -69,9 +69,9 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 // checkForm refuses what no site could ever have taken.
 func checkForm(head er7.Message, groups []er7.Message) *problem {
 	switch header := head.Header(); {
-	case !slices.Contains(messageTypes, header.Field(9)+"^"+header.Component(9, 2)):
+	case !slices.Contains(messageTypes, valueOf(header, 9).String()+"^"+valueOf(header, 9).Part(2).String()):
 		return errType
-	case !versionPattern.MatchString(header.Field(12)):
+	case !versionPattern.MatchString(valueOf(header, 12).String()):
 		return errVersion
 	case len(groups) < 1 || len(groups) > maxOrders:
 		return errCount
@@ -82,10 +82,10 @@ func checkForm(head er7.Message, groups []er7.Message) *problem {
 }
 
 func (s *site) checkHeader(header er7.Segment) *problem {
-	switch {
-	case header.Field(11) != s.processingID: // A training message must not open a drawer.
+	switch onAccept, onOutcome := ackConditions(header); {
+	case valueOf(header, 11).String() != s.processingID: // A training message must not open a drawer.
 		return final(wrongProcessing, "unsupported", "MSH-11 must be "+s.processingID)
-	case header.Field(15)+header.Field(16) != "" && !wants(cmp.Or(header.Field(16), never), false) && !s.readsOutcomes:
+	case onAccept+onOutcome != "" && !wants(cmp.Or(onOutcome, never), false) && !s.readsOutcomes:
 		return errUnheard
 	}
 	return nil

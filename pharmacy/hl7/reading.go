@@ -59,6 +59,11 @@ func (f field) sibling(number int) field {
 	return other
 }
 
+// valueOf reads a field as the allow-list does. Read otherwise, a spelling could pass its rule and mean something else.
+func valueOf(segment er7.Segment, number int) er7.Value {
+	return field{segment: segment}.sibling(number).Value
+}
+
 // readNames begins a reading with the order's hospital, id and patient.
 func (s *site) readNames(o *order, scope er7.Message) (*reading, *problem) {
 	r := &reading{site: s, scope: scope, order: o, found: map[string]field{}}
@@ -66,7 +71,9 @@ func (s *site) readNames(o *order, scope er7.Message) (*reading, *problem) {
 		return nil, p
 	}
 	r.Draft = s.vocabularies.Of(o.Hospital).NewDraft()
-	r.readPatient()
+	if r.readPatient(); len(r.Problems) == 0 {
+		o.subject = o.Patient
+	}
 	return r, nil
 }
 
@@ -143,7 +150,7 @@ func (r *reading) readOrigin() {
 	at := slices.Index(rest, r.order.OrderID)
 	r.order.Origin = pharmacy.Origin{
 		Door: doorName, Namespace: strings.Join(slices.Delete(rest, at, at+1), "^"),
-		Sender: strings.Join(field{segment: r.scope.Header()}.sibling(3).Texts(), "^"), Occurrence: r.Occurrence(r.numbers),
+		Sender: strings.Join(valueOf(r.scope.Header(), 3).Texts(), "^"), Occurrence: r.Occurrence(r.numbers),
 	}
 }
 

@@ -14,7 +14,12 @@ func (d *Door) firstOrder(message er7.Message) pharmacy.Order {
 	for _, scope := range scopes(head, groups[:min(1, len(groups))], site.reads) {
 		site.readNames(&o, scope)
 	}
-	return o.Order
+	return o.about()
+}
+
+// about is what the trail is told of an order.
+func (o *order) about() pharmacy.Order {
+	return pharmacy.Order{Hospital: o.Hospital, OrderID: o.OrderID, Patient: o.subject}
 }
 
 // noteRefusal puts an order in the trail if err refuses the sender's token. It returns the error to answer with.

@@ -81,7 +81,7 @@ func newSite(setting settings.Site) (s *site, err error) {
 
 // of reads MSH-4 as the hospital is read, or a spelling could name a hospital and skip its site.
 func (s sites) of(header er7.Segment) *site {
-	return cmp.Or(s[field{segment: header}.sibling(4).String()], s[settings.AnyFacility])
+	return cmp.Or(s[valueOf(header, 4).String()], s[settings.AnyFacility])
 }
 
 // find looks only in the first of its segments that is there. An RDE carries the

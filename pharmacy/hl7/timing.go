@@ -31,7 +31,7 @@ func (r *reading) readDate() {
 }
 
 // sent returns MSH-7 as any other field is read.
-func (r *reading) sent() string { return field{segment: r.scope.Header()}.sibling(7).String() }
+func (r *reading) sent() string { return valueOf(r.scope.Header(), 7).String() }
 
 // sendersClockNS returns MSH-7, or zero if the message has none.
 func (r *reading) sendersClockNS() int64 {
