@@ -17,9 +17,23 @@ minutes. `OpenEpoch` has a new field.
 
 **Tests replaced.** The simulator's count of probes leaves out one whose call a restart may have lost.
 
-**Still open:** If the register restarts while no shim of it is running, or only the probe's reply is lost, nothing tells the cell that the register
-is not hung. Controlled doses then wait until the register is restarted again, or a person settles the probe's call.
+**Still open:** If the register restarts while no shim of it is running, or only the probe's reply is lost, and no other cell calls it, controlled doses wait until
+the register is restarted again, or a person settles the probe's call. `unseen_restart_test.go` shows it.
 
-**Reviewed.** A second engineer read each way in which a connection ends. What is still open can't be fixed: a new shim sees the same of a register that
-has restarted and of one that still hangs, and a shim's restart must free no probe. `unseen_restart_test.go` shows it. The simulator's changed count
+**Why that can't be fixed.** Take a second register, which hangs on the probe's call: it accepts connections, reads them, and answers nothing. With no `settle` the only
+thing that a shim may send is a call, and the only call is for a dose that has left. So until one more dose leaves, both registers show a new shim just the same: a
+connection that is accepted, and silence. Whatever frees the probe for the first frees it for the second, on silence or a shim's restart alone, which
+the promise of one probe forbids. The other signs were weighed:
+
+- *A reply to another cell's call* is proof, and is now used. See below.
+- *A reply to this cell's own later call* already ends the probation. One to an earlier call may have left the register before it hung.
+- *A new connection* is accepted by the kernel of a process that is stopped.
+- *An empty connection that the register closes in answer to the shim's own close* shows only that it reads, as the second register does, and any proxy.
+
+**Other cells.** A shim tells a cell when the system has answered a call that was sent `timing.call` after the last of that cell's (`reportForwarded` in
+`internal/core/shim/outbox.go`). The probe then gives up its turn as after a restart, at the same waits. `Forwarded` has a new field for that.
+`TestOthersAreServedOnceARegisterThatLostItsProbeHasAnsweredAnotherCell` and `TestAProbeGivesUpItsTurnOnlyIfTheSystemHasPassedOverItsOwnCall` show it.
+A shim that saw the restart and then died is [N86](N86-news-of-a-restart-dies-with-its-shim.md).
+
+**Reviewed.** A second engineer read each way in which a connection ends. The simulator's changed count
 excuses only a call from an earlier epoch, at a system without `settle` that has hung up.

@@ -21,4 +21,4 @@ The simulator's count of probes leaves out one that is held up before its call t
 
 **Reviewed.** A second engineer held each way to lose a turn against the promise of one probe, and found one that needs no fault but the hang
 ([N45](N45-probe-behind-a-hung-call.md)). A hung cabinet also passes the turn on, but the cell can't tell that from one lost reply. The replaced test is
-exact. The simulator's count is looser than the engine: it excuses any probe that has yet to call its system, so only the engine's tests hold N45.
+exact. The simulator's count excused any probe that had yet to call its system, and was tightened for N45.

@@ -66,7 +66,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 		Ordered: open.Ordered, Settle: open.Settle, Window: open.Window, Health: system.Health,
 	}
 	if open.Restarted {
-		e.noteRestart(system)
+		e.noteLostCalls(system)
 	}
 	for call := range e.callsTo(system) {
 		e.trySettle(call)
@@ -93,6 +93,9 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		if !close.Draining {
 			e.putOnProbation(system)
 		}
+	}
+	if close.Restarted && close.Nonce == system.Nonce {
+		e.noteLostCalls(system)
 	}
 	if close.Forwarded == nil {
 		return
@@ -123,6 +126,9 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 	system := e.system(forwarded.System)
 	if system == nil || !system.Open || system.Nonce != forwarded.Nonce {
 		return
+	}
+	if forwarded.PassedOver && forwarded.Through == system.nextNumber()-1 {
+		e.noteLostCalls(system)
 	}
 	if forwarded.Through > system.Forwarded && forwarded.Through < system.nextNumber() {
 		done := forwarded.Through - system.Forwarded

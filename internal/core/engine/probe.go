@@ -78,9 +78,9 @@ func (t *Task) stake(by *call) {
 	}
 }
 
-// noteRestart follows the opening of an epoch at a system that has ended its connections.
-// Unless it can settle, a call that it had is lost.
-func (e *Engine) noteRestart(s *system) {
+// noteLostCalls follows the news that a system has ended its connections, or has answered a far later
+// call than any of this cell's. Unless it can settle, a call that it had is lost.
+func (e *Engine) noteLostCalls(s *system) {
 	if call := e.probeCall(s); call != nil && call.outOrAhead() != nil && !s.Settle {
 		s.Health.ProbeLost = true
 	}
@@ -109,7 +109,7 @@ func (c *call) cannotProbe() bool {
 		// If nothing else is at stake, another task risks no more than this one.
 		return c.system.Health.ProbeLost || out.SettledVoids >= hopelessVoids || c.inDoubt() && c.task.canFailBut(c)
 	}
-	// The task has yet to make it. It is stuck, as on a doubt or a fault, unless a reply is on its
+	// The task has yet to send it. It is stuck, as on a doubt or a fault, unless a reply is on its
 	// way or it needs a system that would hold up any other task too.
 	for i := range c.task.calls {
 		other := &c.task.calls[i]
@@ -124,13 +124,16 @@ func (c *call) cannotProbe() bool {
 // outOrAhead returns the call if it is out, or else one ahead in its lane that the system has yet to
 // answer. A probe that waits behind that waits for the system itself, whose answer ends the probation.
 func (c *call) outOrAhead() *call {
-	if c.Stage == wire.Call_BOUND {
+	if c.wasSent() {
 		return c
 	}
 	for ahead := c.claim.ahead; ahead != nil; ahead = ahead.ahead {
-		if ahead.call.Stage == wire.Call_BOUND && ahead.call.Binding.BadReplies == 0 {
+		if ahead.call.wasSent() && ahead.call.Binding.BadReplies == 0 {
 			return ahead.call
 		}
 	}
 	return nil
 }
+
+// wasSent is false for a call that doubtUnsent has put in doubt, to which no answer can come.
+func (c *call) wasSent() bool { return c.Binding.GetNonce() != 0 }

@@ -164,3 +164,41 @@ func TestAProbeGivesUpItsTurnIfTheCallThatItWaitsBehindWillGetNoAnswer(t *testin
 		})
 	}
 }
+
+// The call was wrongly voided, and the proof of that can't be read, so it waits for a person and not for the register.
+func TestAProbeGivesUpItsTurnIfItsCallOrOneAheadIsInDoubtUnsent(t *testing.T) {
+	for id, start := range map[string]func(t *testing.T) *et.Cell{
+		"earlier": func(t *testing.T) *et.Cell { return probingBehind(t, et.Neither) },
+		"probe": func(t *testing.T) *et.Cell {
+			c := probing(t, et.Ordered, et.Neither)
+			releaseAndBill(c, "probe")
+			return c
+		},
+	} {
+		t.Run(id, func(t *testing.T) {
+			c := start(t)
+			call := c.Call("register", id, 1)
+			c.Close("register")
+			resolveAs(t, c, call, et.Void)
+			c.Commit(&wire.Command{Kind: &wire.Command_BadReply{BadReply: &wire.BadReply{Call: call, Performed: true}}})
+			c.Open("register", et.Neither)
+			c.WantSent("register")
+			wantNextProbe(c, 2, "second")
+		})
+	}
+}
+
+func TestAProbeGivesUpItsTurnOnlyIfTheSystemHasPassedOverItsOwnCall(t *testing.T) {
+	c := probing(t, et.Ordered, et.Neither)
+	passOver := func(through uint64) {
+		forwarded := &wire.Forwarded{System: "register", Nonce: c.Epoch("register").Nonce, Through: through, PassedOver: true}
+		c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
+	}
+	releaseAndBill(c, "probe")
+	passOver(0) // This report was made before the probe's call left.
+	tick(c, 10*et.CallTicks)
+	c.WantSent("cabinet")
+	passOver(1)
+	tick(c, 1)
+	c.WantSent("cabinet", "second")
+}

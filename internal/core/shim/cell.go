@@ -119,7 +119,7 @@ func (c *cell) tendEpoch() {
 	}
 	c.opened, c.announce = latest.number+1, true
 	secret := s.random.Uint64()
-	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, connection: s.outside.current, next: 1}
+	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, connection: s.outside.current, next: 1, sentAt: s.now}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: s.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: secret, Shim: s.Name,
 		Ordered: s.Ordered, Settle: s.Settle, Window: c.window(), Restarted: c.opened == c.afterRestart,
@@ -134,7 +134,7 @@ func (c *cell) closeEpoch(repliesExpected bool) {
 	}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
 		System: c.shim.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: c.epoch.secret,
-		Forwarded: new(c.epoch.next - 1), Draining: repliesExpected,
+		Forwarded: new(c.epoch.next - 1), Draining: repliesExpected, Restarted: c.afterRestart > c.epoch.number,
 	}}})
 	c.epoch = nil
 }

@@ -135,13 +135,8 @@ func (c *cell) redirect() bool {
 // seal makes reports of the unsent commands.
 func (c *cell) seal(heartbeat bool) {
 	s, o := c.shim, &c.outbox
-	// Votes are kept until the cell hears this. Once it stops hearing, it stops
-	// binding calls, so these can't pile up either.
-	if e := c.epoch; e != nil && e.reported < e.next-1 && heartbeat {
-		e.reported = e.next - 1
-		o.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-			System: s.System, Nonce: e.nonce, Secret: e.secret, Through: e.reported, Window: c.window(),
-		}}})
+	if c.epoch != nil && heartbeat {
+		c.reportForwarded()
 	}
 	if len(o.unsent) == 0 || !heartbeat && !c.announce && len(o.sent) > 0 && o.pacer.Holds(s.now, reportsInFlight) {
 		return
@@ -156,6 +151,23 @@ func (c *cell) seal(heartbeat bool) {
 		o.sent, o.unsent = append(o.sent, sentReport{Report: report, madeAt: s.now, bytes: bytes}), o.unsent[count:]
 		o.sentBytes += bytes
 	}
+}
+
+// reportForwarded lets the cell drop the votes that it keeps. Once it stops hearing this, it stops
+// binding calls, so these reports can't pile up either.
+//
+// A cell whose probe's reply was lost sends nothing more, and can't tell that from a system that
+// hangs. If the system answers other cells, only the shim can say so.
+func (c *cell) reportForwarded() {
+	s, e := c.shim, c.epoch
+	passedOver := !s.Settle && s.outside.servedUntil > e.sentAt+s.Call
+	if e.reported == e.next-1 && e.passedOver == passedOver {
+		return
+	}
+	e.reported, e.passedOver = e.next-1, passedOver
+	c.outbox.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
+		System: s.System, Nonce: e.nonce, Secret: e.secret, Through: e.reported, Window: c.window(), PassedOver: passedOver,
+	}}})
 }
 
 // journal saves the reports that are overdue, in case this process dies before

@@ -35,6 +35,8 @@ type outside struct {
 	wokeAt time.Duration
 	// silentAt is when a connection last went silent, and repliedAt when any last had a reply.
 	silentAt, repliedAt time.Duration
+	// servedUntil is when the latest call that has been answered was sent.
+	servedUntil time.Duration
 	// unasked counts the unasked replies that were reported, less one for each call since. It is bounded,
 	// so that a system that repeats itself can't flood the cell's log, however often it reconnects.
 	unasked int
@@ -92,15 +94,16 @@ func (s *Shim) Connected(number uint64) {
 // was the one for new calls.
 func (s *Shim) Disconnected(number uint64) (current bool) {
 	o := &s.outside
-	if current = number == o.dialed && (o.dialing || o.current != nil); current {
-		o.dialing, o.dialAt = false, s.now+s.heartbeatInterval()
-		s.retireCurrent(false)
-	}
+	current = number == o.dialed && (o.dialing || o.current != nil)
 	// Between two connections, the end of one that was kept for its replies is the only sign.
 	if kept, _, _ := o.find(number, ""); current || kept != nil && o.current == nil {
 		for _, c := range s.cells {
 			c.afterRestart = max(c.latest.number, c.opened) + 1
 		}
+	}
+	if current {
+		o.dialing, o.dialAt = false, s.now+s.heartbeatInterval()
+		s.retireCurrent(false)
 	}
 	o.connections = slices.DeleteFunc(o.connections, func(conn *connection) bool { return conn.number == number })
 	return current
@@ -132,7 +135,7 @@ func (s *Shim) hangUp(conn *connection) {
 
 func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 	conn, settling := s.outside.current, len(vote.Request) == 0
-	c.epoch.sent++
+	c.epoch.sent, c.epoch.sentAt = c.epoch.sent+1, s.now
 	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")
 	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
 	switch t := (ticket{vote, c.epoch.secret, number}); {
@@ -182,7 +185,7 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	}
 	delete(conn.unanswered, reply.Call)
 	delete(s.questions.unheard, reply.Call)
-	conn.unheard, s.outside.repliedAt = 0, s.now
+	conn.unheard, s.outside.repliedAt, s.outside.servedUntil = 0, s.now, max(s.outside.servedUntil, call.sentAt)
 	if s.now-call.sentAt > s.Call {
 		conn.keepUntil = s.now + 2*s.Call
 	}

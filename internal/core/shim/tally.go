@@ -29,6 +29,10 @@ type epoch struct {
 	// connection is the only one on which its calls may go, and sent counts them.
 	connection *connection
 	sent       uint64
+	// sentAt is when the last went, or the epoch began. passedOver says that the cell has been told
+	// that the system has answered a far later call.
+	sentAt     time.Duration
+	passedOver bool
 	// next is the lowest number not yet forwarded, and ballots[0] its ballot.
 	next    uint64
 	ballots []ballot

@@ -52,15 +52,16 @@ var habitats = map[string]func(setup) bool{
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
-	"a silent system is never found to be away":       "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
-	"a replica that replays begins a new note":        "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
-	"an outvoted replica goes on as if it were sound": "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
-	"a badly placed leader holds on":                  "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
-	"time that a slow machine held back ages doses":   "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
-	"a restart is taken for a reboot":                 "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
-	"one clock's word for an outage ages doses":       "TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose",
-	"a lane is settled oldest first":                  "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
-	"a new machine goes on with the old one's life":   "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
+	"a probe that waits for the hung system itself makes way": "TestAProbeThatWaitsBehindAnEarlierOrderOfItsBinIsTheOnlyOne",
+	"a silent system is never found to be away":               "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
+	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
+	"an outvoted replica goes on as if it were sound":         "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
+	"a badly placed leader holds on":                          "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
+	"time that a slow machine held back ages doses":           "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
+	"a restart is taken for a reboot":                         "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
+	"one clock's word for an outage ages doses":               "TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose",
+	"a lane is settled oldest first":                          "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
+	"a new machine goes on with the old one's life":           "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
 }
 
 // dwellsOn reports whether the fault is one of only a few that the run draws from.

@@ -153,6 +153,8 @@ var plantedBugs = []plantedBug{
 		"if silent || closed {", "if silent && false || closed {"},
 	{"a probe that is in doubt makes way for another", "internal/core/engine/probe.go",
 		"call.system == s && call.unfinished()", "call.system == s && call.unfinished() && !probe.inDoubt()"},
+	{"a probe that waits for the hung system itself makes way", "internal/core/engine/probe.go",
+		"ahead.call.wasSent() && ", "false && "},
 	{"probation holds no dose back while no call is out", "internal/core/engine/probe.go",
 		"return !e.probeIsOut(s)", "return true"},
 	{"a new epoch forgets the probation", "internal/core/engine/epoch.go",

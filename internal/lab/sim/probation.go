@@ -71,7 +71,7 @@ func (c *cell) checkProbation(e *engine.Engine) {
 				stake := c.w.attemptID(task.Task, decisive)
 				stakes[stake] = true
 				young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
-				if quiet.before != nil && !young && s.cannotBeProbedBy(call, staking, e.Epoch(s.name).Number) {
+				if quiet.before != nil && !young && s.cannotBeProbedBy(call, staking, e.Epoch(s.name).Number) && !s.holdsUp(task, i, callers) {
 					quiet.before[stake] = true
 				}
 			}
@@ -85,10 +85,27 @@ func (c *cell) checkProbation(e *engine.Engine) {
 // cannotBeProbedBy reports whether a task that has made its decisive call may make way for
 // another: it is held up before its call to the system, or a restart may have lost that call.
 func (s *system) cannotBeProbedBy(call, decisive *wire.Call, epoch uint64) bool {
-	if call == decisive || !made(call) {
+	if call == decisive || !made(call) || !isSent(call) {
 		return decisive.Binding == nil || decisive.Binding.InDoubt
 	}
 	return s.hasHungUp && !s.spec.Settle && call.Epoch < epoch
+}
+
+// isSent is false for a call that is in doubt though no shim was ever given it.
+func isSent(call *wire.Call) bool { return call.Binding.GetNonce() != 0 }
+
+// holdsUp reports whether the system owes the answer to a call that is ahead of the task's in its
+// lane, and may yet give it. The task then waits for this very system, and must keep its turn.
+func (s *system) holdsUp(t task, call int, others []task) bool {
+	lane := t.job.program.Plan().Lanes[call]
+	if lane == "" || s.hasHungUp && !s.spec.Settle {
+		return false
+	}
+	return slices.ContainsFunc(others, func(other task) bool {
+		ahead := other.Calls[call]
+		return other.Position < t.Position && other.Tenant == t.Tenant && other.job.program.Plan().Lanes[call] == lane &&
+			isSent(ahead) && ahead.Binding.BadReplies == 0 && ahead.SettledVoids == 0
+	})
 }
 
 func (quiet *silence) checkStakes(s *system, stakes map[string]bool) {

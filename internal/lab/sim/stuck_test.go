@@ -92,3 +92,68 @@ func TestOthersAreServedOnceARegisterThatLostItsProbeHasRestarted(t *testing.T) 
 		s.expectOthersAreServed()
 	})
 }
+
+// The world's own count of probes is what judges this.
+func TestAProbeThatWaitsBehindAnEarlierOrderOfItsBinIsTheOnlyOne(t *testing.T) {
+	setup := defaultSetup()
+	setup.system("register").ordered, setup.system("register").settle = false, false
+	play(t, setup, func(s scene) {
+		cabinet := s.system("cabinet")
+		cabinet.pause()
+		s.placed(controlledDrug)
+		s.wait(300 * ms)
+		s.putOnProbation("register")
+		s.system("register").pause()
+		s.placed(controlledDrug)
+		s.wait(500 * ms)
+		cabinet.resume()
+		s.wait(500 * ms)
+		s.expect(len(cabinet.log) == 2, "%d doses were released, and not the first and the probe", len(cabinet.log))
+		s.placedApart(1, otherControlledDrug)
+		s.wait(4 * s.setup.call)
+		s.system("register").resume()
+	})
+}
+
+func TestOthersAreServedIfTheShimThatSawTheRegisterGoDownHasDiedSince(t *testing.T) {
+	setup := defaultSetup()
+	setup.system("register").settle = false
+	play(t, setup, func(s scene) {
+		register := s.system("register")
+		register.pause()
+		for range 2 {
+			s.placedApart(0, controlledDrug)
+			s.wait(s.setup.call + time.Second)
+		}
+		register.crash()
+		s.wait(time.Second)
+		register.shims[0].crash()
+		register.start()
+		register.shims[0].start()
+		s.expectOthersAreServed()
+	})
+}
+
+func TestOthersAreServedOnceARegisterThatLostItsProbeHasAnsweredAnotherCell(t *testing.T) {
+	setup := defaultSetup()
+	setup.cells, setup.system("register").settle = 2, false
+	play(t, setup, func(s scene) {
+		hospitalOf := func(c *cell) (hospital int) {
+			for s.homeOf(s.tenant(hospital)) != c {
+				hospital++
+			}
+			return hospital
+		}
+		here, elsewhere := hospitalOf(s.cells[0]), hospitalOf(s.cells[1])
+		s.putOnProbation("register")
+		s.system("register").lostReplies = 1
+		s.placedApart(here, controlledDrug)
+		s.wait(time.Second)
+		s.system("register").lostReplies = 0
+		held := s.placedApart(here, otherControlledDrug)
+		s.wait(3 * s.setup.call)
+		s.expectReleases(held, 0)
+		s.awaitDispensed(s.placedApart(elsewhere, controlledDrug))
+		s.awaitDispensed(held)
+	})
+}
