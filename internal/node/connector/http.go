@@ -35,6 +35,9 @@ type pool struct {
 	dial dialer
 	// renewing has a place for each socket that is being renewed.
 	renewing chan struct{}
+	// sparing is held by the one socket that may ask on proofWanted. See proveSparingACanary.
+	sparing     sync.Mutex
+	proofWanted chan chan<- bool
 	// queue is closed when the pool is retired, and so is retired.
 	queue   chan queued
 	retired chan struct{}
@@ -57,7 +60,7 @@ type received struct {
 
 func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, error) {
 	p := &pool{
-		Connector: c, dial: dial, renewing: make(chan struct{}, maxDialing),
+		Connector: c, dial: dial, renewing: make(chan struct{}, maxDialing), proofWanted: make(chan chan<- bool),
 		queue: make(chan queued, maxUnanswered), retired: make(chan struct{}), received: make(chan received, c.System.Sockets),
 	}
 	p.closed, p.close = context.WithCancel(context.Background())
@@ -162,12 +165,12 @@ func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 	for keepAlive := &p.beforeFirstCall; ; keepAlive = &p.betweenCalls {
 		limited.N = maxResponseBytes
 		// Reading while idle shows a socket that was closed before it costs a call.
-		stirred := make(chan struct{})
+		idle := &idleSocket{Conn: socket, keepAlive: keepAlive, since: time.Now(), stirred: make(chan struct{})}
 		go func() {
-			_, _ = responses.Peek(1) // The next read meets the error again.
-			close(stirred)
+			_, idle.err = responses.Peek(1) // The next read meets the error again.
+			close(idle.stirred)
 		}()
-		vote, renewed := p.next(socket, stirred, keepAlive)
+		vote, renewed := p.next(idle)
 		if vote == nil {
 			return renewed
 		}
@@ -176,7 +179,7 @@ func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 		spare := context.AfterFunc(p.closed, func() { socket.Close() })
 		reusable := p.closed.Err() == nil && p.post(socket, vote) == nil
 		if reusable {
-			<-stirred
+			<-idle.stirred
 			reusable = p.readAnswer(responses, limited, vote)
 		}
 		overdue.Stop()

@@ -73,6 +73,12 @@ func (k *keepAlive) ended(idleSince time.Time) {
 	}
 }
 
+func (k *keepAlive) hasCanary() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !k.canarySince.IsZero()
+}
+
 // adopt reports whether a socket that is no longer needed becomes the canary. If so, ended must follow.
 func (k *keepAlive) adopt(idleSince time.Time) bool {
 	k.mu.Lock()

@@ -3,11 +3,14 @@ package connector
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -73,6 +76,46 @@ func TestNoSocketIsRenewedAcrossARestartOfItsSystem(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The reset closes no socket. It comes before any socket is a canary, and after.
+func TestNoSocketIsRenewedAcrossAResetOfItsSystemsMachine(t *testing.T) {
+	for _, after := range []time.Duration{0, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &pipeServer{}
+			connection := server.connect(t, 4)
+			time.Sleep(after)
+			synctest.Wait()
+			server.boots.Add(1)
+			wantWorn(t, connection)
+		})
+	}
+}
+
+func TestRealServersAnswerTheEndOfASocketAsARenewalNeeds(t *testing.T) {
+	for name, start := range map[string]func(*httptest.Server){"plain": (*httptest.Server).Start, "TLS": (*httptest.Server).StartTLS} {
+		server := httptest.NewUnstartedServer(http.NotFoundHandler())
+		start(server)
+		defer server.Close()
+		socket, err := net.Dial("tcp", server.Listener.Addr().String())
+		must(t, err)
+		if server.TLS != nil {
+			roots := x509.NewCertPool()
+			roots.AddCert(server.Certificate())
+			secured := tls.Client(socket, &tls.Config{RootCAs: roots, ServerName: "example.com"})
+			must(t, secured.Handshake())
+			socket = secured
+		}
+		defer socket.Close()
+		old := &idleSocket{Conn: socket, stirred: make(chan struct{})}
+		go func() {
+			_, old.err = socket.Read(make([]byte, 1))
+			close(old.stirred)
+		}()
+		if !new(pool).prove(t.Context(), old) {
+			t.Errorf("the %s server's answer was %v", name, old.err)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ type pipeServer struct {
 	// Unless zero, keepAlive is how long it lets a socket be idle.
 	latency, keepAlive time.Duration
 	dialed             atomic.Int64
+	// boots counts the resets of its machine.
+	boots atomic.Int64
 
 	mu           sync.Mutex
 	sockets      []net.Conn
@@ -50,7 +53,26 @@ func (s *pipeServer) dial(context.Context) (net.Conn, error) {
 		s.mu.Unlock()
 	}
 	go s.serve(theirs)
-	return ours, nil
+	return &pipeSocket{Conn: ours, theirs: theirs, server: s, boot: s.boots.Load()}, nil
+}
+
+// A pipeSocket can be shut for writing, at which the server closes its end. If the server's machine has
+// been reset since it was opened, that is the first that the socket hears of it.
+type pipeSocket struct {
+	net.Conn
+	theirs net.Conn
+	server *pipeServer
+	boot   int64
+}
+
+func (s *pipeSocket) CloseWrite() error { return s.theirs.Close() }
+
+func (s *pipeSocket) Read(into []byte) (int, error) {
+	n, err := s.Conn.Read(into)
+	if err != nil && s.boot != s.server.boots.Load() {
+		err = syscall.ECONNRESET
+	}
+	return n, err
 }
 
 func (s *pipeServer) restart() {
