@@ -118,7 +118,7 @@ func (c *cell) forward() {
 		if winner == nil {
 			return
 		}
-		// Sockets are renewed, and a machine that is reset closes none. So a call that is old enough
+		// Sockets are renewed, and the end of an old one may be slow to arrive. So a call that is old enough
 		// to be in doubt could reach its system after the restart that an operator relies on.
 		if s := c.shim; s.Sockets > 0 && s.now-e.begunAt[0] > s.Call {
 			c.closeEpoch(true)

@@ -1372,7 +1372,9 @@ type CloseEpoch struct {
 	// higher number was or will be forwarded.
 	Forwarded *uint64 `protobuf:"varint,4,opt,name=forwarded,proto3,oneof" json:"forwarded,omitempty"`
 	// The shim still expects the replies, so the calls are not yet in doubt.
-	Draining      bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// As in OpenEpoch, which this shim may not live to send.
+	Restarted     bool   `protobuf:"varint,6,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1443,6 +1445,13 @@ func (x *CloseEpoch) GetDraining() bool {
 	return false
 }
 
+func (x *CloseEpoch) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
+}
+
 func (x *CloseEpoch) GetSecret() uint64 {
 	if x != nil {
 		return x.Secret
@@ -1456,6 +1465,8 @@ type Forwarded struct {
 	System  string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
 	Nonce   uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// The system has answered another cell's call, which was sent long after all of these.
+	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// As in OpenEpoch. It changes with the demand of the shim's other cells.
 	Window        uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
@@ -1512,6 +1523,13 @@ func (x *Forwarded) GetThrough() uint64 {
 		return x.Through
 	}
 	return 0
+}
+
+func (x *Forwarded) GetPassedOver() bool {
+	if x != nil {
+		return x.PassedOver
+	}
+	return false
 }
 
 func (x *Forwarded) GetWindow() uint32 {
@@ -1810,21 +1828,24 @@ const file_log_proto_rawDesc = "" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
 	"\trestarted\x18\a \x01(\bR\trestarted\x12\x17\n" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"\xb7\x01\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"\xd5\x01\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\tforwarded\x18\x04 \x01(\x04H\x00R\tforwarded\x88\x01\x01\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x1c\n" +
+	"\trestarted\x18\x06 \x01(\bR\trestarted\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"\x84\x01\n" +
+	"_forwarded\"\xa5\x01\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x17\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
+	"\vpassed_over\x18\x04 \x01(\bR\n" +
+	"passedOver\x12\x17\n" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"\x8e\x01\n" +
 	"\x06Unsent\x12\x16\n" +

@@ -913,7 +913,7 @@ type SystemHealth struct {
 	// up on this probation. See engine/probe.go.
 	TurnTick     uint64 `protobuf:"varint,13,opt,name=turn_tick,json=turnTick,proto3" json:"turn_tick,omitempty"`
 	TurnsGivenUp uint32 `protobuf:"varint,14,opt,name=turns_given_up,json=turnsGivenUp,proto3" json:"turns_given_up,omitempty"`
-	// The system has restarted since the probe called it, and can't settle that call.
+	// The system has restarted since the probe called it, or has gone on to other calls, and can't settle that one.
 	ProbeLost     bool `protobuf:"varint,15,opt,name=probe_lost,json=probeLost,proto3" json:"probe_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -70,6 +70,8 @@ type job struct {
 	final bool
 	// dropped says that its client has been told never to send it again.
 	dropped bool
+	// refused says that a sending of it got 422.
+	refused bool
 }
 
 // attempt is one HTTP exchange, and one line of the history. Respond is the part
@@ -138,7 +140,7 @@ func (w *world) put(j *job, r *replicaNode, wait time.Duration, done func()) {
 		j.status = status
 		switch status {
 		case http.StatusOK, http.StatusFailedDependency, http.StatusUnprocessableEntity:
-			j.final = true
+			j.final, j.refused = true, j.refused || status == http.StatusUnprocessableEntity
 		case http.StatusTooManyRequests:
 			w.reached["request refused as overload"]++
 		case http.StatusServiceUnavailable:

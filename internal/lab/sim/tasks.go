@@ -68,9 +68,10 @@ func (w *world) tasksInFlight(c *cell, e *engine.Engine) []task {
 	return w.tasksOf(c, e, func(j *job) bool { return !j.final })
 }
 
-// droppedInFlight lists those that the cell still runs, though their clients have dropped them.
+// droppedInFlight lists those that the cell still runs, though their clients have dropped them,
+// or have had one sending refused as too early while another was on its way.
 func (w *world) droppedInFlight(c *cell, e *engine.Engine) []task {
-	return w.tasksOf(c, e, func(j *job) bool { return j.dropped })
+	return w.tasksOf(c, e, func(j *job) bool { return j.dropped || j.refused })
 }
 
 func (w *world) tasksOf(c *cell, e *engine.Engine, wanted func(*job) bool) (tasks []task) {
