@@ -4,13 +4,10 @@
 
 **Cause.** The line refused orders only while it was both standing and moving.
 
-**Fix.** Its pace is believed for half a deadline after it last served an order that had stood in it (`engine/backlog.go`).
+**Fix.** At first the line's pace was believed for half a deadline, which still let in a flood that came before the line had stood. The rounds of [O12](O12-total-admits-too-many.md)
+are counted whether or not the line moves, so that rule is deleted. That file also has the one kind of first flood that remains.
 
-**Test.** `TestUnderTotalOrderingAFloodIsStillRefusedDuringAShortOutage` and `TestUnderTotalOrderingAFloodIsNotLetInAgainWhenItsFirstOrdersFail`.
+**Test.** `TestUnderTotalOrderingAFloodIsStillRefusedDuringAShortOutage` and `TestUnderTotalOrderingAFloodIsNotLetInAgainWhenItsFirstOrdersFail`. For the first flood,
+`TestAFloodThatComesAtOnceIsRefusedOrServed`.
 
-**Cost.** A new field in the state. For 15 s after an order has taken over 2 s, a burst at a cell that was nearly idle may meet 429 until the line's pace is learnt.
-
-**Still open:** a flood that comes before the line has stood is admitted, and may reach its deadline. `first_flood_test.go` shows it. To refuse it
-blind would also refuse the bursts that are served in time.
-
-**Reviewed.** A second engineer read the fix against an empty line, and a time that is set back, and found nothing. No case was run.
+**Cost.** That of O12.

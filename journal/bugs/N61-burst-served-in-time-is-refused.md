@@ -3,12 +3,21 @@
 **Showed.** In the check of the test that [N23](N23-flood-at-a-system-that-few-need.md) replaced. For 20 s a hospital offers twice what the register can take. Without that fix all 2,000 orders
 are admitted, and none fails. With it 550 are refused, though nine in ten of the hospital's orders don't need the register.
 
-**Cause.** The hospital's calls count twice, as the queue and as its part of it. So a lone hospital is refused once the queue needs a third of the deadline, and not two.
+**Cause.** A hospital's calls counted twice, as the queue and as its part of it. So a lone hospital was refused once the register's queue needed a third of the deadline, and
+the cabinet's or the formulary's a sixth. The rest is the contract's own demand, as shown below.
 
-**Fix.** None has been tried. N23's fix stays, because a refused order is sent again, where 1,328 had failed for good.
+**Fix.** Its part now counts for a sixth. At every system a lone hospital is admitted until the queue needs 34% of the deadline, and many hospitals until 40%. That doubles the
+burst that a narrow cabinet or formulary takes. At the register it changes next to nothing.
 
-**Test.** `burst_served_in_time_test.go` is the replaced test, unchanged, and is expected to fail.
+**Why not more.** An outage shorter than half the deadline may fail no order. Say an order is admitted behind work that takes longer than the other half. Its system may go away in the
+next moment, for just under half the deadline, and nothing at admission tells that run from one in which it stays. The order then waits out its deadline. So a cell that keeps
+that promise must refuse some bursts that would have been served, and this one, whose queue comes to 20 s of 30, is among them. We tried it: with the refusals taken out, the test's
+2,000 orders were all admitted, and an outage of 14.9 s at any of nine moments from the 15th second on failed 5 to 7 of them.
 
-**Cost.** None.
+The register alone has a way out, which is to release controlled doses without waiting for room there. Hundreds of doses would then be out ahead of a register that may hang, so that is left undone.
 
-**Still open:** all of it.
+**Test.** `TestABurstThatANarrowCabinetServesInNineSecondsIsNotRefused`. `burst_served_in_time_test.go` is the test that N23 replaced, unchanged, and is expected to fail.
+
+**Cost.** Other hospitals' orders wait behind one flood for about 10 s, where it was 5 s.
+
+**Still open:** a burst whose queue needs over a third of the deadline gets 429. Up to a half, that is the margin for other hospitals and for the recovery from an outage. Beyond, no fix is possible.

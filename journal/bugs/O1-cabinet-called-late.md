@@ -8,17 +8,19 @@
 others are not using, and at least an equal share among the busy ones. Further orders wait in the engine (`engine/window.go`), and fail as `deadline` if they must. A call that
 still finds no socket in a third of `timing.call`, as when cells grow busy together, is handed back ([O2](O2-unsent-calls.md)).
 
-The engine also averages how long a call keeps its place. Once the orders that have yet to call a busy system need a third of the deadline, new ones get 429 `cell_full`
-(`engine/backlog.go`). Hospitals share that room as they share the cell. A system that few orders need, such as the register, refuses only the hospitals
-that wait for it ([N23](N23-flood-at-a-system-that-few-need.md)).
+A cell also admits no more than it can work off in time (`engine/backlog.go`). At first that rule waited until a system was busy and its pace had been seen, so a flood
+that came at once was admitted whole: 404 of 1,000 orders failed at a narrow cabinet. Now the work is counted at admission. The calls that a system has yet to get, over its window, are so
+many turns, and a turn is a fifteenth of `timing.call` until replies say otherwise. New orders get 429 `cell_full` once those turns come to two fifths of the deadline, which leaves time for an outage of half of it.
+One hospital can take six sevenths of that room. The window that counts is the cell's equal share of the sockets, since other cells may grow busy while its orders wait. Until a shim
+has spoken, it comes from the configuration. See also [N23](N23-flood-at-a-system-that-few-need.md) and [O12](O12-total-admits-too-many.md).
 
 **Test.** `TestAnOrderBeyondTheWindowWaitsInTheCellWhereItsDeadlineReachesIt`, `TestAFloodAtANarrowSystemIsRefusedInTimeAndStarvesNoOtherHospital`,
-`TestAQueueAtASystemThatFewOrdersNeedGetsOnlyItsOwnHospitalRefused`, `TestCellsShareTheSocketsByTheirDemand`. The reproduction holds: the last dose left after 20 s, and no order failed.
+`TestAQueueAtASystemThatFewOrdersNeedGetsOnlyItsOwnHospitalRefused`, `TestCellsShareTheSocketsByTheirDemand`, and for the first flood `engine/flood_test.go`. The reproduction holds, and no order failed.
 So do the scenarios `burst-formulary` and `burst-cabinet`. On a quiet machine the cell still carries 3,000 orders a second, with the stand-ins on `lines` and on `http`.
 
 **Cost.** A socket is idle while its reply is committed and the next call voted for, so an HTTP system carries somewhat less on the same `sockets`, and much less on slow disks.
-The first set of sockets is now two short, like the later ones. Billing's calls are deferred whenever its window is full. New fields in epochs, bindings and a system's health.
+The first set of sockets is now two short, like the later ones. Billing's calls are deferred whenever its window is full. New fields in a cell's first entry, epochs, bindings and a system's health.
+Where n cells share a system's sockets, each refuses a burst at one nth of the size that a lone cell would. Behind one hospital's flood, another's orders wait for about 10 s.
+No rule at admission can foresee that a system will become much slower than it has been, or is slower than its first guess. Orders may then still wait out their deadline.
 
 **Reviewed.** A second engineer read the sharing among cells and the 429 after stalls and outages, and flooded a system that few orders need. That found [N23](N23-flood-at-a-system-that-few-need.md).
-
-**Still open:** orders that all come before a narrow system has grown busy are admitted, and may reach their deadline. `first_flood_test.go` shows it.

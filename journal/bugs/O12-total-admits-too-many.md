@@ -5,14 +5,19 @@ There was no script. The test below shows the same in the engine.
 
 **Cause.** Every conflict stalls the one line, so the cell serves fewer orders than it is offered, and nothing but `max_in_flight` bounded that line.
 
-**Fix.** The engine averages how long each order has the head of the line. Once it has served one that waited for a fifteenth of the deadline, a new
-order gets 429 `cell_full` if those in flight need a third of the deadline. Hospitals share that room as they share the cell. A line that has served no such order for half a deadline refuses nothing.
+**Fix.** The first fix learnt the line's pace from the orders that had stood in it. That took two seconds, and of 1,000 orders that came sooner, 802 failed. It is deleted.
+The engine now counts the line in rounds (`engine/round.go`). An order opens one if it must wait for an order of the latest. For the same patient and drug that shows at admission, and for drugs that
+interact as soon as the formulary has answered. Until then an order counts as recent ones have turned out. A round takes a turn of the cabinet, and half as much again. New orders get 429 `cell_full`
+once the rounds need two fifths of the deadline, and hospitals share that room by the rounds that they opened.
 
-**Test.** `TestUnderTotalOrderingConflictsGetOrdersRefusedAndFailNone` and `TestUnderTotalOrderingABurstThatIsServedInTimeIsNotRefused`.
-With real processes, 15,000 such orders at 500 a second met 7,496 answers of 429, and all were acknowledged.
+**Test.** `TestAFloodThatComesAtOnceIsRefusedOrServed`, `TestAFirstFloodFailsNoOrderThoughAnOutageFollows`,
+`TestUnderTotalOrderingAFloodOfInteractingDrugsIsRefusedBeforeAndDuringAnOutage`, `TestUnderTotalOrderingConflictsGetOrdersRefusedAndFailNone` and `TestUnderTotalOrderingABurstThatIsServedInTimeIsNotRefused`.
+With real processes, 2,000 such orders came in the first second, and the cabinet then hung for 14 s. All were acknowledged.
 
-**Cost.** Two new fields in the state.
+**Cost.** New fields in the state. Under `total`, a burst of over 35 or so orders for one patient and drug meets 429, though most would be rejected at once.
 
-**Still open:** a flood that is admitted within the first two seconds, before the line's pace is known, can still reach its deadline. `first_flood_test.go` shows it.
+**Still open:** a flood of different drugs that interact is admitted, and may reach its deadline, if all of it comes before the formulary has answered for any. `first_flood_test.go` shows it.
+Until that answer it can't be told from ordinary traffic, in which a patient's orders also come together and do not conflict. We tried counting any two orders for a patient as a conflict. That
+closed this, but the usual 3,000 orders a second then met 49,441 answers of 429 in 10 s.
 
 **Reviewed.** A second engineer kept a flood up through an outage and past the deadline, and found [N24](N24-flood-let-in-again.md).

@@ -142,6 +142,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	e.enter(task, program)
 	if e.state.Settings.GetTotal() {
 		task.takePosition()
+		task.foreseeRound()
 	}
 	return Receipt{Admission: task.Admission, Created: true}
 }
@@ -188,6 +189,9 @@ func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
 			return true
 		}
 	}
+	if e.state.Settings.Total {
+		return false // Its one lane belongs to all tenants, and isBacklogged shares it out.
+	}
 	var set *laneSet
 	var looked string
 	for i, spec := range e.calls {
@@ -201,8 +205,8 @@ func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
 		if set == nil {
 			continue
 		}
-		length, stepped := set.lanes[spec.system.index].claims, spec.system.Number > 0 && !spec.system.Ordered
-		if stepped && length >= maxSteppedLane || !e.state.Settings.Total && length >= maxPipelinedLane {
+		length, stepped := set.lanes[spec.system.index].claims, spec.system.isStepped()
+		if stepped && length >= maxSteppedLane || length >= maxPipelinedLane {
 			return true
 		}
 	}
@@ -237,6 +241,9 @@ func (e *Engine) enter(task *Task, program Program) {
 	e.tasks.Set(task.number, task)
 	e.byName.add(&task.named, task.key, task)
 	e.share.Take(task.Tenant)
+	if task.OpensRound {
+		e.rounds.add(task)
+	}
 
 	task.claims = append(task.claims, make([]claim, len(plan.Claims))...)
 	for i := 0; task.HoldsClaims && i < len(plan.Claims); i++ {

@@ -1,99 +1,99 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"cmp"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A task that is admitted only to wait out its deadline fails for good, where one that is
 // refused is sent again. So a cell admits no more than it can work off in time.
+//
+// That work is counted in turns as it is admitted, so a flood need not be seen to be served
+// before it is refused. A system takes a window of calls in each turn, and the one line of total
+// ordering takes a round of tasks. Only the length of a turn is learnt.
 
 const (
-	// A backlog may take this share of the deadline to clear. An outage of half the deadline
-	// on top of that then still fails no task.
-	backlogShare = 3
-	// The one line of total ordering is standing once it serves a task that has waited this share of that.
-	standingShare = 5
-	// Each sample moves an average by one part in this many.
-	turnSamples, skipSamples, serviceSamples = 16, 64, 128
-	million                                  = 1_000_000
+	// A system that has yet to reply is taken to need this share of a call's time: by default, 0.2 s.
+	firstTurnShare = 15
+	// That guess weighs as much as this many replies. The average then covers some windows of them.
+	firstTurnSamples, turnWindows, minTurnSamples, maxTurnSamples = 4, 16, 128, 1024
+
+	skipSamples = 64
+	million     = 1_000_000
 	// A system that more tasks than this do without is one that few need.
 	maxSkippedPPM = million * 3 / 4
 )
 
-func (e *Engine) backlogUS() int64 { return e.state.Settings.GetDeadlineMs() * 1000 / backlogShare }
+// An allowance is the percentage of the deadline that a queue may take to clear. A tenant may hold
+// ratio times what is still free of it, so one that holds less than a flood does is not refused.
+type allowance struct{ percent, ratio int64 }
 
-// timeTurn follows a good reply to a call that is out. The sample is capped, because the
-// cell's time also runs while the cell stalls.
-func (c *call) timeTurn() {
-	state, h := c.task.engine.state, c.system.Health
-	if c.counted.isAwaited() {
-		tookMS := min(max(0, state.NowMs-c.Binding.BoundMs), 2*tickMS*int64(state.Settings.CallTicks))
-		h.TurnUs += (tookMS*1000 - h.TurnUs) / turnSamples
+// An outage of half the deadline may come on top of either. Which planned calls will be needed is
+// not known yet, so there is one for the work that is likely, and one for all that there may be.
+var likelyWork, possibleWork = allowance{40, 6}, allowance{48, 12}
+
+// isBacklogged reports whether a new task of the tenant would wait too long.
+func (e *Engine) isBacklogged(tenant string) bool {
+	for _, s := range e.systems {
+		if !e.mayDefer(s) && e.overfills(tenant, s) {
+			return true
+		}
 	}
+	return e.state.Settings.GetTotal() && e.isLineTooLong(tenant)
 }
 
-// countUse follows the end of a call, whether it was made or not.
+// exceeds judges a queue of that length, for a tenant that holds that much of it.
+func (e *Engine) exceeds(a allowance, length, held, perTurn int, turnUS int64) bool {
+	turns := (int64(length) + int64(held)/a.ratio) / int64(perTurn)
+	return turns*turnUS > e.state.Settings.GetDeadlineMs()*1000/100*a.percent
+}
+
+func (e *Engine) overfills(tenant string, s *system) bool {
+	// A system that few tasks need must not stop the others, as it would if it were gone for good.
+	fewNeedIt := s.Health.SkippedPpm > maxSkippedPPM
+	if fewNeedIt && e.outOfReach(s) && e.state.Ticks > s.Health.LostTick+e.briefOutageTicks() {
+		return false
+	}
+	window, turnUS := e.sureWindow(s), e.turnUS(s)
+	needed := s.needers.Held(tenant)
+	planned := min(s.planned, max(0, e.share.Held(tenant)-needed))
+	return e.exceeds(possibleWork, s.needed+s.planned, needed+planned, window, turnUS) ||
+		(needed > 0 || !fewNeedIt) && e.exceeds(likelyWork, s.needed+s.likely(s.planned), needed+s.likely(planned), window, turnUS)
+}
+
+// likely is how many of so many planned calls will be needed, if tasks go on as they have of late.
+func (s *system) likely(planned int) int {
+	return planned - int(int64(planned)*s.Health.SkippedPpm/million)
+}
+
+// countUse follows the change that shows whether a planned call is needed.
 func (c *call) countUse() {
 	switch h := c.system.Health; {
-	case c.Stage == wire.Call_ANSWERED:
+	case c.Stage != wire.Call_DROPPED:
 		h.SkippedPpm -= h.SkippedPpm / skipSamples
 	case c.task.Result != Failed:
 		h.SkippedPpm += (million - h.SkippedPpm) / skipSamples
 	}
 }
 
-// timeService follows the end of a task under total ordering.
-func (e *Engine) timeService(t *Task) {
-	if state := e.state; t.Result != Failed {
-		tookMS := min(max(0, state.NowMs-max(state.ServedMs, t.AdmittedMs)), tickMS*int64(state.Settings.CallTicks))
-		state.ServedMs = state.NowMs
-		state.ServiceUs += (tookMS*1000 - state.ServiceUs) / serviceSamples
-		if (state.NowMs-t.AdmittedMs)*1000 > e.backlogUS()/standingShare {
-			state.StoodMs = state.NowMs
-		}
+// turnUS is how long a call keeps its place in the system's window.
+func (e *Engine) turnUS(s *system) int64 {
+	return cmp.Or(s.Health.TurnUs, e.callMS()*1000/firstTurnShare)
+}
+
+func (e *Engine) callMS() int64 { return tickMS * int64(e.state.Settings.GetCallTicks()) }
+
+// timeTurn follows a good reply to a call that is out. The sample is capped, because the
+// cell's time also runs while the cell stalls.
+func (c *call) timeTurn() {
+	e, h := c.task.engine, c.system.Health
+	if !c.counted.isAwaited() {
+		return
 	}
-}
-
-// isBacklogged reports whether a new task of the tenant would wait too long. The tenants
-// share what can be served in time as a fair.Share would.
-func (e *Engine) isBacklogged(tenant string) bool {
-	return e.isLineTooLong(tenant) || e.isSystemBacklogged(tenant)
-}
-
-// isLineTooLong is for total ordering, where each conflict stalls every task behind it. The
-// line's pace is learnt only while it is standing, since tasks otherwise overlap less than they
-// could. It is believed for as long as a brief outage lasts, or a flood would be let in whenever
-// the line stopped or emptied.
-func (e *Engine) isLineTooLong(tenant string) bool {
-	state := e.state
-	known := state.StoodMs != 0 && state.NowMs <= state.StoodMs+state.Settings.GetDeadlineMs()/2
-	return known && int64(e.tasks.Len()+e.share.Held(tenant))*state.ServiceUs > e.backlogUS()
-}
-
-func (e *Engine) isSystemBacklogged(tenant string) bool {
-	for _, s := range e.systems {
-		// The tasks that have yet to call a system with room to spare wait for something else.
-		if spare := e.hasRoom(s) && 2*s.awaited < e.window(s); spare || e.mayDefer(s) {
-			continue
-		}
-		if s.Health.SkippedPpm > maxSkippedPPM {
-			if e.overfills(tenant, s) {
-				return true
-			}
-		} else if e.turnsUS(s, s.unmade+min(s.unmade, e.share.Held(tenant))) > e.backlogUS() {
-			return true
-		}
-	}
-	return false
-}
-
-// overfills is for a system that few tasks need. Which will is not known at admission, and its
-// queue must not turn the others away. So it refuses only a tenant that has calls in that queue,
-// and only when they come near failing there. One that is away refuses nobody.
-func (e *Engine) overfills(tenant string, s *system) bool {
-	held := s.needers.Held(tenant)
-	return held > 0 && s.Open && !s.Health.Probation && e.turnsUS(s, s.needed+held) > (backlogShare-1)*e.backlogUS()
-}
-
-// turnsUS is how long the system needs for that many calls.
-func (e *Engine) turnsUS(s *system, calls int) int64 {
-	return int64(calls/e.window(s)) * s.Health.TurnUs
+	samples := min(max(minTurnSamples, turnWindows*e.sureWindow(c.system)), maxTurnSamples)
+	h.TurnSamples = min(max(h.TurnSamples, firstTurnSamples)+1, uint32(samples))
+	tookUS, turnUS := 1000*min(max(0, e.state.NowMs-c.Binding.BoundMs), 2*e.callMS()), e.turnUS(c.system)
+	h.TurnUs = turnUS + (tookUS-turnUS)/int64(h.TurnSamples)
+	h.InRound = h.InRound || c.task.HoldsClaims && (len(c.task.Reads) > 0 || !c.spec.Harmless)
 }

@@ -213,7 +213,6 @@ func (c *call) finish(stage wire.Call_Stage) {
 	c.task.engine.assert(c.unfinished(), "a call finishes once")
 	c.task.engine.table.digest.addNumber(c.task.Admission<<8 | uint64(stage))
 	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane = stage, nil, false, false })
-	c.countUse()
 	c.task.engine.leave(&c.claim)
 }
 

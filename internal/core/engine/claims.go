@@ -146,6 +146,7 @@ func (t *Task) store(changes []Change) {
 }
 
 func (t *Task) leaveClaims() {
+	t.leaveRound()
 	t.HoldsClaims = false
 	for i := range t.claims {
 		t.engine.leave(&t.claims[i])

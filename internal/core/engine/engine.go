@@ -47,6 +47,7 @@ type Engine struct {
 	byNumber index[call]
 	lanes    nameIndex[laneSet]
 	share    fair.Share
+	rounds   rounds
 	// stuck counts the calls that resumed tasks can't make, because they have a fault.
 	stuck fair.Share
 	// woken is sorted by number. wokenSpace is its memory, unless it is long.
@@ -89,6 +90,7 @@ func (e *Engine) Begin(entry *wire.Entry) {
 	e.callRoll(entry.Stretch, entry.RollCall)
 	if e.state.Settings == nil {
 		e.state.Settings = entry.Settings
+		e.takeFirstWindows(entry.FirstWindows)
 	}
 	e.found(entry.Placement)
 	if entry.TickMs != 0 {

@@ -63,7 +63,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	e.shut(system, true)
 	system.Epoch = &wire.Epoch{
 		Number: open.Number, Nonce: open.Nonce, Shim: open.Shim, Open: true,
-		Ordered: open.Ordered, Settle: open.Settle, Window: open.Window, Health: system.Health,
+		Ordered: open.Ordered, Settle: open.Settle, Window: open.Window, SureWindow: open.SureWindow, Health: system.Health,
 	}
 	if open.Restarted {
 		e.noteLostCalls(system)
@@ -133,7 +133,8 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 	if forwarded.Through > system.Forwarded && forwarded.Through < system.nextNumber() {
 		done := forwarded.Through - system.Forwarded
 		system.streamBytes -= requestBytes(system.Stream[:done])
-		system.Stream, system.Forwarded, system.Window = system.Stream[done:], forwarded.Through, forwarded.Window
+		system.Stream, system.Forwarded = system.Stream[done:], forwarded.Through
+		system.Window, system.SureWindow = forwarded.Window, forwarded.SureWindow
 	}
 }
 

@@ -62,17 +62,15 @@ func (c *call) standing() standing {
 }
 
 // totals count a system's calls by their states. Probing calls are counted as awaited too.
-// The unmade ones are those that are planned or needed.
-type totals struct{ unmade, needed, awaited, awaitedBytes, probing, inDoubt, resumed int }
+type totals struct{ planned, needed, awaited, awaitedBytes, probing, inDoubt, resumed int }
 
 func (t *totals) add(s standing, sign int) {
 	switch s.state {
 	case doubted:
 		t.inDoubt += sign
 	case planned:
-		t.unmade += sign
+		t.planned += sign
 	case needed:
-		t.unmade += sign
 		t.needed += sign
 	case probing:
 		t.probing += sign
@@ -89,10 +87,13 @@ func (t *totals) add(s standing, sign int) {
 // change makes an edit, and keeps the totals true if the edit is to the call or to its
 // epoch.
 func (c *call) change(edit func()) {
-	wasUnsure := c.counted.unsure
+	wasUnsure, wasPlanned := c.counted.unsure, c.Stage == wire.Call_PLANNED
 	c.count(-1)
 	edit()
 	c.count(+1)
+	if wasPlanned && c.Stage != wire.Call_PLANNED {
+		c.countUse()
+	}
 	if lane := c.claim.lane; wasUnsure && lane.unsure == 0 {
 		for claim := range lane.all() {
 			c.task.engine.wake(claim.task)

@@ -273,7 +273,6 @@ func (t *Task) letGo(drop func(*call)) {
 // A suspended task holds up nobody.
 func (e *Engine) endDecided() {
 	for first := e.tasks.first(); first != nil && first.Result != ""; first = e.tasks.first() {
-		e.timeService(first)
 		e.end(first)
 	}
 }

@@ -89,8 +89,11 @@ func (e *Engine) toBlame(s *system) bool {
 // deadline would explain. To wait for all of the deadline would, in total ordering, take the tasks
 // behind it to theirs.
 func (e *Engine) outlastsBriefOutage(c *call) bool {
-	return e.timeIsUp(c.Binding.Tick + uint64(e.state.Settings.DeadlineMs/2/tickMS))
+	return e.timeIsUp(c.Binding.Tick + e.briefOutageTicks())
 }
+
+// briefOutageTicks is half the deadline. An outage that is shorter fails no task.
+func (e *Engine) briefOutageTicks() uint64 { return uint64(e.state.Settings.DeadlineMs / 2 / tickMS) }
 
 // overdue returns the failure of a task that has waited too long and may fail.
 func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome {

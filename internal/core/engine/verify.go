@@ -33,7 +33,7 @@ func (e *Engine) Verify() {
 }
 
 func (e *Engine) verifyTasks() {
-	var share fair.Share
+	var share, rounds fair.Share
 	var last, unplaced uint64
 	for task := range e.tasks.all() {
 		e.assert(last < task.number && (task.Admission <= e.state.LastAdmission || task.Inherited), "tasks are in order of admission")
@@ -46,10 +46,14 @@ func (e *Engine) verifyTasks() {
 		e.assert(task.Result == "" || e.state.Settings.GetTotal(), "a decided task ends at once, except in total ordering")
 		last = task.number
 		share.Take(task.Tenant)
+		if task.OpensRound {
+			rounds.Take(task.Tenant)
+			e.assert(task.HoldsClaims && e.rounds.openers.Contains(task.number), "a task that opens a round is among the openers")
+		}
 	}
 	e.assert(e.state.LastAdmission == e.state.LastPosition+unplaced || e.state.Replay != nil, "every task that was admitted takes one position")
 	e.assert(share.Total() == e.tasks.Len() && share.Total() == e.byName.len(), "the count of tasks equals a recount")
-	e.assert(share.Equal(&e.share), "each tenant's share equals a recount")
+	e.assert(share.Equal(&e.share) && rounds.Equal(&e.rounds.Share), "each tenant's share equals a recount")
 }
 
 func (e *Engine) verifyCalls() {

@@ -35,6 +35,9 @@ func (t *Task) noteWaitFor(call string, s *system) {
 func (t *Task) noteWaitBehind(call string, ahead *Task) {
 	if wait := t.firstWait(call); wait != nil {
 		t.blame(wait, ahead)
+		if call == storedState {
+			t.findRound(ahead)
+		}
 	}
 }
 

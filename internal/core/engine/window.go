@@ -22,6 +22,29 @@ func (e *Engine) window(s *system) int {
 	return min(int(s.Window), e.maxOut())
 }
 
+// sureWindow is how many calls the system takes at once however busy the other cells grow.
+func (e *Engine) sureWindow(s *system) int {
+	switch {
+	case e.state.Settings.GetTotal() && s.isStepped():
+		return 1
+	case s.SureWindow == 0:
+		return e.window(s)
+	}
+	return min(int(s.SureWindow), e.maxOut())
+}
+
+// takeFirstWindows lets a new cell bound what it admits while a system or its shim has yet to start.
+func (e *Engine) takeFirstWindows(windows []*wire.FirstWindow) {
+	for _, window := range windows {
+		if s := e.system(window.System); s != nil {
+			s.SureWindow = window.Calls
+		}
+	}
+}
+
+// isStepped reports whether the calls of a lane are known to go one at a time.
+func (s *system) isStepped() bool { return s.Number > 0 && !s.Ordered }
+
 // hasRoom is false in a fenced cell, whose tasks may run in a replay but must bind nothing.
 func (e *Engine) hasRoom(s *system) bool {
 	return e.state.Fence == nil && e.takesCalls(s) && s.awaited < e.window(s) && len(s.Stream) < e.maxOut() &&

@@ -55,33 +55,46 @@ func TestOnlyItsOwnEpochCanHandBackACallAndOnlyByItsNumber(t *testing.T) {
 // A rush is a cell whose systems answer in two ticks, and that is too large to be restored at each entry.
 type rush struct {
 	*backlog
-	nowMS    int64
-	listing  func(order int) string
+	nowMS   int64
+	listing func(order int) string
+	// drugs are ordered in turn.
+	drugs    []string
 	answers  [][]*wire.Command
 	admitted []pharmacy.Order
 }
 
 func newRush(t *testing.T, total bool, windows map[string]uint32) *rush {
-	r := &rush{backlog: &backlog{t: t}, nowMS: backlogStart.UnixMilli(), answers: make([][]*wire.Command, 2)}
+	r := foundRush(t, total, nil)
+	r.open(windows)
+	return r
+}
+
+// foundRush returns one whose shims have yet to start.
+func foundRush(t *testing.T, total bool, first []*wire.FirstWindow) *rush {
+	r := &rush{backlog: &backlog{t: t}, nowMS: backlogStart.UnixMilli(), answers: make([][]*wire.Command, 2), drugs: []string{"d"}}
 	r.listing = func(int) string { return et.Free }
 	r.Engine, _ = engine.Restore("a", pharmacytest.Rules, r.backlog, nil)
-	r.Begin(&wire.Entry{TickMs: r.nowMS, Settings: &wire.Settings{
+	r.Begin(&wire.Entry{TickMs: r.nowMS, FirstWindows: first, Settings: &wire.Settings{
 		Total: total, MaxInFlight: 32768, WindowMs: hourMS, DeadlineMs: 30_000, RetentionMs: 9 * hourMS, CallTicks: 30,
 	}})
 	r.End()
+	return r
+}
+
+func (r *rush) open(windows map[string]uint32) {
 	for system := range r.Systems() {
 		r.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-			System: system, Number: 1, Nonce: 1, Window: windows[system], Ordered: total,
+			System: system, Number: 1, Nonce: 1, Window: windows[system], Ordered: r.Settings().Total,
 		}}})
 	}
-	return r
 }
 
 // offer reports whether the order was admitted. Each is for a bin of its own.
 func (r *rush) offer(hospital, patient string) bool {
 	r.orders++
 	id := fmt.Sprint(r.orders)
-	order := pharmacy.Order{Hospital: hospital, OrderID: id, Patient: patient, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"}
+	drug := r.drugs[len(r.admitted)%len(r.drugs)]
+	order := pharmacy.Order{Hospital: hospital, OrderID: id, Patient: patient, Cabinet: id, Drug: drug, Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"}
 	admit, _ := pharmacytest.Admit(order)
 	r.Begin(&wire.Entry{})
 	receipt := r.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
@@ -106,7 +119,7 @@ func (r *rush) step() {
 			due = append(due, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(body)}}})
 		}
 		r.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-			System: system, Nonce: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream)), Window: epoch.Window,
+			System: system, Nonce: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream)), Window: epoch.Window, SureWindow: epoch.SureWindow,
 		}}})
 	}
 	r.nowMS += 100

@@ -88,7 +88,7 @@ func (r *Replica) lead() {
 		}
 		entry.Lagging = l.lag.lagging(r.now)
 		if r.engine.Settings() == nil {
-			entry.Settings = r.Settings
+			entry.Settings, entry.FirstWindows = r.Settings, r.FirstWindows
 		}
 		if r.engine.Founding() == nil {
 			entry.Placement = r.Placement

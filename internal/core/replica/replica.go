@@ -40,9 +40,10 @@ type Config struct {
 	ID    uint64
 	Cell  string
 	Rules engine.Rules
-	// Settings and Placement go into the log if the cell has none yet.
-	Settings  *wire.Settings
-	Placement *wire.Placement
+	// Settings, FirstWindows and Placement go into the log if the cell has none yet.
+	Settings     *wire.Settings
+	FirstWindows []*wire.FirstWindow
+	Placement    *wire.Placement
 	// Build identifies the executable, and so the rules. See build.go.
 	Build uint64
 	// Witnesses names the shims, which a cell that has just started waits to hear.

@@ -122,7 +122,7 @@ func (c *cell) tendEpoch() {
 	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, connection: s.outside.current, next: 1, sentAt: s.now}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: s.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: secret, Shim: s.Name,
-		Ordered: s.Ordered, Settle: s.Settle, Window: c.window(), Restarted: c.opened == c.afterRestart,
+		Ordered: s.Ordered, Settle: s.Settle, Window: c.window(), SureWindow: SureWindow(s.Sockets, len(s.cells)), Restarted: c.opened == c.afterRestart,
 	}}})
 }
 

@@ -166,7 +166,8 @@ func (c *cell) reportForwarded() {
 	}
 	e.reported, e.passedOver = e.next-1, passedOver
 	c.outbox.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: s.System, Nonce: e.nonce, Secret: e.secret, Through: e.reported, Window: c.window(), PassedOver: passedOver,
+		System: s.System, Nonce: e.nonce, Secret: e.secret, Through: e.reported, PassedOver: passedOver,
+		Window: c.window(), SureWindow: SureWindow(s.Sockets, len(s.cells)),
 	}}})
 }
 

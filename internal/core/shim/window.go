@@ -28,6 +28,10 @@ func (c *cell) window() uint32 {
 	return uint32(max(1, s.Sockets/(len(others)+1), s.Sockets-taken))
 }
 
+// SureWindow is the least that a cell's window can shrink to. A cell admits its tasks by this,
+// since the others may grow busy while those wait.
+func SureWindow(sockets, cells int) uint32 { return uint32(min(sockets, max(1, sockets/cells))) }
+
 // A ticket is what it takes to hand back one vote for a call.
 type ticket struct {
 	vote           *wire.Vote

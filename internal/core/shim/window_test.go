@@ -52,8 +52,8 @@ func TestCellsShareTheSocketsByTheirDemand(t *testing.T) {
 		}
 		r.flush()
 		open := reported(r, (*wire.Command).GetOpenEpoch)[0]
-		if open.Window != want {
-			t.Errorf("beside a cell with %d calls out, another's window is %d, want %d", calls, open.Window, want)
+		if open.Window != want || open.SureWindow != 30 {
+			t.Errorf("beside a cell with %d calls out, another's window is %d and at least %d, want %d and 30", calls, open.Window, open.SureWindow, want)
 		}
 		for id := uint64(1); id <= 3; id++ {
 			r.FromReplica(1, id, &wire.ToShim{Epoch: 1, Nonce: open.Nonce, Open: true, First: 1, Votes: []*wire.Vote{{Call: "b", Request: []byte("{}")}}})
@@ -61,8 +61,8 @@ func TestCellsShareTheSocketsByTheirDemand(t *testing.T) {
 		r.flush()
 		r.wait(heartbeat)
 		for _, forwarded := range reported(r, (*wire.Command).GetForwarded) {
-			if forwarded.Nonce == r.epoch.Nonce && forwarded.Window != 59 {
-				t.Errorf("the first cell's window is then %d", forwarded.Window)
+			if forwarded.Nonce == r.epoch.Nonce && (forwarded.Window != 59 || forwarded.SureWindow != 30) {
+				t.Errorf("the first cell's window is then %d, and at least %d", forwarded.Window, forwarded.SureWindow)
 			}
 		}
 	}

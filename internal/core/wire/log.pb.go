@@ -36,6 +36,8 @@ type Entry struct {
 	// each in the log counts. After that, settings change only by an Act.
 	Settings  *Settings  `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Placement *Placement `protobuf:"bytes,12,opt,name=placement,proto3" json:"placement,omitempty"`
+	// With those settings: what the systems can take, until their shims have said.
+	FirstWindows []*FirstWindow `protobuf:"bytes,175,rep,name=first_windows,json=firstWindows,proto3" json:"first_windows,omitempty"`
 	// Unless zero, a tick: the uptime of the leader's machine.
 	TickMs int64 `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
 	// With a tick, the uptime of each replica's machine, in the order of their ids.
@@ -128,6 +130,13 @@ func (x *Entry) GetPlacement() *Placement {
 	return nil
 }
 
+func (x *Entry) GetFirstWindows() []*FirstWindow {
+	if x != nil {
+		return x.FirstWindows
+	}
+	return nil
+}
+
 func (x *Entry) GetTickMs() int64 {
 	if x != nil {
 		return x.TickMs
@@ -205,6 +214,59 @@ func (x *Entry) GetChecksum() uint32 {
 	return 0
 }
 
+// FirstWindow stands for an OpenEpoch's sure_window before the system's first epoch.
+type FirstWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Calls         uint32                 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstWindow) Reset() {
+	*x = FirstWindow{}
+	mi := &file_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstWindow) ProtoMessage() {}
+
+func (x *FirstWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstWindow.ProtoReflect.Descriptor instead.
+func (*FirstWindow) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FirstWindow) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
+}
+
+func (x *FirstWindow) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
 // Comparison is what the replicas' digests of one checkpoint prove: either that three of
 // them agree, or that no three can.
 type Comparison struct {
@@ -217,7 +279,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +291,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +304,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1}
+	return file_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Comparison) GetIndex() uint64 {
@@ -273,7 +335,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +347,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +360,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{2}
+	return file_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -340,7 +402,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +414,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +427,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetTotal() bool {
@@ -445,7 +507,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +519,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +532,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Proposal) GetReplica() uint64 {
@@ -527,7 +589,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +601,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +614,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -818,7 +880,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +892,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +905,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Act) GetId() uint64 {
@@ -1025,7 +1087,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1099,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1112,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Admit) GetTenant() string {
@@ -1106,7 +1168,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1180,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1193,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reply) GetCall() string {
@@ -1188,7 +1250,7 @@ type BadReply struct {
 
 func (x *BadReply) Reset() {
 	*x = BadReply{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1262,7 @@ func (x *BadReply) String() string {
 func (*BadReply) ProtoMessage() {}
 
 func (x *BadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1275,7 @@ func (x *BadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
 func (*BadReply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BadReply) GetCall() string {
@@ -1262,8 +1324,10 @@ type OpenEpoch struct {
 	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
 	// Since the last epoch began, the system has ended or refused a connection.
 	Restarted bool `protobuf:"varint,7,opt,name=restarted,proto3" json:"restarted,omitempty"`
-	// Unless zero, how many calls the cell may have out. See engine/window.go.
-	Window uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
+	// Unless zero, how many calls the cell may have out, and how many of those it keeps however
+	// busy the other cells grow. See engine/window.go.
+	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
+	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
 	// See wire.NonceOf. A replica checks it, here and in the next three messages.
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1272,7 +1336,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1348,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1361,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -1356,6 +1420,13 @@ func (x *OpenEpoch) GetWindow() uint32 {
 	return 0
 }
 
+func (x *OpenEpoch) GetSureWindow() uint32 {
+	if x != nil {
+		return x.SureWindow
+	}
+	return 0
+}
+
 func (x *OpenEpoch) GetSecret() uint64 {
 	if x != nil {
 		return x.Secret
@@ -1382,7 +1453,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1465,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1478,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -1467,8 +1538,9 @@ type Forwarded struct {
 	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// The system has answered another cell's call, which was sent long after all of these.
 	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
-	// As in OpenEpoch. It changes with the demand of the shim's other cells.
+	// As in OpenEpoch. They change with the demand and the number of the shim's other cells.
 	Window        uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
+	SureWindow    uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1476,7 +1548,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1560,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1573,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -1539,6 +1611,13 @@ func (x *Forwarded) GetWindow() uint32 {
 	return 0
 }
 
+func (x *Forwarded) GetSureWindow() uint32 {
+	if x != nil {
+		return x.SureWindow
+	}
+	return 0
+}
+
 func (x *Forwarded) GetSecret() uint64 {
 	if x != nil {
 		return x.Secret
@@ -1563,7 +1642,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1654,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1667,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -1649,7 +1728,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1740,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1753,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -1717,13 +1796,14 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xba\x04\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xf6\x04\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
 	"\troll_call\x183 \x03(\tR\brollCall\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
-	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12\x17\n" +
+	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12:\n" +
+	"\rfirst_windows\x18\xaf\x01 \x03(\v2\x14.unidose.FirstWindowR\ffirstWindows\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12)\n" +
 	"\auptimes\x18* \x03(\v2\x0f.unidose.UptimeR\auptimes\x12\x1b\n" +
 	"\tclocks_ms\x18) \x03(\x03R\bclocksMs\x12\x18\n" +
@@ -1738,7 +1818,10 @@ const file_log_proto_rawDesc = "" +
 	"comparison\x12\x1e\n" +
 	"\n" +
 	"takes_over\x18\x82\x01 \x01(\bR\ttakesOver\x12\x1b\n" +
-	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksum\":\n" +
+	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksum\";\n" +
+	"\vFirstWindow\x12\x16\n" +
+	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
+	"\x05calls\x18\x02 \x01(\rR\x05calls\":\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
@@ -1818,7 +1901,7 @@ const file_log_proto_rawDesc = "" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
 	"\aendless\x18\x03 \x01(\bR\aendless\x12\x1a\n" +
 	"\babridged\x18\x04 \x01(\fR\babridged\x12\x12\n" +
-	"\x04shim\x18< \x01(\tR\x04shim\"\xe6\x01\n" +
+	"\x04shim\x18< \x01(\tR\x04shim\"\x88\x02\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1827,7 +1910,9 @@ const file_log_proto_rawDesc = "" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x1c\n" +
 	"\trestarted\x18\a \x01(\bR\trestarted\x12\x17\n" +
-	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x16\n" +
+	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
+	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
+	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"\xd5\x01\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
@@ -1839,14 +1924,16 @@ const file_log_proto_rawDesc = "" +
 	"\trestarted\x18\x06 \x01(\bR\trestarted\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"\xa5\x01\n" +
+	"_forwarded\"\xc7\x01\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
 	"\vpassed_over\x18\x04 \x01(\bR\n" +
 	"passedOver\x12\x17\n" +
-	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x16\n" +
+	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
+	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
+	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"\x8e\x01\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
@@ -1874,72 +1961,74 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: unidose.Entry
-	(*Comparison)(nil),  // 1: unidose.Comparison
-	(*Digest)(nil),      // 2: unidose.Digest
-	(*Settings)(nil),    // 3: unidose.Settings
-	(*Proposal)(nil),    // 4: unidose.Proposal
-	(*Command)(nil),     // 5: unidose.Command
-	(*Act)(nil),         // 6: unidose.Act
-	(*Admit)(nil),       // 7: unidose.Admit
-	(*Reply)(nil),       // 8: unidose.Reply
-	(*BadReply)(nil),    // 9: unidose.BadReply
-	(*OpenEpoch)(nil),   // 10: unidose.OpenEpoch
-	(*CloseEpoch)(nil),  // 11: unidose.CloseEpoch
-	(*Forwarded)(nil),   // 12: unidose.Forwarded
-	(*Unsent)(nil),      // 13: unidose.Unsent
-	(*Resolve)(nil),     // 14: unidose.Resolve
-	(*Placement)(nil),   // 15: unidose.Placement
-	(*Uptime)(nil),      // 16: unidose.Uptime
-	(*MoveStep)(nil),    // 17: unidose.MoveStep
-	(*Events)(nil),      // 18: unidose.Events
-	(*Testimony)(nil),   // 19: unidose.Testimony
-	(*ReplayStep)(nil),  // 20: unidose.ReplayStep
-	(*Evidence)(nil),    // 21: unidose.Evidence
-	(*Closure)(nil),     // 22: unidose.Closure
-	(*ConfirmTime)(nil), // 23: unidose.ConfirmTime
-	(*Fence)(nil),       // 24: unidose.Fence
-	(*Revocations)(nil), // 25: unidose.Revocations
-	(*Tokens)(nil),      // 26: unidose.Tokens
+	(*FirstWindow)(nil), // 1: unidose.FirstWindow
+	(*Comparison)(nil),  // 2: unidose.Comparison
+	(*Digest)(nil),      // 3: unidose.Digest
+	(*Settings)(nil),    // 4: unidose.Settings
+	(*Proposal)(nil),    // 5: unidose.Proposal
+	(*Command)(nil),     // 6: unidose.Command
+	(*Act)(nil),         // 7: unidose.Act
+	(*Admit)(nil),       // 8: unidose.Admit
+	(*Reply)(nil),       // 9: unidose.Reply
+	(*BadReply)(nil),    // 10: unidose.BadReply
+	(*OpenEpoch)(nil),   // 11: unidose.OpenEpoch
+	(*CloseEpoch)(nil),  // 12: unidose.CloseEpoch
+	(*Forwarded)(nil),   // 13: unidose.Forwarded
+	(*Unsent)(nil),      // 14: unidose.Unsent
+	(*Resolve)(nil),     // 15: unidose.Resolve
+	(*Placement)(nil),   // 16: unidose.Placement
+	(*Uptime)(nil),      // 17: unidose.Uptime
+	(*MoveStep)(nil),    // 18: unidose.MoveStep
+	(*Events)(nil),      // 19: unidose.Events
+	(*Testimony)(nil),   // 20: unidose.Testimony
+	(*ReplayStep)(nil),  // 21: unidose.ReplayStep
+	(*Evidence)(nil),    // 22: unidose.Evidence
+	(*Closure)(nil),     // 23: unidose.Closure
+	(*ConfirmTime)(nil), // 24: unidose.ConfirmTime
+	(*Fence)(nil),       // 25: unidose.Fence
+	(*Revocations)(nil), // 26: unidose.Revocations
+	(*Tokens)(nil),      // 27: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
-	3,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	15, // 1: unidose.Entry.placement:type_name -> unidose.Placement
-	16, // 2: unidose.Entry.uptimes:type_name -> unidose.Uptime
-	4,  // 3: unidose.Entry.proposals:type_name -> unidose.Proposal
-	2,  // 4: unidose.Entry.decided:type_name -> unidose.Digest
-	1,  // 5: unidose.Entry.comparison:type_name -> unidose.Comparison
-	5,  // 6: unidose.Proposal.commands:type_name -> unidose.Command
-	7,  // 7: unidose.Command.admit:type_name -> unidose.Admit
-	8,  // 8: unidose.Command.reply:type_name -> unidose.Reply
-	9,  // 9: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	10, // 10: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	11, // 11: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	12, // 12: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	13, // 13: unidose.Command.unsent:type_name -> unidose.Unsent
-	14, // 14: unidose.Command.resolve:type_name -> unidose.Resolve
-	6,  // 15: unidose.Command.act:type_name -> unidose.Act
-	17, // 16: unidose.Command.move:type_name -> unidose.MoveStep
-	18, // 17: unidose.Command.events:type_name -> unidose.Events
-	19, // 18: unidose.Command.testimony:type_name -> unidose.Testimony
-	20, // 19: unidose.Command.replay:type_name -> unidose.ReplayStep
-	21, // 20: unidose.Command.evidence:type_name -> unidose.Evidence
-	22, // 21: unidose.Command.closure:type_name -> unidose.Closure
-	3,  // 22: unidose.Act.change_settings:type_name -> unidose.Settings
-	23, // 23: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	24, // 24: unidose.Act.unfence:type_name -> unidose.Fence
-	25, // 25: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	26, // 26: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	17, // 27: unidose.Act.move:type_name -> unidose.MoveStep
-	20, // 28: unidose.Act.replay:type_name -> unidose.ReplayStep
-	8,  // 29: unidose.Resolve.reply:type_name -> unidose.Reply
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
+	16, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	1,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
+	17, // 3: unidose.Entry.uptimes:type_name -> unidose.Uptime
+	5,  // 4: unidose.Entry.proposals:type_name -> unidose.Proposal
+	3,  // 5: unidose.Entry.decided:type_name -> unidose.Digest
+	2,  // 6: unidose.Entry.comparison:type_name -> unidose.Comparison
+	6,  // 7: unidose.Proposal.commands:type_name -> unidose.Command
+	8,  // 8: unidose.Command.admit:type_name -> unidose.Admit
+	9,  // 9: unidose.Command.reply:type_name -> unidose.Reply
+	10, // 10: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	11, // 11: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	12, // 12: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	13, // 13: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	14, // 14: unidose.Command.unsent:type_name -> unidose.Unsent
+	15, // 15: unidose.Command.resolve:type_name -> unidose.Resolve
+	7,  // 16: unidose.Command.act:type_name -> unidose.Act
+	18, // 17: unidose.Command.move:type_name -> unidose.MoveStep
+	19, // 18: unidose.Command.events:type_name -> unidose.Events
+	20, // 19: unidose.Command.testimony:type_name -> unidose.Testimony
+	21, // 20: unidose.Command.replay:type_name -> unidose.ReplayStep
+	22, // 21: unidose.Command.evidence:type_name -> unidose.Evidence
+	23, // 22: unidose.Command.closure:type_name -> unidose.Closure
+	4,  // 23: unidose.Act.change_settings:type_name -> unidose.Settings
+	24, // 24: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	25, // 25: unidose.Act.unfence:type_name -> unidose.Fence
+	26, // 26: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	27, // 27: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	18, // 28: unidose.Act.move:type_name -> unidose.MoveStep
+	21, // 29: unidose.Act.replay:type_name -> unidose.ReplayStep
+	9,  // 30: unidose.Resolve.reply:type_name -> unidose.Reply
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1955,7 +2044,7 @@ func file_log_proto_init() {
 	file_tokens_proto_init()
 	file_trail_proto_init()
 	file_witness_proto_init()
-	file_log_proto_msgTypes[5].OneofWrappers = []any{
+	file_log_proto_msgTypes[6].OneofWrappers = []any{
 		(*Command_Admit)(nil),
 		(*Command_Reply)(nil),
 		(*Command_BadReply)(nil),
@@ -1972,7 +2061,7 @@ func file_log_proto_init() {
 		(*Command_Evidence)(nil),
 		(*Command_Closure)(nil),
 	}
-	file_log_proto_msgTypes[6].OneofWrappers = []any{
+	file_log_proto_msgTypes[7].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
 		(*Act_ConfirmTime)(nil),
 		(*Act_Unfence)(nil),
@@ -1982,14 +2071,14 @@ func file_log_proto_init() {
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_log_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

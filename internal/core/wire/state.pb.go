@@ -278,14 +278,11 @@ type EngineState struct {
 	// In order of id.
 	Incidents []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	Parking   *Parking    `protobuf:"bytes,30,opt,name=parking,proto3" json:"parking,omitempty"`
-	// Under total ordering: when a task last ended without failing, and a moving average of the
-	// time that each such task had the head of the line. See engine/backlog.go.
-	ServedMs  int64 `protobuf:"varint,130,opt,name=served_ms,json=servedMs,proto3" json:"served_ms,omitempty"`
-	ServiceUs int64 `protobuf:"varint,131,opt,name=service_us,json=serviceUs,proto3" json:"service_us,omitempty"`
-	// When it last served a task that had stood in the line.
-	StoodMs       int64 `protobuf:"varint,132,opt,name=stood_ms,json=stoodMs,proto3" json:"stood_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Under total ordering, how many of each million recent tasks opened a round that was not
+	// foreseen. See engine/round.go.
+	FoundRoundsPpm int64 `protobuf:"varint,133,opt,name=found_rounds_ppm,json=foundRoundsPpm,proto3" json:"found_rounds_ppm,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EngineState) Reset() {
@@ -521,23 +518,9 @@ func (x *EngineState) GetParking() *Parking {
 	return nil
 }
 
-func (x *EngineState) GetServedMs() int64 {
+func (x *EngineState) GetFoundRoundsPpm() int64 {
 	if x != nil {
-		return x.ServedMs
-	}
-	return 0
-}
-
-func (x *EngineState) GetServiceUs() int64 {
-	if x != nil {
-		return x.ServiceUs
-	}
-	return 0
-}
-
-func (x *EngineState) GetStoodMs() int64 {
-	if x != nil {
-		return x.StoodMs
+		return x.FoundRoundsPpm
 	}
 	return 0
 }
@@ -755,6 +738,8 @@ type Epoch struct {
 	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
 	// Unless zero, how many calls the shim can have out for this cell.
 	Window uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
+	// Unless zero, how many of those it keeps however busy the other cells grow.
+	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
 	// The votes that the shim may still need: stream[0] has number forwarded+1.
 	Forwarded uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	Stream    []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
@@ -845,6 +830,13 @@ func (x *Epoch) GetWindow() uint32 {
 	return 0
 }
 
+func (x *Epoch) GetSureWindow() uint32 {
+	if x != nil {
+		return x.SureWindow
+	}
+	return 0
+}
+
 func (x *Epoch) GetForwarded() uint64 {
 	if x != nil {
 		return x.Forwarded
@@ -904,9 +896,13 @@ type SystemHealth struct {
 	// Unless zero, more ticks than its replies take. See engine/patience.go.
 	Patience uint64 `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
 	// Moving averages: how long a call keeps its place in the window, and how many of each
-	// million tasks end without a call to it. See engine/backlog.go.
+	// million tasks turn out not to need it. See engine/backlog.go.
 	TurnUs     int64 `protobuf:"varint,130,opt,name=turn_us,json=turnUs,proto3" json:"turn_us,omitempty"`
 	SkippedPpm int64 `protobuf:"varint,131,opt,name=skipped_ppm,json=skippedPpm,proto3" json:"skipped_ppm,omitempty"`
+	// How many replies turn_us covers.
+	TurnSamples uint32 `protobuf:"varint,132,opt,name=turn_samples,json=turnSamples,proto3" json:"turn_samples,omitempty"`
+	// A task has called it while holding a stored value. See engine/round.go.
+	InRound bool `protobuf:"varint,133,opt,name=in_round,json=inRound,proto3" json:"in_round,omitempty"`
 	// Unless zero, the ticks for which it is usual that no reply has come. See engine/silence.go.
 	UsualTicks uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
 	// The count of ticks when the probe took its turn, and how many probes have given theirs
@@ -1075,6 +1071,20 @@ func (x *SystemHealth) GetSkippedPpm() int64 {
 	return 0
 }
 
+func (x *SystemHealth) GetTurnSamples() uint32 {
+	if x != nil {
+		return x.TurnSamples
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetInRound() bool {
+	if x != nil {
+		return x.InRound
+	}
+	return false
+}
+
 func (x *SystemHealth) GetUsualTicks() uint64 {
 	if x != nil {
 		return x.UsualTicks
@@ -1222,6 +1232,8 @@ type Task struct {
 	StaleReads bool `protobuf:"varint,61,opt,name=stale_reads,json=staleReads,proto3" json:"stale_reads,omitempty"`
 	// It has stored its changes before making any call that changes something outside.
 	Committed bool `protobuf:"varint,130,opt,name=committed,proto3" json:"committed,omitempty"`
+	// It opens a round of total ordering, and still holds its claims. See engine/round.go.
+	OpensRound bool `protobuf:"varint,131,opt,name=opens_round,json=opensRound,proto3" json:"opens_round,omitempty"`
 	// It waits on the disk to make its deferred calls.
 	Parked bool `protobuf:"varint,30,opt,name=parked,proto3" json:"parked,omitempty"`
 	// Unless zero, it was parked, and is back in memory under this number.
@@ -1452,6 +1464,13 @@ func (x *Task) GetStaleReads() bool {
 func (x *Task) GetCommitted() bool {
 	if x != nil {
 		return x.Committed
+	}
+	return false
+}
+
+func (x *Task) GetOpensRound() bool {
+	if x != nil {
+		return x.OpensRound
 	}
 	return false
 }
@@ -2594,7 +2613,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xa1\t\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xfa\b\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -2625,11 +2644,8 @@ const file_state_proto_rawDesc = "" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12%\n" +
 	"\x0ecompared_index\x18\x0e \x01(\x04R\rcomparedIndex\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12*\n" +
-	"\aparking\x18\x1e \x01(\v2\x10.unidose.ParkingR\aparking\x12\x1c\n" +
-	"\tserved_ms\x18\x82\x01 \x01(\x03R\bservedMs\x12\x1e\n" +
-	"\n" +
-	"service_us\x18\x83\x01 \x01(\x03R\tserviceUs\x12\x1a\n" +
-	"\bstood_ms\x18\x84\x01 \x01(\x03R\astoodMs\"\xb2\x01\n" +
+	"\aparking\x18\x1e \x01(\v2\x10.unidose.ParkingR\aparking\x12)\n" +
+	"\x10found_rounds_ppm\x18\x85\x01 \x01(\x03R\x0efoundRoundsPpmJ\x06\b\x82\x01\x10\x85\x01\"\xb2\x01\n" +
 	"\aParking\x12,\n" +
 	"\x06queues\x18\x01 \x03(\v2\x14.unidose.ParkedQueueR\x06queues\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x16\n" +
@@ -2648,7 +2664,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"call_names\x18\a \x01(\tR\tcallNames\x12\x1a\n" +
 	"\barriving\x18\b \x01(\x04R\barriving\x12\x16\n" +
-	"\x06copied\x18\t \x01(\x04R\x06copied\"\xb4\x02\n" +
+	"\x06copied\x18\t \x01(\x04R\x06copied\"\xd6\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -2656,12 +2672,14 @@ const file_state_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x16\n" +
 	"\x06settle\x18\x06 \x01(\bR\x06settle\x12\x17\n" +
-	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12\x1c\n" +
+	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
+	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
+	"sureWindow\x12\x1c\n" +
 	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12%\n" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06system\"\xa1\x05\n" +
+	" \x01(\tR\x06system\"\xe1\x05\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -2684,7 +2702,9 @@ const file_state_proto_rawDesc = "" +
 	"\bpatience\x18\v \x01(\x04R\bpatience\x12\x18\n" +
 	"\aturn_us\x18\x82\x01 \x01(\x03R\x06turnUs\x12 \n" +
 	"\vskipped_ppm\x18\x83\x01 \x01(\x03R\n" +
-	"skippedPpm\x12\x1f\n" +
+	"skippedPpm\x12\"\n" +
+	"\fturn_samples\x18\x84\x01 \x01(\rR\vturnSamples\x12\x1a\n" +
+	"\bin_round\x18\x85\x01 \x01(\bR\ainRound\x12\x1f\n" +
 	"\vusual_ticks\x18\f \x01(\x04R\n" +
 	"usualTicks\x12\x1b\n" +
 	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
@@ -2696,7 +2716,7 @@ const file_state_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
-	"deadlineMs\"\xc5\a\n" +
+	"deadlineMs\"\xe7\a\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2729,7 +2749,9 @@ const file_state_proto_rawDesc = "" +
 	"\asettled\x18< \x03(\v2\x10.unidose.SettledR\asettled\x12\x1f\n" +
 	"\vstale_reads\x18= \x01(\bR\n" +
 	"staleReads\x12\x1d\n" +
-	"\tcommitted\x18\x82\x01 \x01(\bR\tcommitted\x12\x16\n" +
+	"\tcommitted\x18\x82\x01 \x01(\bR\tcommitted\x12 \n" +
+	"\vopens_round\x18\x83\x01 \x01(\bR\n" +
+	"opensRound\x12\x16\n" +
 	"\x06parked\x18\x1e \x01(\bR\x06parked\x12\x18\n" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
 	"\tinherited\x18  \x01(\bR\tinherited\x12#\n" +

@@ -219,13 +219,7 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.LastAdmission != that.LastAdmission {
 		return false
 	}
-	if this.ServedMs != that.ServedMs {
-		return false
-	}
-	if this.ServiceUs != that.ServiceUs {
-		return false
-	}
-	if this.StoodMs != that.StoodMs {
+	if this.FoundRoundsPpm != that.FoundRoundsPpm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -388,6 +382,9 @@ func (this *Epoch) EqualVT(that *Epoch) bool {
 	if this.Window != that.Window {
 		return false
 	}
+	if this.SureWindow != that.SureWindow {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -468,6 +465,12 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 		return false
 	}
 	if this.SkippedPpm != that.SkippedPpm {
+		return false
+	}
+	if this.TurnSamples != that.TurnSamples {
+		return false
+	}
+	if this.InRound != that.InRound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -673,6 +676,9 @@ func (this *Task) EqualVT(that *Task) bool {
 		}
 	}
 	if this.Committed != that.Committed {
+		return false
+	}
+	if this.OpensRound != that.OpensRound {
 		return false
 	}
 	if len(this.Resends) != len(that.Resends) {
@@ -1295,26 +1301,12 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StoodMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoodMs))
+	if m.FoundRoundsPpm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FoundRoundsPpm))
 		i--
 		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0xa0
-	}
-	if m.ServiceUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceUs))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x98
-	}
-	if m.ServedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedMs))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0xa8
 	}
 	if m.LastAdmission != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastAdmission))
@@ -1754,6 +1746,13 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SureWindow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SureWindow))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Window != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Window))
 		i--
@@ -1877,6 +1876,25 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InRound {
+		i--
+		if m.InRound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.TurnSamples != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnSamples))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SkippedPpm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedPpm))
@@ -2132,6 +2150,18 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xd2
 		}
+	}
+	if m.OpensRound {
+		i--
+		if m.OpensRound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Committed {
 		i--
@@ -3512,14 +3542,8 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.LastAdmission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastAdmission))
 	}
-	if m.ServedMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedMs))
-	}
-	if m.ServiceUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServiceUs))
-	}
-	if m.StoodMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoodMs))
+	if m.FoundRoundsPpm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FoundRoundsPpm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3643,6 +3667,9 @@ func (m *Epoch) SizeVT() (n int) {
 	if m.Window != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Window))
 	}
+	if m.SureWindow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SureWindow))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3718,6 +3745,12 @@ func (m *SystemHealth) SizeVT() (n int) {
 	}
 	if m.SkippedPpm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedPpm))
+	}
+	if m.TurnSamples != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnSamples))
+	}
+	if m.InRound {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3870,6 +3903,9 @@ func (m *Task) SizeVT() (n int) {
 		}
 	}
 	if m.Committed {
+		n += 3
+	}
+	if m.OpensRound {
 		n += 3
 	}
 	if len(m.Resends) > 0 {
@@ -5285,11 +5321,11 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 130:
+		case 133:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ServedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundRoundsPpm", wireType)
 			}
-			m.ServedMs = 0
+			m.FoundRoundsPpm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5299,45 +5335,7 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ServedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ServiceUs", wireType)
-			}
-			m.ServiceUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ServiceUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 132:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoodMs", wireType)
-			}
-			m.StoodMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StoodMs |= int64(b&0x7F) << shift
+				m.FoundRoundsPpm |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6095,6 +6093,25 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SureWindow", wireType)
+			}
+			m.SureWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SureWindow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6566,6 +6583,45 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnSamples", wireType)
+			}
+			m.TurnSamples = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnSamples |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InRound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7622,6 +7678,26 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Committed = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpensRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpensRound = bool(v != 0)
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resends", wireType)
@@ -11232,11 +11308,11 @@ func (m *EngineState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 130:
+		case 133:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ServedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundRoundsPpm", wireType)
 			}
-			m.ServedMs = 0
+			m.FoundRoundsPpm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11246,45 +11322,7 @@ func (m *EngineState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ServedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ServiceUs", wireType)
-			}
-			m.ServiceUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ServiceUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 132:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoodMs", wireType)
-			}
-			m.StoodMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StoodMs |= int64(b&0x7F) << shift
+				m.FoundRoundsPpm |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12062,6 +12100,25 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SureWindow", wireType)
+			}
+			m.SureWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SureWindow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12533,6 +12590,45 @@ func (m *SystemHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnSamples", wireType)
+			}
+			m.TurnSamples = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnSamples |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InRound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13619,6 +13715,26 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Committed = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpensRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpensRound = bool(v != 0)
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resends", wireType)
