@@ -85,8 +85,8 @@ const (
 	// maxStateLane bounds the lane of a stored value. It is small because a task that leaves
 	// such a lane may wake all that are behind it.
 	maxStateLane = 256
-	// maxSteppedLane is for a lane whose calls go one at a time. The last in it
-	// is still answered well within the deadline.
+	// maxSteppedLane is for calls that go one at a time, and for claims with the same tag, whose
+	// tasks do. The last of them is still answered well within the deadline.
 	maxSteppedLane   = 64
 	maxPipelinedLane = 2048
 
@@ -185,7 +185,7 @@ func (e *Engine) lacksRoom(tenant string) (cause string) {
 
 func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
 	for _, claim := range plan.Claims {
-		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil && set.claims >= maxStateLane {
+		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil && set.lanes[0].isFullFor(claim.Tag) {
 			return true
 		}
 	}
@@ -211,6 +211,20 @@ func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
 		}
 	}
 	return false
+}
+
+// isFullFor is for the lane of a stored value. A claim that is only reserved may have any tag.
+func (l *lane) isFullFor(tag string) bool {
+	if l.claims < maxSteppedLane {
+		return false
+	}
+	alike := l.claims
+	for c := range l.all() {
+		if c.tag != tag {
+			alike--
+		}
+	}
+	return alike >= maxSteppedLane || l.claims >= maxStateLane
 }
 
 // blankTask returns a task with one of each call, and nothing else.

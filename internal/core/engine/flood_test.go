@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -213,4 +214,30 @@ func TestUnderTotalOrderingAFloodOfInteractingDrugsIsRefusedBeforeAndDuringAnOut
 		}
 	}
 	r.wantServed(400)
+}
+
+// Each must wait for the last one's reply, and none is rejected at once, since no dose ever leaves.
+func TestOnePatientsFloodAtEmptyBinsFailsNoOrderThoughAnOutageFollows(t *testing.T) {
+	r := newRush(t, false, nil)
+	r.release = `{"ref":"r","released":false,"remaining":0}`
+	for range 10 {
+		for range 30 {
+			r.offer("h", "p")
+		}
+		r.step()
+	}
+	r.stall(149)
+	r.wantServed(64)
+}
+
+func TestOnePatientsOrdersForManyDrugsAreNotRefusedAsIfTheyWaitedForEachOther(t *testing.T) {
+	r := newRush(t, false, map[string]uint32{"cabinet": 8})
+	r.drugs = strings.Split("abcdefghijklmnopqrstuvwxyz", "")
+	for range 20 {
+		for range 10 {
+			r.offer("h", "p")
+		}
+		r.step()
+	}
+	r.wantServed(r.orders)
 }

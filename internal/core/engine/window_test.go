@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -58,7 +59,9 @@ type rush struct {
 	nowMS   int64
 	listing func(order int) string
 	// drugs are ordered in turn.
-	drugs    []string
+	drugs []string
+	// release, unless empty, is the cabinet's reply.
+	release  string
 	answers  [][]*wire.Command
 	admitted []pharmacy.Order
 }
@@ -115,6 +118,8 @@ func (r *rush) step() {
 			if system == "formulary" {
 				_, admission := engine.ParseOrigin(vote.Call)
 				body = r.listing(int(admission))
+			} else if system == "cabinet" {
+				body = cmp.Or(r.release, body)
 			}
 			due = append(due, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(body)}}})
 		}
