@@ -95,8 +95,9 @@ func (s *Shim) Connected(number uint64) {
 func (s *Shim) Disconnected(number uint64) (current bool) {
 	o := &s.outside
 	current = number == o.dialed && (o.dialing || o.current != nil)
-	// Between two connections, the end of one that was kept for its replies is the only sign.
-	if kept, _, _ := o.find(number, ""); current || kept != nil && o.current == nil {
+	// Between two connections, the end of one that was kept for its replies is the only sign. A worn set
+	// of sockets that is owed none ends by the shim's own doing.
+	if kept, _, _ := o.find(number, ""); current || kept != nil && len(kept.unanswered) > 0 && o.current == nil {
 		for _, c := range s.cells {
 			c.afterRestart = max(c.latest.number, c.opened) + 1
 		}

@@ -223,4 +223,8 @@ func TestOnlyTheEpochThatFollowsTheSystemsOwnHangUpSaysThatItRestarted(t *testin
 	r.wait(r.Call + heartbeat)
 	r.Disconnected(silent)
 	reopen(true, "the system hung up on a connection that had gone silent")
+	worn := r.connection
+	r.Worn(worn)
+	r.Disconnected(worn)
+	reopen(false, "a worn set of sockets, which was owed nothing, was closed")
 }
