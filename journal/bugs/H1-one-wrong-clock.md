@@ -9,7 +9,7 @@ eight days erased an order. With all five up, a leader that ran fast, or ran slo
 
 - A machine is remembered to be up to 200 ms ahead of the cell, or 500 ms behind. That absorbs jitter, and keeps machines that were wrong at different times from making a majority.
 - While fewer than three machines go on from before, there is a gap, which the wall clocks measure as they did.
-- A machine that is silent is expected to have counted all that the cell has counted or may owe, so it claims nothing twice.
+- A machine that is silent is expected to have counted all that the cell has counted or may owe, so it claims nothing twice. [N68](N68-false-debt-holds-time-back.md) says how a false debt is told from a true one.
 - A slow machine among the only three holds the time back. The cell notes the debt, and takes requests dated by the other two meanwhile. It pays the
   debt as a correction once three wall clocks bear it out. If two of the three say that a whole deadline has passed in one tick, the waiting tasks fail.
 - A heartbeat names the last stamp that its sender had heard, which bounds its age. One from before a pause of the leader is not used, and one

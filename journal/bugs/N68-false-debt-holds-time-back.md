@@ -1,16 +1,24 @@
-# N68. A fast machine's false debt holds the cell's time back
+# N68. A fast machine's false debt held the cell's time back
 
-**Showed.** In the simulator, at seeds 263440836589795 and 160840641070949: "cell a lets 1.026s age nothing, though it could tell that they had passed". About one seed in 10,000 shows it.
+**Showed.** In the simulator, at seeds 263440836589795 and 160840641070949 of 89678f9: "cell a lets 1.026s age nothing, though it could tell that they had passed". Doses counted for
+longer than their day, and never for less.
 
-**Cause.** While a fast machine is among the only three, the cell notes a debt, since two slow ones would look the same. It takes that debt off the claims of the machines that return. If the debt was false, they claim too little, and the time stands still for up to its length. The wall clocks then make that up as a correction, which ages no dose. So doses count for longer than they should, and never for less.
+**Cause.** While a fast machine is among the only three that are heard, the cell notes a debt, since two slow ones would look the same. It took that one debt off the claim of every machine
+that returned. If the debt was false, they claimed too little, began 500 ms in arrears, or had to start afresh. The wall clocks made up the loss as a correction, which ages no dose.
 
-**Fix.** None has been tried. The claims of four machines can show that a debt was false, but a careless use of them brings back [N55](N55-false-debt-hides-a-true-one.md).
+**Fix.** Each of the ten trios of machines keeps its own account of what a silent machine is owed, and the time moves by no more than each trio allows (`engine/trio.go`). The right trio's
+account is true, so it alone prevents [N55](N55-false-debt-hides-a-true-one.md), whose second kind of claim is gone. A trio's account is written off if one of it returns over 10 s short.
+A smaller shortfall proves nothing, since a jump of the leader's can put a tick that far ahead ([N54](N54-short-jumps-add-up.md)).
 
-**Test.** `false_debt_test.go`, among the known bugs, is expected to fail.
+**Test.** `TestAFalseDebtDoesNotHoldTheTimeBack`, and in the simulator `TestAFastCounterAmongTheOnlyThreeDoesNotHoldTheTimeBackWhenOthersReturn`. Both seeds pass, with no correction.
+`engine/uptime_search_test.go` plays random histories of two wrong machines. Of 3,000 with fast ones, 1,644 held the time back needlessly before, and none now. Of 3,000 with any faults, none ends a dose early.
 
-**Cost.** None.
+**Cost.** A field of the state takes the place of another. An older disk loads, and a debt on it stays as it was reckoned. An account holds while at most two machines go wrong during one replica's absence.
+With three, of which one jumps in the very tick in which that replica returns, a dose could age by the least of their errors.
 
-**Tests replaced.** The simulator's check was right, and is weaker while this is open. In a cell with a fast counter, it counts such a correction as this known bug and does not fail the run.
-The correction must still lie within the cell's step. Nobody else has checked that change.
+**Tests replaced.** `checkCorrections` fails the run again. It excuses only the time that is hidden as below, which it reckons from the log's ticks: for two that share under three machines, the lesser of
+the time between them and the gain of the fast counters that they don't share. A correction may pass that by 500 ms, for readings that came late. `false_debt_test.go` looked only for the old excuse.
 
-**Still open:** all of it. The fix must make that case of `checkCorrections` a failure again.
+**Still open:** a part that no rule can mend. A fast machine gains X among the only three, and is gone when others return, after a stop of about X or more. Doses then count for longer by X, or by the stop if that is less.
+The ticks are the same if that machine was right, its two companions stood still for X, and those of them that stayed have now jumped. No time has then passed since the last tick, and to count any would end a dose early.
+`TestAFastMachineThatLeavesLooksLikeTwoSlowOnesOfWhichOneJumps` plays both, and `fast_machine_leaves_test.go` is expected to fail.

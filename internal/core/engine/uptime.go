@@ -8,11 +8,13 @@ import (
 
 // Time passes only as far as three machines bear it out. Each tick has their uptimes, and the
 // cell notes for each the uptime that it would have if it agreed with the cell exactly. What
-// a machine has counted beyond that is its claim, and the cell moves on by the third longest.
-// While at most two machines are wrong, that is never too long.
+// a machine has counted beyond that is its claim. While at most two machines are wrong, some trio
+// of the five is right, and every tick hears one of that trio. So the cell moves on by no more than
+// each trio allows. Unless a machine has just returned, that is the third longest claim.
 //
 // It can be too short, if a slow machine is among the only three. The cell then owes the time
-// that the others have counted, and makes it up once three wall clocks bear it out.
+// that the others have counted, and makes it up once three wall clocks bear it out. trio.go says
+// what that means for a machine that was silent meanwhile.
 
 const (
 	// playMS is how far an uptime is remembered to be ahead of the cell. Without that, the
@@ -33,35 +35,33 @@ func (e *Engine) measure(entry *wire.Entry) (elapsedMS int64) {
 	for len(k.Uptimes) < cellSize {
 		k.Uptimes = append(k.Uptimes, &wire.ExpectedUptime{})
 	}
-	// A machine that returns has perhaps counted more than it claims, if a debt was false.
-	var claims, utmost, steady []int64
+	writeOffFalseDebts(k, entry)
+	leastMS, mostMS, measured := askTrios(k, entry)
+	if elapsedMS = max(0, slices.Min(mostMS[:])); !measured || e.jumped(elapsedMS, entry.ClocksMs) {
+		elapsedMS = 0
+		e.openGap()
+	}
+	var claims, steady []int64
 	for i, expected := range k.Uptimes {
-		if boot, uptimeMS, heard := readUptime(entry, i); heard && goesOn(expected, boot, uptimeMS) {
-			claimMS := uptimeMS - expected.Ms
-			claims, utmost = append(claims, claimMS), append(utmost, claimMS+expected.OwedMs)
+		if claimMS, ok := readClaim(expected, entry, i); ok {
+			claims = append(claims, claimMS-mostOwedMS(expected))
 			if i < len(k.Clocks) && k.Clocks[i].Heard {
 				steady = append(steady, claimMS)
 			}
 		}
 	}
-	slices.Sort(claims)
-	slices.Sort(utmost)
-	if len(claims) >= majority && !e.jumped(claims[len(claims)-majority], entry.ClocksMs) {
-		elapsedMS = max(0, claims[len(claims)-majority])
-	} else {
-		e.openGap()
-	}
-	var owedMS int64
 	if k.Gap == wire.Timekeeping_NONE {
-		// Of any three one is right, so no more than the third shortest claim can have passed.
-		owedMS = max(0, utmost[majority-1]-elapsedMS-playMS)
-		k.OwedMs += owedMS
+		for trio := range trios {
+			oweTheSilent(k, entry, trio, leastMS[trio]-elapsedMS-playMS)
+		}
+		k.OwedMs += max(0, slices.Max(leastMS[:])-elapsedMS-playMS)
+		slices.Sort(claims)
 		if claims[(len(claims)-1)/2]-elapsedMS-playMS > e.state.Settings.GetDeadlineMs() {
 			// By two of the only three, every deadline has passed. To fail early harms nobody.
 			k.OverdueAdmission = e.state.LastAdmission
 		}
 	}
-	expectUptimes(k, entry, elapsedMS, owedMS, overcountedMS(steady))
+	expectUptimes(k, entry, elapsedMS, overcountedMS(steady))
 	return elapsedMS
 }
 
@@ -85,30 +85,35 @@ func readUptime(entry *wire.Entry, i int) (boot uint64, uptimeMS int64, heard bo
 	return uptime.GetBoot(), min(max(entry.TickMs+uptime.GetLeadMs(), 0), maxClockMS), heard
 }
 
+func readClaim(expected *wire.ExpectedUptime, entry *wire.Entry, i int) (claimMS int64, ok bool) {
+	boot, uptimeMS, heard := readUptime(entry, i)
+	return uptimeMS - expected.Ms, heard && goesOn(expected, boot, uptimeMS)
+}
+
 // goesOn reports whether a reading can be compared with the machine's last. One that has
 // fallen far back can't: the machine was frozen while the cell ran, or was put back to a snapshot.
 func goesOn(expected *wire.ExpectedUptime, boot uint64, uptimeMS int64) bool {
 	return !expected.Unknown && expected.Boot == boot && uptimeMS >= expected.Ms-toleranceMS
 }
 
-func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, owedMS, overcountedMS int64) {
+func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, overcountedMS int64) {
 	for i, expected := range k.Uptimes {
 		boot, uptimeMS, heard := readUptime(entry, i)
 		switch {
 		case !heard:
-			// When it returns, it must not claim what the cell has counted or owes.
-			expected.Ms += elapsedMS + owedMS
-			expected.OwedMs += owedMS
+			// When it returns, it must not claim what the cell has counted.
+			expected.Ms += elapsedMS
 			continue
 		case !goesOn(expected, boot, uptimeMS):
-			expected.Boot, expected.Ms, expected.Unknown = boot, uptimeMS, false
+			expected.Boot, expected.Ms, expected.Unknown, expected.OwedMs = boot, uptimeMS, false, nil
 		case k.Gap != wire.Timekeeping_NONE:
 			// It keeps its claim to the gap, for a third may yet come and bear that out.
 			expected.Ms = min(expected.Ms+elapsedMS, uptimeMS+arrearsMS)
 		default:
 			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+max(arrearsMS, overcountedMS))
+			expected.OwedMs = nil
 		}
-		expected.HeardMs, expected.OwedMs = uptimeMS, 0
+		expected.HeardMs = uptimeMS
 	}
 }
 
@@ -117,7 +122,7 @@ func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, owedMS, ov
 func dropClaims(k *wire.Timekeeping) {
 	for i, clock := range k.Clocks[:min(len(k.Clocks), len(k.Uptimes))] {
 		expected := k.Uptimes[i]
-		expected.Ms, expected.Unknown = expected.HeardMs, !clock.Heard
+		expected.Ms, expected.Unknown, expected.OwedMs = expected.HeardMs, !clock.Heard, nil
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 )
@@ -237,4 +239,50 @@ func TestAFalseDebtDoesNotHideATrueOne(t *testing.T) {
 	c.Machines[1].Error = 0
 	c.TickWith(0, rightClocks)
 	wantCountsFor(t, c, day)
+}
+
+func TestAFalseDebtDoesNotHoldTheTimeBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		gain   time.Duration
+		leaves []int
+	}{
+		"the fast one stays":                       {5 * minute, []int{1, 2}},
+		"it stays, and had gained little":          {3 * time.Second, []int{1, 2}},
+		"it leaves, and had gained more than that": {50 * minute, []int{0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := withTwoDown(t)
+			c.Dispense(c.Order("o1", "ann", "aspirin"))
+			c.Machines[0].Error = test.gain
+			c.TickWith(0, rightClocks)
+			setDown(c, true, test.leaves...)
+			setDown(c, false, 3, 4)
+			c.TickWith(20*minute, rightClocks)
+			wantLead(t, c, 0, "")
+			wantCountsFor(t, c, day-20*minute)
+		})
+	}
+}
+
+// Both cells get the same ticks, so no rule could age the dose in one and not in the other.
+func TestAFastMachineThatLeavesLooksLikeTwoSlowOnesOfWhichOneJumps(t *testing.T) {
+	const gain = 20 * minute
+	fast, slow := withTwoDown(t), withTwoDown(t)
+	fast.Machines[0].Error = gain
+	fast.TickWith(0, rightClocks)
+	slow.Machines[1].Error, slow.Machines[2].Error = -gain, -gain
+	slow.TickWith(gain, rightClocks)
+	order := fast.Order("o1", "ann", "aspirin")
+	for _, c := range []*et.Cell{fast, slow} {
+		c.Dispense(order)
+		setDown(c, true, 0, 1)
+		setDown(c, false, 3, 4)
+	}
+	fast.TickWith(gain, rightClocks)
+	slow.Machines[2].Error = 0
+	slow.TickWith(0, rightClocks)
+	if !fast.Now.Equal(slow.Now) || !proto.Equal(fast.Timekeeping(), slow.Timekeeping()) {
+		t.Errorf("one cell knows %v, and the other %v", fast.Timekeeping(), slow.Timekeeping())
+	}
+	wantCountsFor(t, slow, day)
 }

@@ -254,8 +254,9 @@ type ExpectedUptime struct {
 	Unknown bool `protobuf:"varint,3,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// What it was in truth, when it was last heard.
 	HeardMs int64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
-	// How much of ms is debt that arose while it was silent, and so may never have passed.
-	OwedMs        int64 `protobuf:"varint,5,opt,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
+	// How much more than the cell it has counted while it was silent, by the word of each trio of machines.
+	// They are in the order of engine.trios. It is empty if the machine is heard, or no trio says any.
+	OwedMs        []int64 `protobuf:"varint,6,rep,packed,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,11 +319,11 @@ func (x *ExpectedUptime) GetHeardMs() int64 {
 	return 0
 }
 
-func (x *ExpectedUptime) GetOwedMs() int64 {
+func (x *ExpectedUptime) GetOwedMs() []int64 {
 	if x != nil {
 		return x.OwedMs
 	}
-	return 0
+	return nil
 }
 
 type WallClock struct {
@@ -545,13 +546,13 @@ const file_clock_proto_rawDesc = "" +
 	"\bFOUNDING\x10\x02\"5\n" +
 	"\x06Uptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
-	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\"\x82\x01\n" +
+	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\"\x88\x01\n" +
 	"\x0eExpectedUptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02ms\x12\x18\n" +
 	"\aunknown\x18\x03 \x01(\bR\aunknown\x12\x19\n" +
 	"\bheard_ms\x18\x04 \x01(\x03R\aheardMs\x12\x17\n" +
-	"\aowed_ms\x18\x05 \x01(\x03R\x06owedMs\"\xcb\x01\n" +
+	"\aowed_ms\x18\x06 \x03(\x03R\x06owedMsJ\x04\b\x05\x10\x06\"\xcb\x01\n" +
 	"\tWallClock\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\bR\x05heard\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12/\n" +

@@ -104,3 +104,25 @@ func TestACellThatThreeClocksSlewedAstrayWhileItWasOffTakesTheOperatorsWord(t *t
 		s.await("the time has slewed", func() bool { return s.cell.time.lead > clocksAgree })
 	})
 }
+
+// The simulator's own check of corrections judges these. It excuses only what the fast machine hid by leaving.
+func TestAFastCounterAmongTheOnlyThreeDoesNotHoldTheTimeBackWhenOthersReturn(t *testing.T) {
+	for name, leaves := range map[string]int{"it stays": 2, "it leaves": 1} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				replicas := s.cell.leaderFirst()
+				replicas[3].crash()
+				replicas[4].crash()
+				s.wait(time.Second)
+				replicas[1].jumpCounter(2 * time.Second)
+				s.wait(time.Second)
+				replicas[leaves].crash()
+				s.wait(3 * time.Second)
+				replicas[3].start()
+				s.wait(2 * time.Second)
+				s.expectTrueTime()
+				s.expect(leaves == 1 || len(s.cell.time.corrections) == 0, "the cell made the corrections %v", s.cell.time.corrections)
+			})
+		})
+	}
+}
