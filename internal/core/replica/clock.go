@@ -30,6 +30,17 @@ type uptime struct {
 
 func (r *Replica) uptimeMS(at time.Duration) int64 { return max(1, (r.Uptime + at).Milliseconds()) }
 
+// noteUptimes waits for a Flush, whose time is no older than any message. The time at which a turn
+// began may be, and a pause since then would pass for a lead of every peer's.
+func (r *Replica) noteUptimes() {
+	for _, peer := range r.others() {
+		if peer.unnoted != nil {
+			r.noteUptime(peer, peer.unnoted)
+			peer.unnoted = nil
+		}
+	}
+}
+
 // noteUptime takes a reading that was made at some time between the stamp that the heartbeat
 // answers and now. As long as the lead that is known fits that, it stands. So a heartbeat that
 // was delayed does not hold the cell's time back, and this machine's clock speaks for
@@ -67,7 +78,7 @@ func (r *Replica) addTick(entry *wire.Entry) bool {
 	clocks[r.ID-1], uptimes[r.ID-1].Boot = max(1, r.clockUS/1000), r.Boot
 	for id, peer := range r.heard() {
 		if r.toldTheTime(peer) {
-			clocks[id-1] = max(1, peer.heartbeat.ClockMs+(r.now-peer.heartbeatAt).Milliseconds())
+			clocks[id-1] = max(1, peer.heartbeat.ClockMs+(r.now-peer.uptime.heardAt).Milliseconds())
 			uptimes[id-1].Boot, uptimes[id-1].LeadMs = peer.uptime.boot, peer.uptime.leadMS
 			heard++
 		}

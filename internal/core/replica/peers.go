@@ -33,8 +33,9 @@ type peer struct {
 	lapses  lapses
 	// knowsUs says that the heartbeat was for this incarnation, and so is no older than it.
 	knowsUs bool
-	// uptime is nil until such a heartbeat has come.
-	uptime *uptime
+	// uptime is nil until such a heartbeat has come. unnoted is one that has come since the last Flush.
+	uptime  *uptime
+	unnoted *wire.Heartbeat
 	// shunnedUntil follows an entry of its that could not be decoded.
 	shunnedUntil time.Duration
 	// fork is nil unless its history is not ours.
@@ -130,7 +131,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 			peer.trips.Add(trip)
 		}
 		if peer.knowsUs = forThisIncarnation; forThisIncarnation {
-			r.noteUptime(peer, heartbeat)
+			peer.unnoted = heartbeat
 			r.takeProbeAnswer(id, heartbeat)
 		}
 		if id == r.status.Lead && !heartbeat.Leading && heartbeat.Term >= r.status.GetTerm() {

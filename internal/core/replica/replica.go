@@ -199,6 +199,7 @@ func (r *Replica) Advance(now time.Duration, clock time.Time) {
 // The effects are valid until the next call of any method.
 func (r *Replica) Flush() Effects {
 	if r.Err() == nil {
+		r.noteUptimes()
 		r.watchLeader()
 		r.drainRaft()
 		r.learnCommit()
