@@ -35,6 +35,7 @@ func (e *Engine) measure(entry *wire.Entry) (elapsedMS int64) {
 	for len(k.Uptimes) < cellSize {
 		k.Uptimes = append(k.Uptimes, &wire.ExpectedUptime{})
 	}
+	passOverRevisions(k, entry)
 	writeOffFalseDebts(k, entry)
 	leastMS, mostMS, measured := askTrios(k, entry)
 	if elapsedMS = max(0, slices.Min(mostMS[:])); !measured || e.jumped(elapsedMS, entry.ClocksMs) {
@@ -45,7 +46,7 @@ func (e *Engine) measure(entry *wire.Entry) (elapsedMS int64) {
 	for i, expected := range k.Uptimes {
 		if claimMS, ok := readClaim(expected, entry, i); ok {
 			claims = append(claims, claimMS-mostOwedMS(expected))
-			if i < len(k.Clocks) && k.Clocks[i].Heard {
+			if wasHeard(k, i) {
 				steady = append(steady, claimMS)
 			}
 		}
@@ -64,6 +65,38 @@ func (e *Engine) measure(entry *wire.Entry) (elapsedMS int64) {
 	expectUptimes(k, entry, elapsedMS, overcountedMS(steady))
 	return elapsedMS
 }
+
+// passOverRevisions is for a reading that rises as its doubt falls, which it does when a slow link
+// mends. The machine was further ahead than the leader knew, so that is no time that has passed.
+// It keeps what the machines whose readings have stayed as sure have counted meanwhile.
+func passOverRevisions(k *wire.Timekeeping, entry *wire.Entry) {
+	var counted []int64
+	var fallsMS [cellSize]int64
+	for i, expected := range k.Uptimes[:min(cellSize, len(entry.Uptimes))] {
+		_, uptimeMS, heard := readUptime(entry, i)
+		if !heard {
+			continue
+		}
+		doubtMS := min(max(entry.Uptimes[i].GetDoubtMs(), 0), maxClockMS)
+		if _, ok := readClaim(expected, entry, i); ok && doubtMS < expected.DoubtMs {
+			fallsMS[i] = expected.DoubtMs - doubtMS
+		} else if ok && wasHeard(k, i) {
+			counted = append(counted, uptimeMS-expected.HeardMs)
+		}
+		expected.DoubtMs = doubtMS
+	}
+	var passedMS int64
+	if len(counted) > 0 {
+		passedMS = max(0, slices.Min(counted))
+	}
+	for i, expected := range k.Uptimes {
+		claimMS, _ := readClaim(expected, entry, i)
+		expected.Ms += min(fallsMS[i], max(0, claimMS-passedMS))
+	}
+}
+
+// wasHeard reports whether the last tick had a machine's clocks.
+func wasHeard(k *wire.Timekeeping, i int) bool { return i < len(k.Clocks) && k.Clocks[i].Heard }
 
 // overcountedMS is given the claims of the machines that the last tick had too. If most are behind,
 // the leader's clock had carried their readings too far, as it can while no heartbeat contradicts

@@ -20,8 +20,9 @@ const maxUnvouchedMS = 200
 // An uptime is what a replica knows of a peer's monotonic clock.
 type uptime struct {
 	boot uint64
-	// leadMS is how far it is ahead of this replica's.
-	leadMS int64
+	// leadMS is how far it is ahead of this replica's. doubtMS is how much further it may be, by the
+	// quickest round trip so far.
+	leadMS, doubtMS int64
 	// after is a time, by this replica's clock, before which the last reading was not taken.
 	after time.Duration
 	// heardAt is when that reading came. doubtedAt is when one left the lead in doubt, or zero.
@@ -49,11 +50,12 @@ func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 	after := min(max(0, time.Duration(heartbeat.AfterStampUs)*time.Microsecond), r.now)
 	leastMS, mostMS := heartbeat.UptimeMs-r.uptimeMS(r.now), heartbeat.UptimeMs-r.uptimeMS(after)
 	if p.uptime == nil || p.uptime.boot != heartbeat.Boot {
-		p.uptime = &uptime{boot: heartbeat.Boot, leadMS: leastMS}
+		p.uptime = &uptime{boot: heartbeat.Boot, leadMS: leastMS, doubtMS: mostMS - leastMS}
 	}
 	u := p.uptime
 	outOfTouch := !heartbeat.HearsYou || r.now-u.heardAt > r.timeout()
 	u.leadMS, u.after, u.heardAt = min(max(u.leadMS, leastMS), mostMS), after, r.now
+	u.doubtMS = min(u.doubtMS, mostMS-u.leadMS)
 	if u.leadMS-leastMS <= maxUnvouchedMS {
 		u.doubtedAt = 0
 	} else if outOfTouch {
@@ -80,6 +82,7 @@ func (r *Replica) addTick(entry *wire.Entry) bool {
 		if r.toldTheTime(peer) {
 			clocks[id-1] = max(1, peer.heartbeat.ClockMs+(r.now-peer.uptime.heardAt).Milliseconds())
 			uptimes[id-1].Boot, uptimes[id-1].LeadMs = peer.uptime.boot, peer.uptime.leadMS
+			uptimes[id-1].DoubtMs = peer.uptime.doubtMS
 			heard++
 		}
 	}

@@ -196,7 +196,9 @@ type Uptime struct {
 	// Only readings of one boot can be compared.
 	Boot uint64 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
 	// How far it is ahead of the leader's, which is the entry's tick_ms.
-	LeadMs        int64 `protobuf:"zigzag64,2,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
+	LeadMs int64 `protobuf:"zigzag64,2,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
+	// How much further ahead it may be, since the leader can't know how long its heartbeats take.
+	DoubtMs       int64 `protobuf:"varint,3,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *Uptime) GetLeadMs() int64 {
 	return 0
 }
 
+func (x *Uptime) GetDoubtMs() int64 {
+	if x != nil {
+		return x.DoubtMs
+	}
+	return 0
+}
+
 // ExpectedUptime is what a machine's uptime was at the last tick, if it agreed with the cell.
 type ExpectedUptime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -256,7 +265,9 @@ type ExpectedUptime struct {
 	HeardMs int64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	// How much more than the cell it has counted while it was silent, by the word of each trio of machines.
 	// They are in the order of engine.trios. It is empty if the machine is heard, or no trio says any.
-	OwedMs        []int64 `protobuf:"varint,6,rep,packed,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
+	OwedMs []int64 `protobuf:"varint,6,rep,packed,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
+	// The doubt of its last reading.
+	DoubtMs       int64 `protobuf:"varint,7,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +335,13 @@ func (x *ExpectedUptime) GetOwedMs() []int64 {
 		return x.OwedMs
 	}
 	return nil
+}
+
+func (x *ExpectedUptime) GetDoubtMs() int64 {
+	if x != nil {
+		return x.DoubtMs
+	}
+	return 0
 }
 
 type WallClock struct {
@@ -543,16 +561,18 @@ const file_clock_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06OUTAGE\x10\x01\x12\f\n" +
-	"\bFOUNDING\x10\x02\"5\n" +
+	"\bFOUNDING\x10\x02\"P\n" +
 	"\x06Uptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
-	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\"\x88\x01\n" +
+	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\x12\x19\n" +
+	"\bdoubt_ms\x18\x03 \x01(\x03R\adoubtMs\"\xa3\x01\n" +
 	"\x0eExpectedUptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02ms\x12\x18\n" +
 	"\aunknown\x18\x03 \x01(\bR\aunknown\x12\x19\n" +
 	"\bheard_ms\x18\x04 \x01(\x03R\aheardMs\x12\x17\n" +
-	"\aowed_ms\x18\x06 \x03(\x03R\x06owedMsJ\x04\b\x05\x10\x06\"\xcb\x01\n" +
+	"\aowed_ms\x18\x06 \x03(\x03R\x06owedMs\x12\x19\n" +
+	"\bdoubt_ms\x18\a \x01(\x03R\adoubtMsJ\x04\b\x05\x10\x06\"\xcb\x01\n" +
 	"\tWallClock\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\bR\x05heard\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12/\n" +

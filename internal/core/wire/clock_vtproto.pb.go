@@ -117,6 +117,9 @@ func (this *Uptime) EqualVT(that *Uptime) bool {
 	if this.LeadMs != that.LeadMs {
 		return false
 	}
+	if this.DoubtMs != that.DoubtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -153,6 +156,9 @@ func (this *ExpectedUptime) EqualVT(that *ExpectedUptime) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DoubtMs != that.DoubtMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -371,6 +377,11 @@ func (m *Uptime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DoubtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LeadMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.LeadMs)<<1)^uint64((m.LeadMs>>63))))
 		i--
@@ -414,6 +425,11 @@ func (m *ExpectedUptime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.OwedMs) > 0 {
 		var pksize2 int
@@ -694,6 +710,9 @@ func (m *Uptime) SizeVT() (n int) {
 	if m.LeadMs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.LeadMs))
 	}
+	if m.DoubtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -722,6 +741,9 @@ func (m *ExpectedUptime) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.DoubtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1116,6 +1138,25 @@ func (m *Uptime) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.LeadMs = int64(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtMs", wireType)
+			}
+			m.DoubtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1312,6 +1353,25 @@ func (m *ExpectedUptime) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwedMs", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtMs", wireType)
+			}
+			m.DoubtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2015,6 +2075,25 @@ func (m *Uptime) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.LeadMs = int64(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtMs", wireType)
+			}
+			m.DoubtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2211,6 +2290,25 @@ func (m *ExpectedUptime) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwedMs", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtMs", wireType)
+			}
+			m.DoubtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

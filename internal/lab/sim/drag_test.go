@@ -247,3 +247,33 @@ func TestARunOfSlowishSyncsMovesTheLeadOnlyIfNoneIsQuick(t *testing.T) {
 		s.awaitSuccessor(leader, 4500*ms)
 	})
 }
+
+// The simulator's own check of the cell's time judges this, as the links mend.
+func TestNoTaskAgesWhenLinksMendThatWereSlowSinceAPowerCut(t *testing.T) {
+	const delay = 900 * ms
+	for name, crashes := range map[string]bool{"under one leader": false, "between two": true} {
+		t.Run(name, func(t *testing.T) {
+			setup := defaultSetup()
+			setup.patientClients = true
+			play(t, setup, func(s scene) {
+				for _, p := range s.processes {
+					p.drag.late = delay
+				}
+				for _, r := range s.cell.replicas {
+					r.losePower()
+					r.start()
+				}
+				s.wait(30 * time.Second)
+				s.expectOrdersServed(2)
+				for _, p := range s.processes {
+					p.drag.late = 0
+				}
+				if crashes {
+					s.cell.leader().crash()
+				}
+				s.wait(10 * time.Second)
+				s.expect(s.cell.time.lead > -2*delay-200*ms, "the cell's time is off by %v", s.cell.time.lead)
+			})
+		})
+	}
+}
