@@ -16,4 +16,14 @@ though it then takes another course.
 **Cost.** After a partition, a peer whose first heartbeat is late may count toward a tick one round trip later than it did.
 
 **Still open:** while two replicas stay in touch, the leader's clock speaks for the peer within one round trip, and since its last heartbeat. Where that is over
-half a second, a leader that runs twice as fast can still put the time that much ahead. `fast_leader_on_slow_links_test.go` shows it. Like N56, it comes of not knowing a link's delay.
+half a second, a leader that runs twice as fast can still put the time that much ahead. `fast_leader_on_slow_links_test.go` shows it.
+
+Within one round trip, a leader whose counter gains sees just what it would see if its peers' heartbeats had begun to come later. It can believe its own clock, believe the heartbeats, or wait. The last two were tried:
+
+- To leave out any peer whose lead is 200 ms ahead of its word passes that test, but a cell whose links turn slow never ticks again. In the simulator, at 600 ms each way, no order ended.
+- To hold the lead to 200 ms ahead of its word passes too, but then the time falls behind whenever links turn slow. To catch up afterwards is N56 again. Not to catch up lost 1.7 s in five such spells, with no wrong
+  clock, and orders would outlast their deadlines under any load that delays heartbeats.
+
+Both are worse than the bug, which takes a wrong counter on the leader and slow links together.
+
+**Reviewed.** A second engineer tried the above, and found that the fix missed a peer that is deaf and has not said so: see [N87](N87-fast-leader-speaks-for-a-deaf-peer.md).

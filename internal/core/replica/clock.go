@@ -27,6 +27,10 @@ type uptime struct {
 	after time.Duration
 	// heardAt is when that reading came. doubtedAt is when one left the lead in doubt, or zero.
 	heardAt, doubtedAt time.Duration
+	// answeredMS is what it was when the peer first answered the stamp that after comes from.
+	answeredMS int64
+	// unvouched says that the lead puts it well ahead of the last reading, and no round trip is under way to check that.
+	unvouched bool
 }
 
 func (r *Replica) uptimeMS(at time.Duration) int64 { return max(1, (r.Uptime + at).Milliseconds()) }
@@ -54,8 +58,14 @@ func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 	}
 	u := p.uptime
 	outOfTouch := !heartbeat.HearsYou || r.now-u.heardAt > r.timeout()
+	if after != u.after {
+		u.answeredMS = heartbeat.UptimeMs
+	}
 	u.leadMS, u.after, u.heardAt = min(max(u.leadMS, leastMS), mostMS), after, r.now
 	u.doubtMS = min(u.doubtMS, mostMS-u.leadMS)
+	// A peer that has gone deaf says so only after its timeout, but its answers show it sooner.
+	deaf := heartbeat.UptimeMs-u.answeredMS > max(maxUnvouchedMS, 2*p.gaps.Longest().Milliseconds())
+	u.unvouched = deaf && u.leadMS-leastMS > maxUnvouchedMS
 	if u.leadMS-leastMS <= maxUnvouchedMS {
 		u.doubtedAt = 0
 	} else if outOfTouch {
@@ -67,7 +77,8 @@ func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 // toldTheTime reports whether a peer's last heartbeat is recent for certain. One from before a
 // pause of this process says nothing of how long that was, or whether it was a jump of our clock.
 func (r *Replica) toldTheTime(p *peer) bool {
-	return p.knowsUs && p.uptime.after >= max(r.resumedAt, p.uptime.doubtedAt) && r.now-p.uptime.after <= r.timeout()+r.farTime()+maxReadingAge
+	return p.knowsUs && !p.uptime.unvouched && p.uptime.after >= max(r.resumedAt, p.uptime.doubtedAt) &&
+		r.now-p.uptime.after <= r.timeout()+r.farTime()+maxReadingAge
 }
 
 // addTick makes the entry a tick. It reports false unless three replicas have given

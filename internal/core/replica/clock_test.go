@@ -46,3 +46,16 @@ func TestAPeerWhoseLinkHasTurnedSlowTellsTheTimeAfterOneRoundTrip(t *testing.T) 
 		t.Errorf("told is %v, and the lead is %d ms", r.toldTheTime(p), p.uptime.leadMS)
 	}
 }
+
+func TestAFastClockDoesNotSpeakForAPeerThatHasYetToFindItselfDeaf(t *testing.T) {
+	const ms = time.Millisecond
+	r, p := &Replica{Config: Config{Election: 3 * time.Second}}, &peer{knowsUs: true}
+	// The peer's clock is right, and this replica's runs twice as fast.
+	for now := time.Second; now < time.Second+r.Election; now += 25 * ms {
+		r.now = 2 * now
+		r.noteUptime(p, &wire.Heartbeat{UptimeMs: now.Milliseconds(), AfterStampUs: (2 * time.Second).Microseconds(), HearsYou: true})
+		if aheadMS := r.uptimeMS(r.now) + p.uptime.leadMS - now.Milliseconds(); r.toldTheTime(p) && aheadMS > maxUnvouchedMS {
+			t.Fatalf("a tick would put the peer's uptime %d ms ahead", aheadMS)
+		}
+	}
+}
