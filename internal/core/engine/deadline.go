@@ -51,5 +51,5 @@ func (e *Engine) TimeAtMS(replica, boot uint64, uptimeMS int64) int64 {
 	if atLastTick == nil || !goesOn(atLastTick, boot, uptimeMS) {
 		return e.state.NowMs
 	}
-	return e.state.NowMs + max(0, uptimeMS-atLastTick.Ms)
+	return e.state.NowMs + max(0, uptimeMS-atLastTick.Ms-mostOwedMS(atLastTick))
 }
