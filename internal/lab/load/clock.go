@@ -2,9 +2,9 @@ package load
 
 import "time"
 
-// A historyClock counts on the monotonic clock from the start, so that a wall clock which is set back cannot
-// reorder the history. But it adds what the wall clock has gained, since an audit holds the history
-// against those of other processes, which go by that.
+// A historyClock is the later of the wall clock and the monotonic count from the start. An audit holds the
+// history against those of other processes, which go by the wall clock. So it follows one that gains, and follows
+// it back if that gain is taken away. A clock that is set back any further cannot reorder the history.
 type historyClock struct {
 	start   time.Time
 	startUS int64
@@ -16,6 +16,5 @@ func (c historyClock) unixMicro(reading time.Time) int64 { return c.asOf(reading
 // asOf dates t by the wall clock as it was at a reading.
 func (c historyClock) asOf(reading, t time.Time) int64 {
 	gained := time.Duration(reading.UnixMicro()-c.startUS)*time.Microsecond - reading.Sub(c.start)
-	// Less than a millisecond is only the noise of reading two clocks.
-	return c.startUS + (t.Sub(c.start) + max(0, gained).Truncate(time.Millisecond)).Microseconds()
+	return c.startUS + (t.Sub(c.start) + max(0, gained)).Microseconds()
 }

@@ -18,3 +18,15 @@ func TestTheHistoryFollowsAWallClockThatGainsAndNotOneThatIsSetBack(t *testing.T
 		}
 	}
 }
+
+// The wall clock is read a moment before the monotonic one, so its gain seems to waver.
+func TestTheHistoryKeepsItsOrderWhileTheGainWaversAboutAWholeMillisecond(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	gainedBy := func(gain time.Duration) historyClock { return historyClock{start, start.Add(-gain).UnixMicro()} }
+	first, second := gainedBy(5*time.Millisecond), gainedBy(5*time.Millisecond-time.Microsecond)
+	firstUS := first.unixMicro(start.Add(time.Second)) - first.startUS
+	secondUS := second.unixMicro(start.Add(time.Second+100*time.Microsecond)) - second.startUS
+	if secondUS < firstUS {
+		t.Errorf("a later reading is %d µs earlier", firstUS-secondUS)
+	}
+}
