@@ -17,3 +17,5 @@ The simulator excuses a refused move when it knows that the two times differ by 
 **Reviewed.** A second engineer checked the changed test, which now pins the limit from both sides, and the simulator's excuse, which needs a measured difference.
 A correction for the last 10 s was weighed and left out. The destination can't tell its lead from a page's time on its way, so every move would lengthen the day
 of all its hospitals, which now ends exactly 24 hours after `admitted_at`. Records keep their times, so further moves between the same cells add nothing.
+
+Another engineer agrees. The 10 s are real by a true clock, as the test shows. But the contract counts a dose by `admitted_at` alone, which a move may not change, so a correction would reject orders that it says to dispense.

@@ -12,4 +12,4 @@ broken off, and the replica went back to the old executable and stayed on it.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the fix against a cell with no leader, and a peer that restarts, and found nothing. A leader that is itself behind the one peer which has applied the entry was not settled by reading. No case was run.
+**Reviewed.** A second engineer read the fix against a cell with no leader, and a peer that restarts, and found nothing. A leader that is itself behind the one peer which has applied the entry was not settled by reading. A third engineer played that case, and the cell goes on with the new build: `TestALeaderThatIsBehindTheOnePeerWithADigestCatchesUp`.

@@ -235,3 +235,33 @@ func TestACellThatIsUpgradedAtOnceEitherServesOrSaysThatItWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderThatIsBehindTheOnePeerWithADigestCatchesUp(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		replicas, next := s.cell.leaderFirst(), s.newBuild(false)
+		ahead := replicas[4]
+		ahead.crash()
+		ahead.build = next
+		ahead.start()
+		s.wait(time.Second)
+		s.await("it has applied the whole log, and no checkpoint has", func() bool {
+			applied := ahead.status().Applied
+			return s.cell.count(func(r *replicaNode) bool {
+				return r.disk.head.LastIndex == applied && r.disk.checkpoint.GetIndex() < applied && r.logWrite == nil && r.checkpointWrite == nil
+			}) == len(replicas)
+		})
+		reconnect := s.isolate(ahead.process)
+		for _, r := range replicas[:4] {
+			r.crash()
+			r.build, r.acted = next, nil
+		}
+		for _, r := range replicas[:4] {
+			r.start()
+		}
+		s.await("a leader waits for the old build", func() bool { return s.cell.leader() != nil && s.cell.leader().status().AwaitedBuild != 0 })
+		reconnect()
+		s.await("all five serve", func() bool {
+			return s.cell.count(func(r *replicaNode) bool { return r.status().Serving && r.build == next }) == len(replicas)
+		})
+	})
+}
