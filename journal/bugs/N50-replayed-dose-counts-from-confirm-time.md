@@ -12,5 +12,8 @@ A later correction of over an hour is shortened to that. To go by the forgotten 
 **Cost.** A step of a replay has one more field. Doses from before the backup now rest on the systems' clocks too, as replayed ones do: they would stop counting early if all of those had been
 as far behind as the cell. Doses still count for too long if the step was under an hour, if the cell remembers no call, or if one of those last calls came long after its admission, as a deferred bill does.
 
+**Still open:** those three cases, in which doses count for longer than their day by up to the lost time. `short_lost_time_test.go` shows the first. In each, the logs can't show that the step was
+time that passed: a short one may rest on wrong clocks, and a late call looks like one that left while the cell was behind. To age doses by it could end one early. A fourth case is fixed: see [N88](N88-nothing-to-replay.md).
+
 **Reviewed.** A second engineer read it against a second page, a second replay, several corrections and calls made between the restore and the fence. One of the last
 ended a dose's day early: see [N65](N65-unheard-dose-ends-its-day-early.md), which is fixed. No test was replaced.

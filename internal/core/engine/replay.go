@@ -39,7 +39,7 @@ func (e *Engine) otherHalt() string {
 
 func (e *Engine) replayStep(step *wire.ReplayStep) Receipt {
 	var err error
-	if len(step.Traces) == 0 {
+	if len(step.Traces)+len(step.Latest) == 0 {
 		err = e.beginReplay(step)
 	} else {
 		err = e.replayPage(step)

@@ -89,7 +89,7 @@ type ReplayStep struct {
 	Traces []*Trace `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
 	// The name of the sender's token.
 	By string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
-	// With the traces: of the calls that the cell remembers, or whose tasks it has not finished, the
+	// Also in the others: of the calls that the cell remembers, or whose tasks it has not finished, the
 	// last in each system's log. Each has only its id and its time.
 	Latest        []*Evidence `protobuf:"bytes,5,rep,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields

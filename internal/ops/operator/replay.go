@@ -70,6 +70,17 @@ func (r Replay) Run(ctx context.Context) error {
 		return err
 	}
 	r.Say(r.App.Say("replaying %d {task}s; the logs reach position %d"), len(found.lives), found.highest)
+	send := func(page []*wire.Trace) error {
+		at := lift.Replay
+		lift.Replay = &wire.Replay{Run: at.Run, Pages: at.Pages + 1}
+		return r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: at, Traces: page, Latest: found.latest})
+	}
+	// The latest lines show how much time was lost, though no task was.
+	if len(found.lives) == 0 && len(found.latest) > 0 {
+		if err := send(nil); err != nil {
+			return err
+		}
+	}
 	page, bytes := []*wire.Trace{}, 0
 	for i, life := range found.lives {
 		trace, err := found.trace(life)
@@ -79,10 +90,10 @@ func (r Replay) Run(ctx context.Context) error {
 		if page, bytes = append(page, trace), bytes+trace.SizeVT(); bytes < maxPageBytes && i < len(found.lives)-1 {
 			continue
 		}
-		if err := r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: lift.Replay, Traces: page, Latest: found.latest}); err != nil {
+		if err := send(page); err != nil {
 			return err
 		}
-		page, bytes, lift.Replay = nil, 0, &wire.Replay{Run: lift.Replay.Run, Pages: lift.Replay.Pages + 1}
+		page, bytes = nil, 0
 	}
 	lift.LoggedPosition, lift.Despite = found.highest, r.Despite
 	if !r.WholeSince.IsZero() {

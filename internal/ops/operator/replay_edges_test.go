@@ -129,3 +129,31 @@ func TestADoseThatLeftUnheardWhileTheCellsTimeWasBehindStillCountsForAWholeDay(t
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
 }
+
+func TestTheLostTimeAgesADoseThoughThereIsNothingToReplay(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "bob", et.Free)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.confirmAndUnfence()
+	w.Tick(13*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+	w.Tick(2 * time.Second)
+	w.wantCounted("bob", 0, 0)
+}
+
+func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughItsLineHasNoTime(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	w.Offer(w.Order("waiting", "bob", "saline"))
+	w.answer("formulary", et.Free)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.lead = time.Unix(0, 0).Sub(w.Now)
+	w.finish()
+	w.confirmAndUnfence()
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+}

@@ -207,7 +207,8 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 				s.suspect(action.Call, "its line is dated over a day before it was sent, so what is recent would be passed over: correct the times in your copy")
 			}
 		}
-		if (known || s.unfinished[taskOf(action.Call)]) && cell == s.Cell && action.AtUS >= latest.AtUS {
+		// A line with no time may be later than any before it.
+		if (known || s.unfinished[taskOf(action.Call)]) && cell == s.Cell && (action.AtUS >= latest.AtUS || timeOf(action) == 0) {
 			latest.Call, latest.AtUS = strings.Clone(action.Call), action.AtUS
 		}
 		// Somebody may have changed a count by hand long ago. Only a gap where a forgotten call would be matters.
