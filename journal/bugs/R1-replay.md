@@ -27,6 +27,29 @@ forgotten order back", which is the old behaviour.
 
 The runbook's steps were followed under load, with senders resending throughout and each log in two files, and so were its steps for disks of 4d6f7d2. No call was made twice, and no limit was passed.
 
+They were followed again after [N51](N51-old-forgotten-order-is-never-billed.md) and [N52](N52-copied-state-is-changed-again.md), with real processes, and `load` sending 100 to 300 orders a second.
+The disks were copied under that load. Each log was given in two files.
+
+| Ordering | `settle` | Shims' disks | And | Orders | Replayed |
+| --- | --- | --- | --- | --: | --: |
+| lanes | yes | kept | `unfence` killed twice, with the leader | 17,312 | 2,066 |
+| total | yes | kept | | 3,532 | 775 |
+| lanes | no | kept | The two files overlap | 14,154 | 1,850 |
+| total | no | kept | Each log is given twice | 4,878 | 1,283 |
+| lanes | yes | three lost | | 13,053 | 2,632 |
+| lanes | yes | all lost | The steps of [N96](N96-restore-with-no-witness.md) | 15,203 | 2,280 |
+| total | no | all lost | The same | 4,253 | 756 |
+| lanes | yes | kept | Two cells, a move each way, billing away, and a second restore from the same backup | 8,080 | 752 and 1,804 |
+| lanes | yes | kept | Two cells, a move each way, `unfence` killed, and a second restore from a later backup | 36,753 | 1,184 and 815 |
+| lanes | no | kept | Two cells, a move each way, and empty disks | 17,018 | 3,027 |
+
+In each, no release, bill or entry was made twice or left out, no limit or interaction was passed, and an order was answered `dispensed` just if its dose had left.
+Three things did not go so well:
+
+- With every shim's disk lost, the runbook as it stood released 132 doses twice. That is N96. When its steps were taken only after the cell had served, each of 134 second doses became an incident.
+- `audit` can't judge such a run. It objects to the dates of rebuilt orders, and to the second lookup of an order that was forgotten before it called the cabinet. So the logs and the history were compared by a script.
+- An earlier try of the eighth, on a machine with far more work than it had cores, left 9,765 orders unfinished when `load` lost patience, and made no call twice. The row is a run at half that rate.
+
 **Cost.** `unfence` needs `--log` for each system, and a restart of each, and the cell stays fenced while the logs are read. On a busy machine 200,000 forgotten orders took 73 s.
 An application with no `Recovery.Rebuild` gets an incident for each forgotten call, and can take 16,384 of those. `doubts` has lost `stranded`. There is a route `/v1/replay`.
 A rebuilt record has the cabinet's time for `ordered_at` and `admitted_at`, and no `placed_by`. The formats of the log and the state have changed.

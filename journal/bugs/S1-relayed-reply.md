@@ -14,3 +14,4 @@ however many moves ago that was, and only within the hospital's share of the inc
 
 **Reviewed.** A second engineer read the relay across two moves and a move back, and whether its proof can answer a call or take a dose off a chart, and found nothing.
 SECURITY.md did not say that a corrupted cell can still misuse an outside system that it shares, under another cell's ids. It does now.
+`TestASecondReplyGoesToTheCellThatSentTheCall` shows that a shim forwards such a call, and why it must: a bill that has moved keeps its id, and only the cells know where it is. It takes three matching votes.
