@@ -66,6 +66,19 @@ inline check() {
 #define HEEDS(m, from) !SHUNS(m, from)
 #endif
 
+/* One machine may lose power, and then syncs nothing until it counts again. */
+#define HUNG 2
+#ifdef EARLY_WORD
+#define MAY_REPEAT(m, from) true
+#else
+#define MAY_REPEAT(m, from) (from != HUNG || counts[from] || COUNT(repeated[m]) == N - 2)
+#endif
+
+inline forget(m) {
+  for (n : 0 .. N - 1) { KNOWS(m, n) = 0 }
+  counts[m] = false; claimed[m] = true; repeated[m] = 0; backed[m] = 0
+}
+
 inline hear(m, from) {
   for (n : 0 .. N - 1) {
     if
@@ -78,7 +91,7 @@ inline hear(m, from) {
     fi
   }
   if
-  :: claimed[m] && KNOWS(from, name[m]) == LIFE(m) && HEEDS(m, from) ->
+  :: claimed[m] && KNOWS(from, name[m]) == LIFE(m) && HEEDS(m, from) && MAY_REPEAT(m, from) ->
      repeated[m] = repeated[m] | BIT(name[from]); backed[m] = backed[m] | BACKS(from) << name[from]
   :: else
   fi;
@@ -109,6 +122,9 @@ end:
   :: d_step { me == machines && me > N -> name[me] = 1; machines++ }
   :: d_step { me < machines && CAN_CLAIM(me, 1) -> claim(me, 1) }
   :: d_step { me < machines && CAN_CLAIM(me, 2) -> claim(me, 2) }
+#ifdef UNSYNCED
+  :: d_step { me == HUNG && (!counts[me] || machines == N) -> forget(me) }
+#endif
   :: d_step { CAN_HEAR(0) -> hear(me, 0) }
   :: d_step { CAN_HEAR(1) -> hear(me, 1) }
   :: d_step { CAN_HEAR(2) -> hear(me, 2) }

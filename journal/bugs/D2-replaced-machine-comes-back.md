@@ -28,3 +28,4 @@ finish a sync before any is trusted (see [N73](N73-hung-disk-after-a-power-cut.m
 rolled-back disks. In the simulator, both old machines of a name that was replaced twice came back harmlessly, and so did two old machines after a power cut.
 Two other cases failed in the simulator, and are fixed: [N41](N41-vouched-copy-shares-a-life.md) and [N44](N44-unheard-claim-stops-a-cell.md).
 The simulator's checks were read, and are as strict as before.
+A third engineer brought one or two replaced machines back 16 times on real processes under load, and no order was lost or misread.

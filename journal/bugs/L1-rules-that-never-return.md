@@ -18,7 +18,8 @@
 
 **Test.** `TestANewBuildTakesOverFromOneThatWasKilledWithOrdersInFlight`, `TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed`,
 `TestReplicasThatGoBackToTheOldBuildDuringATakeoverAgreeWithTheRest` and `TestAReplicaDecidesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted`.
-For a reboot, `TestAMendedBuildTakesOverAfterARebootOnceTheDisksThatWereStuckAreVouchedFor` and `TestASyncedNoteLastsUntilTheReplicaActsAgain`. With real processes, a reboot
+For a reboot, `TestAMendedBuildTakesOverAfterARebootOnceTheDisksThatWereStuckAreVouchedFor`, `TestASyncedNoteLastsUntilTheReplicaActsAgain` and
+`TestTheNoteIsSyncedOnlyWhileTheCoreItselfIsStuck`. With real processes, a reboot
 of all five and a vouch, each of the script's three mistakes got 503 before that part of the fix, and 200 with it.
 
 **Cost.** One unsynced write of 60 bytes in each turn that applies an entry. A replica that starts waits for one of the leader's heartbeats before it applies.
@@ -38,3 +39,4 @@ since the rules may only be slow. `reboot_after_a_hang_test.go` shows it.
 **Reviewed.** A second engineer read the takeover against a return to the old build at each step, a second takeover, unsynced terms, new lives and vouched
 disks, and found no way to a second call or a changed answer. A leader did not name a takeover that its log had
 dropped: see [N75](N75-leader-forgets-a-takeover.md). The three changed tests were checked: none accepts a rewritten order, and the wait in the third changes no assertion.
+A third engineer added the synced note, and sees nothing left to try for a disk that is lost.

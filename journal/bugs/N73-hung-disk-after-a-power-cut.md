@@ -10,7 +10,7 @@ needed a vouch. A replica is promised its trust once all four peers are there.
 - It speaks after the other three have repeated the life. Any three peers that it could then rejoin from include one of those, or the new life itself, so it is told again.
   Without this it might have forgotten and rejoined before they knew.
 
-`spec/lives.pml` has no unsynced lists, so this rests on the argument above. A disk that hangs before its replica has opened it still leaves only four replicas,
+`spec/lives.pml` holds with such a replica (`UNSYNCED`), and fails without the second condition (`EARLY_WORD`). A disk that hangs before its replica has opened it still leaves only four replicas,
 and calls for a vouch as a dead machine does.
 
 **Test.** `TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs`. `TestAClaimStandsOnAnUnsyncedWordOnlyIfThatCannotBeForgotten` fails without any one of the conditions.
