@@ -13,10 +13,7 @@ import (
 // spoiled there and still decoded, that replica's log would have another hash than its peers'. It
 // would pass for the witness of a forgotten history, and the whole cell would be fenced.
 
-const (
-	entryChecksum protowire.Number = 131
-	checksumBytes                  = 4
-)
+const entryChecksum protowire.Number = 131
 
 var (
 	checksumTag = protowire.AppendTag(nil, entryChecksum, protowire.Fixed32Type)
@@ -28,7 +25,7 @@ var ErrSpoiled = errors.New("its checksum is wrong")
 
 // EncodeEntry encodes an entry for the log, with a checksum that EntryDecoder checks.
 func EncodeEntry(entry *Entry) []byte {
-	size, start := entry.SizeVT(), len(checksumTag)+checksumBytes
+	size, start := entry.SizeVT(), len(checksumTag)+crc32.Size
 	encoded := Append(make([]byte, start, start+size), entry, size)
 	copy(encoded, checksumTag)
 	binary.LittleEndian.PutUint32(encoded[len(checksumTag):], crc32.Checksum(encoded[start:], castagnoli))
@@ -38,5 +35,5 @@ func EncodeEntry(entry *Entry) []byte {
 // isSpoiled is false of an entry that has no checksum, as those of earlier builds have not.
 func isSpoiled(entry []byte) bool {
 	rest, found := bytes.CutPrefix(entry, checksumTag)
-	return found && len(rest) >= checksumBytes && binary.LittleEndian.Uint32(rest) != crc32.Checksum(rest[checksumBytes:], castagnoli)
+	return found && len(rest) >= crc32.Size && binary.LittleEndian.Uint32(rest) != crc32.Checksum(rest[crc32.Size:], castagnoli)
 }
