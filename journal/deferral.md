@@ -42,7 +42,7 @@ that are copied again to a destination that lost them. For that, the source keep
 
 The client does grow: `unidose load` keeps a goroutine for each unfinished order, and reached 5.6 GiB.
 
-**Limits.** A call that was sent and then found void stays in memory, and its hospital can't move until it is answered. `reconcile` holds a log
+**Limits.** A call that was sent and then found void stays in memory, and its hospital can't move until it is answered, unless it was a [probe](bugs/C2-one-drug-halts-the-cell.md). `reconcile` holds a log
 against a parked order's earlier calls only once that order has been resumed.
 
 An HL7 sender in the original mode gets AR for a parked order, at once and for as long as the outage lasts: one connection got 1,772 in 5 s. If it

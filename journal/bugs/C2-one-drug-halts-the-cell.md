@@ -19,9 +19,19 @@ The tenants' queues of parked orders now take turns from the one that was last s
 **Cost.** A register that voids every call gets one more dose about every three minutes. One that drops only its probe's drug holds back controlled
 doses for that long, since the cell can't tell the two apart.
 
-**Still open:** While nearly all orders are for the drug that billing drops, they take its turns on probation, and other orders' bills are late. Their
-doses are released. Over HTTP, calls that are always dropped also take their share of the sockets.
+**Dropped bills.** On probation, each parked order whose bill was dropped stayed in memory, so probes were spaced up to a minute apart, and another bill waited for all of those ahead.
+Now a probe that settle voids goes to the back of its queue, and the next leaves at once (`passTurn` in `internal/core/engine/defer.go`). Behind 50 dropped bills the wait fell from
+1,652 s to 150 s. `TestABillWaitsOnlyACallsTimeForEachAheadOfItThatBillingDrops`, `TestOrdersWhoseProbesAreAlwaysDroppedDoNotGatherInMemory` and
+`TestAProbeThatWasParkedAgainAfterAFalseVoidIsNotBilledTwice` show it. It costs a billing that settles but performs nothing one call in each `timing.call`, for each cell.
+Such an order can also move with its hospital, so the proof of a false void may have to follow it.
+
+**Still open:** While billing answers no bill at all, another order's bill waits for one `timing.call` behind each dropped one that is ahead in its hospital's queue.
+Its dose is released. `dropped_bills_take_the_turns_test.go` shows it, now with 500 of them. While billing answers others, an order whose bill is always dropped stays in memory, within its
+hospital's share. Over HTTP, such calls also take their share of the sockets.
+
+**What was tried.** To let a void end the probation, as for a read-only system, took the wait behind 500 to 96 s. But a billing that performs nothing then brings the whole backlog into
+memory, which `TestBillingThatSettlesButPerformsNothingIsSeldomProbed` forbids. To park dropped bills while billing is well would put them ahead of later bills, again and again.
+That needs a second queue for each hospital, which moves and replays would have to carry too.
 
 **Reviewed.** A second engineer found no harm in a void ending a read-only system's probation, since that holds back no dose that another system
-should. What is still open was not fixed: to probe oftener keeps more orders in memory when billing really performs nothing.
-`dropped_bills_take_the_turns_test.go` shows it. From reading, an order whose bill is always dropped also stays in memory, within its hospital's share.
+should.

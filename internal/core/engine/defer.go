@@ -90,13 +90,38 @@ func (t *Task) parkIfDeferred() {
 			due = due || t.engine.defers(system)
 		}
 	}
-	if due {
-		t.park()
+	if !due {
+		return
 	}
+	for i := range t.calls {
+		if call := &t.calls[i]; call.unfinished() && !t.hasMade(i) {
+			call.drop()
+		}
+	}
+	t.park()
+}
+
+// passTurn follows a void from settle. If the call was a parked task's probe, the task goes to the back
+// of its queue. Such a probe leaves no doubt and keeps no memory, so the next need not wait for it.
+//
+// The void may prove false. To make the call again at once would be no safer, and a task
+// takes the proof that has come for it when it is resumed.
+func (c *call) passTurn() {
+	t := c.task
+	if t.Resumed == 0 || t.Fault != "" || !c.system.Health.Probation || c.Stage != wire.Call_NEEDED {
+		return
+	}
+	for i := range t.calls {
+		if other := &t.calls[i]; other.unfinished() && (other.Stage != wire.Call_NEEDED || !other.deferrable()) {
+			return
+		}
+	}
+	c.system.Health.Probes = 0
+	t.park()
 }
 
 // wasSettled reports whether an attempt was sent and then found void. The word for that may
-// prove false, so the call stays in memory, and in its cell, where the proof will come.
+// prove false, so the call waits in memory, and in its cell, where the proof will come. But see passTurn.
 func (c *call) wasSettled() bool {
 	return slices.ContainsFunc(c.task.Settled, func(s *wire.Settled) bool { return CallName(s.Call) == c.spec.Name })
 }

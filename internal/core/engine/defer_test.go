@@ -184,6 +184,22 @@ func TestASystemThatCanSettleIsBackToNormalWithinASecond(t *testing.T) {
 	wantParked(t, c, 0, 0)
 }
 
+func TestAProbeThatWasParkedAgainAfterAFalseVoidIsNotBilledTwice(t *testing.T) {
+	c := et.New(t, deferBilling)
+	takeBillingAway(c)
+	release(c, "probe", "next")
+	c.Open("billing", et.Settle)
+	c.WantSent("billing", "probe")
+	c.TimeOut()
+	c.WantSent("billing", "settle probe")
+	c.Reply("billing", "probe", et.Void)
+	wantParked(t, c, 1, 1)
+	c.Reply("billing", "probe", et.Done)
+	bill(c, "next")
+	c.WantSent("billing")
+	c.Want("probe", "dispensed")
+}
+
 func TestAnOrderThatWasParkedBeforeAFenceIsBilledUnderANewID(t *testing.T) {
 	c := et.New(t, deferBilling)
 	takeBillingAway(c)

@@ -165,6 +165,31 @@ func TestAHospitalWhoseCallsBillingDropsDoesNotTakeEveryProbe(t *testing.T) {
 	}
 }
 
+func TestABillWaitsOnlyACallsTimeForEachAheadOfItThatBillingDrops(t *testing.T) {
+	q := awayFrom(t, 0)
+	for n := range 50 {
+		q.orderAs("h1", "dropped"+strconv.Itoa(n))
+	}
+	q.orderAs("h1", "other")
+	q.drops = ":dropped"
+	q.comeBack(true)
+	for range 51 * 30 {
+		q.work(1000)
+	}
+	if q.unbilled() != 50 {
+		t.Errorf("%d orders are unbilled, and billing drops the calls of 50", q.unbilled())
+	}
+}
+
+func TestOrdersWhoseProbesAreAlwaysDroppedDoNotGatherInMemory(t *testing.T) {
+	q := owing(t, 20, true)
+	for range 9000 {
+		if q.work(0); q.InFlight() > 5 {
+			t.Fatalf("%d orders are in memory", q.InFlight())
+		}
+	}
+}
+
 // flawedRules go wrong for the hospitals whose names begin with the prefix.
 type flawedRules struct {
 	engine.Rules

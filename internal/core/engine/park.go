@@ -66,11 +66,7 @@ func (t *Task) park() {
 	e.assert(!t.HoldsClaims && !t.canFail(), "a task is parked only if it holds nothing and can't fail")
 	t.stopWaiting()
 	for i := range t.calls {
-		call := &t.calls[i]
-		if call.unfinished() && !t.hasMade(i) {
-			call.drop()
-		}
-		call.count(-1)
+		t.calls[i].count(-1)
 	}
 	t.Parked, t.Resumed = true, 0
 	e.ended = append(e.ended, Ended{t.number, e.push(e.openQueue(t.Tenant), &t.Task)})

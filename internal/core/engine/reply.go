@@ -28,6 +28,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 		e.hearVoid(call)
 		call.SettledVoids++
 		e.settle(call, nil, false)
+		call.passTurn()
 	case call.contradicts(reply.Body):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case call.task.program.Understands(call.spec.index, reply.Body):

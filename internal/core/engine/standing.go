@@ -48,7 +48,7 @@ type standing struct {
 	state
 	// unsure says that it holds its whole lane, and resumed that it is needed or awaited
 	// by a task that was parked. If that task has a fault, a needed call is stuck instead.
-	// One that keeps being void is neither, or such calls would stop the drain.
+	// One that keeps being void is neither, except as a probe, or such calls would stop the drain.
 	unsure, resumed, stuck bool
 	// bytes is the length of its request, while it is out.
 	bytes uint32
@@ -56,7 +56,7 @@ type standing struct {
 
 func (c *call) standing() standing {
 	s := c.state()
-	resumed := (s == needed || s.isAwaited()) && c.task.Resumed != 0 && c.SettledVoids < backedOffVoids
+	resumed := (s == needed || s.isAwaited()) && c.task.Resumed != 0 && (c.SettledVoids < backedOffVoids || c.Binding.GetOnProbation())
 	stuck := resumed && s == needed && c.task.Fault != ""
 	return standing{s, (s == draining || s == doubted) && c.claim.lane != nil && !c.LeftLane, resumed && !stuck, stuck, c.Binding.GetRequestBytes()}
 }
