@@ -7,6 +7,7 @@
 **Fix.** It has 6 s, and another starts beside it every 2 s (`Dial` in `internal/node/transport/connect.go`). A connection that is silent for 3 s is still closed, so that
 is now the longest round trip over which a new one lasts. To lengthen that would slow the recovery from every cut.
 
-**Test.** `TestAConnectionIsMadeOverASlowLinkAndAfterAnAttemptThatWasLost`.
+**Test.** `TestAConnectionIsMadeOverASlowLinkAndAfterAnAttemptThatWasLost`. Real replicas that were restarted behind relays with 0.9 s of delay each way
+were ready in 16 s, and without the fix were not ready in 70.
 
 **Cost.** A stranger may stay at a node's port for 6 s, and not 2, unless its place is needed. A snapshot for a peer that is cut off fails 4 s later.
