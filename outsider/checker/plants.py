@@ -266,7 +266,7 @@ def stalled_by_a_minority(record, evidence):
 
 @breaks("fair-failure")
 def failed_by_a_minority(record, evidence):
-    order = next(o for o in evidence.ended if any(c.attempt["op"] == "get" and c.record for c in o.claims))
+    order = next(o for o in evidence.ended if any(c.attempt["op"] == "get" and c.record and c.state in FINAL for c in o.claims))
     record.attempts[:] = [c.attempt for c in order.claims if c.attempt["op"] == "get"]
     record.faults.clear()
     _rewrite(order, state="failed", reason="cabinet_unavailable")

@@ -3,7 +3,6 @@
 import http.client
 import json
 import socket
-import time
 from datetime import datetime, timezone
 
 TIMEOUT_S = 4
@@ -98,10 +97,11 @@ def fhir_request(op, request):
 
 def hl7_message(order, token, enhanced):
     """Every message has the same MSH-10, which the documents say is no part of an order's identity."""
-    def stamp(unix_s):
-        return datetime.fromtimestamp(unix_s, timezone.utc).strftime("%Y%m%d%H%M%S+0000")
-    dated = stamp(datetime.fromisoformat(order["ordered_at"]).timestamp()) if order["ordered_at"] else ""
+    def stamp(moment):
+        fraction = f".{moment.microsecond // 100:04}" if moment.microsecond else ""
+        return f"{moment.astimezone(timezone.utc):%Y%m%d%H%M%S}{fraction}+0000"
+    dated = stamp(datetime.fromisoformat(order["ordered_at"])) if order["ordered_at"] else ""
     acks = "|||AL|NE" if enhanced else ""
-    return (f"MSH|^~\\&|outsider|{order['hospital']}|unidose||{stamp(time.time())}|{token}|RDE^O11|1|P|2.5.1{acks}\r"
+    return (f"MSH|^~\\&|outsider|{order['hospital']}|unidose||{stamp(datetime.now().replace(microsecond=0))}|{token}|RDE^O11|1|P|2.5.1{acks}\r"
             f"PID|1||{order['patient']}\rPV1|1|I|{order['cabinet']}\r"
             f"ORC|NW|{order['order_id']}|||||||{dated}\rRXE||{order['drug']}||||||||{order['quantity']}\r")

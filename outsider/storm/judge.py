@@ -68,7 +68,7 @@ def _conditions(evidence, others):
     met = {"failure": any(order.record["state"] == "failed" for order in evidence.ended),
            "no majority": any("outage" in fault for fault in evidence.faults),
            "three up": any("three_up" in fault for fault in evidence.faults),
-           "watched wire": SCENARIOS[evidence.setup["scenario"]].relays and not (evidence.setup["settle"] and evidence.setup["ordered"]),
+           "watched wire": SCENARIOS[evidence.setup["scenario"]].relays and not all(set(evidence.logs) == set(evidence.setup[ability]) for ability in ("settle", "ordered")),
            "billing away": "billing" in away and "billing" in evidence.setup["deferred"], "register away": "register" in away,
            "restart": sum(event["event"] == "start" for event in others.events) > len({event["node"] for event in others.events}),
            "trail": bool(others.trail), "export": evidence.has_export, "audit": SCENARIOS[evidence.setup["scenario"]].audit}

@@ -66,6 +66,7 @@ PROMISES = {
     52: ("", "the rules know only the pharmacy"),
     53: ("audit", "audit"),
 } | {number: ("", "no rule holds it yet, only the authors' tests") for number in range(54, 68)} | {
+    56: ("edges", AIMED),
     61: (" ".join("*" + rule for rule in (SAFETY + "finishes needless-incident").split()), AIMED),
 }
 

@@ -11,17 +11,19 @@ from driver.record import now_us
 from ..senders import Senders
 from .clocks import ClockFaults
 from .disks import DiskFaults
+from .edges import Edges
 from .links import LinkFaults
 from .moves import MoveFaults
 from .operations import Operations
 from .people import People
 from .restores import Restores
+from .returns import Returns
 from .slowness import SlowFaults
 from .systems import SystemFaults
 from .vocabularies import Vocabularies
 
 
-class Storm(LinkFaults, DiskFaults, SlowFaults, SystemFaults, ClockFaults, Operations, MoveFaults, People, Restores, Vocabularies, Senders, Faults):
+class Storm(LinkFaults, DiskFaults, SlowFaults, SystemFaults, ClockFaults, Operations, MoveFaults, People, Restores, Returns, Vocabularies, Edges, Senders, Faults):
     def __init__(self, machine, network, relays, folder, seed):
         super().__init__(machine, folder, seed)
         self._network, self._relays, self._folder = network, relays, folder

@@ -40,8 +40,8 @@ class DiskFaults:
             if self._random.random() < 0.3:
                 self._machine.back_up(self._random.choice(replicas))
 
-    def twin(self):
-        """a1 is given up for lost, and replaced. It was only cut off, and returns during a partition."""
+    def twin(self, disk="empty"):
+        """a1 is given up for lost, and replaced, on an empty disk or on a copy that is vouched for. It was only cut off, and returns during a partition."""
         folder, others = self._deployment.folder, ["a2", "a3", "a4", "a5"]
         self._line["excuses"] = [*SYSTEMS, "majority"]
         self._machine.kill("a1")
@@ -52,9 +52,17 @@ class DiskFaults:
         for address in (self._deployment.config["cell"][0]["replica"][0][door] for door in ("api", "peer", "mllp")):
             text = text.replace(address, f"127.0.0.1:{int(address.split(':')[1]) + 300}")
         (home / "unidose.toml").write_text(text)
-        self._machine.wipe("a1")
         self._machine.remove_markers("a1")
-        self._machine.start("a1")
+        if disk == "empty":
+            self._machine.wipe("a1")
+            self._machine.start("a1")
+        else:
+            self._network.cut(both_ways(["a1"], others))  # Or they would catch it up before the vouch.
+            self._machine.start("a1")
+            time.sleep(2)
+            self._deployment.command("vouch", "a1")
+            self._network.heal()
+            time.sleep(3)
         self._machine.await_ready()
         left, right = ["twin", *others[:2]], ["a1", *others[2:]]
         self._network.cut(both_ways(left, right))

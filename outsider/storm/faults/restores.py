@@ -1,6 +1,7 @@
 """A cell that loses all five disks for good, and the runbook's way back."""
 
 import json
+import re
 import shutil
 import subprocess
 import time
@@ -10,7 +11,7 @@ from driver.record import now_us
 
 
 class Restores:
-    def restore(self, damage, *company):
+    def restore(self, damage, *company, lag_us=0):
         """All five disks are rolled back or emptied, with other faults in the time that is lost. Senders resend all along."""
         replicas = self._replicas()
         time.sleep(3)
@@ -27,20 +28,26 @@ class Restores:
             self._line["lost"] = lost | {"end_us": (start_us := now_us())}
             self._machine.start(*replicas)
             time.sleep(FENCED_S)
-            flags = ["--why", "restored", *self._fetch_logs()]
+            flags = ["--why", "restored", *self._fetch_logs(lag_us)]
             self._line["fenced"] = {"start_us": start_us, "end_us": now_us(), "statuses": [self._status(name) for name in replicas]}
         self._lift_fence(replicas, flags)
         time.sleep(8)
         self._machine.await_ready()
         self._meanwhile(["crash/2/wipe"], 0)
 
-    def _fetch_logs(self):
+    def restore_from_slow_logs(self, hours):
+        """The outside systems' clocks are so far behind, as in a wrong time zone."""
+        self.restore("rollback", lag_us=int(hours) * 3600 * 10**6)
+
+    def _fetch_logs(self, lag_us):
         """Restarts the outside systems, and only then copies their logs. Returns the flags that name the copies."""
         standins = ["standin-" + system for system in SYSTEMS]
         self._machine.kill(*standins)
         self._machine.start(*standins)
         time.sleep(1)
         copies = {system: shutil.copy(self._log(system), self._deployment.folder / f"fetched-{system}.jsonl") for system in SYSTEMS}
+        for copy in copies.values():
+            copy.write_text(re.sub(r'("at_us": ?)(\d+)', lambda found: found[1] + str(int(found[2]) - lag_us), copy.read_text()))
         return [word for system, copy in copies.items() for word in ("--log", f"{system}={copy}")]
 
     def _lift_fence(self, replicas, flags):

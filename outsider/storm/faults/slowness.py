@@ -41,23 +41,32 @@ class SlowFaults:
         with self._slow_syncs(victims, 10), self._outage(victims):
             time.sleep(12)
 
-    def slow_links(self, ms):
+    def hung_disks(self, count, for_s):
+        """The syncs of most disks hang, past the deadline of the orders whose calls were just being bound."""
+        self._line["excuses"].append("majority")
+        with self._slow_syncs(self._replicas()[:int(count)], float(for_s)):
+            time.sleep(float(for_s))
+        time.sleep(5)
+
+    def slow_links(self, ms, deaf="0"):
+        """Every link is slow, and so many replicas can send but hear nothing."""
         nodes = self._replicas() + self._shims
+        self._network.cut(between(nodes, nodes[1:][:int(deaf)]))
         self._network.delay(between(nodes, nodes), int(ms) / 1000)
         with self._slowness(20):
             time.sleep(30)
         self._network.heal()
 
-    def crawl(self, period_s):
-        """Each replica runs for 20 ms in each period."""
+    def crawl(self, period_s, count="5", for_s="35"):
+        """The leader and count - 1 others each run for 20 ms in each period."""
         def hold_back(pid, stall_s, until):
             while time.monotonic() < until:
                 for sent, lasts_s in (signal.SIGSTOP, stall_s), (signal.SIGCONT, 0.02):
                     os.kill(pid, sent)
                     time.sleep(lasts_s)
         with self._slowness(25), ThreadPoolExecutor(5) as pool:
-            for n, name in enumerate(self._replicas()):
-                pool.submit(hold_back, self._machine.pid(name), float(period_s) - 0.02 + n * 0.007, time.monotonic() + 35)
+            for n, name in enumerate(self._replicas()[:int(count)]):
+                pool.submit(hold_back, self._machine.pid(name), float(period_s) - 0.02 + n * 0.007, time.monotonic() + float(for_s))
 
     @contextlib.contextmanager
     def _slowness(self, within_s):

@@ -131,6 +131,24 @@ class SystemFaults:
         self._line["away"] = [{"system": system, "start_us": start_us, "end_us": now_us()}]
         self._machine.resume("standin-" + system)
 
+    def long_hang(self, system, for_s):
+        """A system hangs for the time of very many calls, and then answers them all. No reply is lost, so nobody is needed."""
+        self.hung(system, for_s)
+        time.sleep(5)
+        self._expect_no_doubt()
+
+    def slow_answers(self):
+        """One order's reply is lost, and so are the first answers about it. Later ones take longer than a call may."""
+        self._excuse("cabinet")
+        self._relays.harm("cabinet", lose=1, only=":slow-answer:")
+        self._place(new_order("h001", "slow-answer"), 0)
+        with self._sparing(5):
+            time.sleep(8)
+            self._relays.harm("cabinet", late=1, late_s=(4, 4), only=":slow-answer:")
+            time.sleep(45)
+        self._expect_no_doubt()
+        self._relays.harm("cabinet")
+
     def away(self, system, for_s, *company):
         with self._away(self._excuse(system)):
             self._meanwhile(company, float(for_s))

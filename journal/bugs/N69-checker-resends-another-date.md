@@ -1,0 +1,12 @@
+# N69. The checker's HL7 resend had another date than its order
+
+**Showed.** `plain-unbilled` and `plain-aged` broke `refusals` at 89678f9, with the seed 140225: 712 and 1,562 HL7 resends were "called taken, by no other order".
+
+**Cause.** The checker's own error. The load dates its orders to the millisecond, and the checker wrote ORC-9 to the second. So it sent a different order under the id,
+and noted the one that it had meant to send. The door was right to refuse it.
+
+**Fix.** ORC-9 has the fraction (`hl7_message` in outsider/driver/doors.py). No rule has changed, and such a resend must now get its order's outcome.
+
+**Test.** Those two scenarios, and `plain-snapshots` and `plain-flood`, which resend in the same way. All four hold with that seed.
+
+**Cost.** None.
