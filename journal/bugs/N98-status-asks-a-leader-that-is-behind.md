@@ -6,7 +6,7 @@ first call reached the cabinet. Those before and after it exited with 1.
 **Cause.** `Diagnose` (internal/ops/survey/diagnose.go) takes what holds orders up from the leader alone. If the leader's disk is among the last to return, its followers apply the backlog
 before it does. When that was played again, the leader was not serving and knew of no holdup, while two followers were 445 entries ahead of it, and reported three.
 
-**Fix.** None has been tried. It could ask the replica that has applied the most.
+**Fix.** None has been tried. It could ask any replica that serves.
 
 **Test.** `leader_behind_its_followers_test.go`, which is expected to fail.
 

@@ -14,10 +14,10 @@ import (
 
 // Three disks have hung, and the leader's has only just come back. Its followers have applied what it has yet to.
 func TestOrdersThatWaitAreReportedThoughTheLeaderHasYetToSeeThem(t *testing.T) {
-	statuses := []onceclient.Status{{Role: "leader", Applied: 1153, SyncMS: 26_000}}
+	statuses := []onceclient.Status{{Role: "leader", SyncMS: 26_000}}
 	for range 4 {
 		holdups := []onceclient.Holdup{{System: "cabinet", Waiting: 63, Slow: true}}
-		statuses = append(statuses, onceclient.Status{Role: "follower", Serving: true, Applied: 1600, Holdups: holdups})
+		statuses = append(statuses, onceclient.Status{Role: "follower", Serving: true, Holdups: holdups})
 	}
 	var reports []survey.Report
 	for i, status := range statuses {
