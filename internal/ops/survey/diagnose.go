@@ -23,6 +23,7 @@ func (r Report) SlowDisk() bool { return r.Status.SyncMS >= slowSyncMS }
 func Diagnose(a *app.Definition, reports []Report, cell string) error {
 	leader, err := Leader(reports, cell)
 	problems := []error{err}
+	var delays []error
 	var slow []string
 	var serving, quick int
 	for _, r := range reports {
@@ -40,15 +41,12 @@ func Diagnose(a *app.Definition, reports []Report, cell string) error {
 		} else if r.Ready() == nil {
 			quick++
 		}
-		if r.Node.Name == leader {
-			for _, holdup := range r.Status.Holdups {
-				problems = append(problems, fmt.Errorf(a.Say("%d {task}s of cell %s are waiting for %s"), holdup.Waiting, cell, describe(holdup)))
-			}
-			if f := r.Status.Failing; f != nil {
-				problems = append(problems, fmt.Errorf(a.Say("%d of the last %d {task}s of cell %s have failed, the latest as %s"), f.Failed, f.Ended, cell, f.Reason))
-			}
+		// A leader whose disk is the last to come back is behind its followers, so those that serve are heard too.
+		if len(delays) == 0 && (r.Node.Name == leader || r.Status.Serving) {
+			delays = r.delays(a)
 		}
 	}
+	problems = append(problems, delays...)
 	if quick < majority && len(slow) > 0 {
 		problems = append(problems, fmt.Errorf("cell %s has to wait for slow disks: %s", cell, strings.Join(slow, ", ")))
 	}
@@ -56,6 +54,17 @@ func Diagnose(a *app.Definition, reports []Report, cell string) error {
 		return err
 	}
 	return fmt.Errorf(a.Say("no replica of cell %s takes {task}s; each says why at /readyz"), cell)
+}
+
+// delays says what holds tasks up or fails them, as far as this replica has applied the log.
+func (r Report) delays(a *app.Definition) (delays []error) {
+	for _, holdup := range r.Status.Holdups {
+		delays = append(delays, fmt.Errorf(a.Say("%d {task}s of cell %s are waiting for %s"), holdup.Waiting, r.Node.Cell, describe(holdup)))
+	}
+	if f := r.Status.Failing; f != nil {
+		delays = append(delays, fmt.Errorf(a.Say("%d of the last %d {task}s of cell %s have failed, the latest as %s"), f.Failed, f.Ended, r.Node.Cell, f.Reason))
+	}
+	return delays
 }
 
 func describe(holdup onceclient.Holdup) string {

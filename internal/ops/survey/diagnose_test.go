@@ -19,6 +19,9 @@ func TestACellWhoseOrdersAreNotGettingThroughSaysWhy(t *testing.T) {
 		want  string
 	}{
 		{slowZone, "<nil>"},
+		{func(r []survey.Report) {
+			r[1].Status.Serving, r[1].Status.Holdups = false, []onceclient.Holdup{{System: "cabinet", Waiting: 3}}
+		}, "<nil>"},
 		{func(r []survey.Report) { slowZone(r); r[4] = survey.Report{Node: r[4].Node, Err: errors.New("down")} }, "slow disks: a2 (1500 ms), a3 (1500 ms)"},
 		{func(r []survey.Report) {
 			r[0].Status.Holdups = []onceclient.Holdup{{System: "register", Waiting: 40, OneCall: true, Call: "a:7:h1:o1:register:1"}}
@@ -43,5 +46,21 @@ func TestACellWhoseOrdersAreNotGettingThroughSaysWhy(t *testing.T) {
 		if got := fmt.Sprint(survey.Diagnose(pharmacy.Definition, reports, "a")); !strings.Contains(got, c.want) {
 			t.Errorf("got %q, want %q", got, c.want)
 		}
+	}
+}
+
+// Three disks have hung, and the leader's has only just come back. Its followers have applied what it has yet to.
+func TestOrdersThatWaitAreReportedThoughTheLeaderHasYetToSeeThem(t *testing.T) {
+	statuses := []onceclient.Status{{Role: "leader", SyncMS: 26_000}}
+	for range 4 {
+		holdups := []onceclient.Holdup{{System: "cabinet", Waiting: 63, Slow: true}}
+		statuses = append(statuses, onceclient.Status{Role: "follower", Serving: true, Holdups: holdups})
+	}
+	var reports []survey.Report
+	for i, status := range statuses {
+		reports = append(reports, survey.Report{Node: config.Node{Name: fmt.Sprint("a", i+1), Cell: "a"}, Status: status})
+	}
+	if survey.Diagnose(pharmacy.Definition, reports, "a") == nil {
+		t.Error("the cell is called well, while every replica that serves says that orders are held up")
 	}
 }
