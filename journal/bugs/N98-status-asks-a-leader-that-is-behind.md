@@ -11,3 +11,6 @@ before it does. When that was played again, the leader was not serving and knew 
 **Test.** `TestOrdersThatWaitAreReportedThoughTheLeaderHasYetToSeeThem`.
 
 **Cost.** None.
+
+**Reviewed.** The engineer who found it read the fix, and ran `status` without pause while three hung disks came back under load. It exited with 0 too early in both runs
+before the fix, and in none of three after it.
