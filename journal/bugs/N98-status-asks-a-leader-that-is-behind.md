@@ -14,3 +14,5 @@ before it does. When that was played again, the leader was not serving and knew 
 
 **Reviewed.** The engineer who found it read the fix, and ran `status` without pause while three hung disks came back under load. It exited with 0 too early in both runs
 before the fix, and in none of three after it.
+But `hung-disks` with the seed 140227 showed it once more after the fix, at 6b0b5d6 on [starved cores](N117-check-on-starved-cores.md): one `status` exited with 0 over two seconds before the first call.
+Probably a replica was serving again before any had applied the backlog, so that none knew of a holdup.
