@@ -46,7 +46,7 @@ func (o Order) Unread() Order {
 }
 
 // AsResend returns an order that a door has understood, and refuses only for a name that its tables
-// lack. Its id's record may have no digest, and can then still be compared with it. It may have no cabinet.
+// lack. Its id's record may have no digest, and can then still be compared with it.
 func (o Order) AsResend() Order {
 	o.ResendOnly = true
 	if _, err := o.Request(); err != nil {
@@ -68,7 +68,7 @@ func (o Order) Request() (Request, error) {
 	for _, name := range [...][2]string{
 		{"hospital", o.Hospital}, {"order_id", o.OrderID}, {"patient", o.Patient}, {"cabinet", o.Cabinet}, {"drug", o.Drug},
 	} {
-		if err := once.CheckName(name[0], name[1]); err != nil && (name != [2]string{"cabinet", ""} || !o.ResendOnly) {
+		if err := once.CheckName(name[0], name[1]); err != nil {
 			return order{}, err
 		}
 	}
@@ -161,14 +161,8 @@ func (o order) isResentBy(p order) bool {
 	if sameText := o.digest != "" && o.digest == p.digest; sameText || p.isUnread() {
 		return sameText
 	}
-	return o.patient == p.patient && o.sameCabinet(p) && o.drug == p.drug &&
+	return o.patient == p.patient && o.cabinet == p.cabinet && o.drug == p.drug &&
 		o.quantity == p.quantity && (o.rebuilt || o.orderedAtNS == p.orderedAtNS && o.sameOrigin(p))
-}
-
-// sameCabinet overlooks a ward that the tables lack, but only where there is no text to go by. All else
-// must agree, so this patient has had this dose under this id, and none could leave at that ward.
-func (o order) sameCabinet(p order) bool {
-	return o.cabinet == p.cabinet || o.origin.Door != p.origin.Door && !contradict(o.cabinet, p.cabinet)
 }
 
 // maxPriceCents keeps every amount within an int64.

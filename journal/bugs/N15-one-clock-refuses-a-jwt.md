@@ -13,3 +13,5 @@ the clocks, it would turn every short-lived JWT away. A replica that is out of t
 did not give the majority's time.
 
 **Cost.** An expired JWT gets 503 from a replica that is out of touch, as an expired token does, or while the cell's time lags.
+
+**Reviewed.** A second engineer read the check, with a JWT that is remembered and one that is not, and found nothing. The ported test is as strict.

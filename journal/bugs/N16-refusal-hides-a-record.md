@@ -6,9 +6,9 @@ tables refused its resend, that got AE or 422 and a sentence about the tables, t
 **Cause.** A door sent the cell only the id and the digest of an order that it refused, so the record had nothing to be compared with. The cell answered `taken`, and the door
 put its own refusal in that answer's place.
 
-**Fix.** A message whose only flaw is a name that the tables lack is now read to its end, and goes to the cell with its fields, as a resend only. An unlisted drug or kind of
-patient's number is read as it would be with no tables, and must then equal the record's. An unlisted ward is left out of the comparison, unless the record came through this
-door, where the digest decides. The id, patient, drug, quantity and any date and namespace must still agree, so AA says truly that this patient has had this dose under this id.
+**Fix.** A message whose only flaw is a name that the tables lack is now read to its end, and goes to the cell with its fields, as a resend only. An unlisted ward, drug or kind of
+patient's number is read as it would be with no tables, and must then equal the record's.
+The id, patient, cabinet, drug, quantity and any date and namespace must still agree, so AA says truly that this patient has had this dose under this id.
 Any other refusal adds that the id is that of an order which may have dispensed.
 
 **Test.** `TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames` and `TestARefusalSaysSoIfItsIDHasARecord`, at each door, and
@@ -17,11 +17,15 @@ Any other refusal adds that the id is that of an order which may have dispensed.
 **Tests replaced.** `TestARefusalSaysSoIfItsIDHasARecord` expected the refusal for a dropped ward, which was the bug. It now asks the same of an order control and of a note that
 are no longer listed.
 
-**Cost.** A longer text in the ERR, and one more issue in the OperationOutcome. A message that repeats all of another door's order, but names a ward that was never listed, gets
-that order's answer.
+**Cost.** A longer text in the ERR, and one more issue in the OperationOutcome.
 
-**Still open:** where only the lost tables could say which drug, patient or dose the message means, the code is still AE or 422, with that warning. No answer is right there. Take a
+**Still open:** where only the lost tables could say which cabinet, drug, patient or dose the message means, the code is still AE or 422, with that warning. No answer is right there. Take a
 rebuilt record of drug `d1`, and a message under its id with the code `4711`, which today's tables lack. If yesterday's gave `4711` for `d1`, it is the resend. If they gave it for
 `d2`, it is another dose, which never left. The message, the tables, the record and the action logs are the same in both cases, so AA would be a guess that could drop a dose, and
-AR would stop the sender's queue for good. The same holds for a patient's authority, a unit or a phrase that is no longer listed. To list it again ends the doubt.
+AR would stop the sender's queue for good. The same holds for a ward, a patient's authority, a unit or a phrase that is no longer listed. To list it again ends the doubt.
 `resend_with_no_digest_test.go` shows it.
+
+**Reviewed.** At first an unlisted ward was left out of the comparison, which gave a false AA: [N110](N110-unlisted-ward-passes-for-a-resend.md). Six subjects with another authority, type or number were each refused.
+The replaced test is as strict about the warning. The proof holds for what is kept today, and a second engineer weighed keeping more. To keep old tables does not say under which
+of them a forgotten message was read. To put the digest in the cabinet's request breaks the contract, whose requests are checked field by field. To put it in each call's id would
+change what every shim, log and reconciliation goes by, and do nothing for another door's record. That risks more than a refusal which warns, so none of them was built.

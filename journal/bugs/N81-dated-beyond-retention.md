@@ -10,3 +10,5 @@ forget it after a week, and then refuse every order of that hospital as too old 
 **Test.** `TestAnOrderThatIsDatedBeyondTheDestinationsRetentionDoesNotMove`.
 
 **Cost.** Such a hospital stays where it is, and is served there, unless the destination's retention is lengthened.
+
+**Reviewed.** An order that was admitted by clocks 59 minutes ahead moves between cells with the shortest retention. The bound was wrong in two other cases: [N112](N112-wrong-bound-on-a-moved-date.md).

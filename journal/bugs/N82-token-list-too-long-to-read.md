@@ -10,3 +10,5 @@ through `tokens.toml`, which replicas on other machines don't share.
 **Test.** `TestAListOfTokensIsAtMostTwiceAsLongAsTheCellKeepsIt`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer looked for other text that grows. A control character would, but a token with one is refused.

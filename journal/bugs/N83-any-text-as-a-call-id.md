@@ -10,3 +10,5 @@ memory and saves them each second, and `unidose incidents` prints their calls as
 **Test.** `TestEvidenceOfACallThatNoCellCouldHaveNamedRaisesNothing`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the limits on the names of cells, hospitals and orders. None that a cell makes is refused.

@@ -10,3 +10,5 @@ good, so enough of them would keep every replica from starting.
 **Test.** `TestActsAreReadFromTheDiskOneAtATime`.
 
 **Cost.** A start verifies superseded revocations too, which is one signature for each.
+
+**Reviewed.** With the acts collected first, as they were, the test fails. Revocations give the same result in either order, since the highest wins. The tests that used `Acts` are as strict.

@@ -141,3 +141,11 @@ func TestABodyOfVeryManyPartsIsDroppedIfItsSenderHangsUpBeforeItHasPaid(t *testi
 		c.wantCreate(adding(active, `"note":[`+strings.Repeat("{},", 21_000)+"{}]").body(), http.StatusServiceUnavailable, "send it again")
 	})
 }
+
+// The first resend through a door is kept, so one that was taken for it would also get the true one refused.
+func TestAnOrderForAWardThatTheTablesLackDoesNotPassForTheOneAtAnotherCabinet(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{Wards: map[string]string{"4E": "c1"}}}
+	c.Dispense(goodOrder)
+	c.wantCreate(edit{"/c1", "/9W"}.body(), http.StatusUnprocessableEntity, "may have dispensed")
+	c.wantCreate(edit{"/c1", "/4E"}.body(), http.StatusOK, "completed")
+}

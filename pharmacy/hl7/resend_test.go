@@ -121,7 +121,7 @@ func withNoDigest(t *testing.T) *cellDesk {
 }
 
 func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *testing.T) {
-	resend, others := edit(message("d1"), "|c1^", "|4E^"), []intake.Drug{{ID: "d7"}}
+	resend, others := message("d1"), []intake.Drug{{ID: "d7"}}
 	for _, lacking := range []intake.Tables{
 		{Wards: map[string]string{"5E": "c5"}},
 		{Wards: map[string]string{"4E": "c1"}, Drugs: others},
@@ -130,7 +130,8 @@ func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *tes
 	} {
 		d, tables := withNoDigest(t), vocabulary(lacking)
 		for _, change := range [][]string{
-			{"p1^", "p2^"}, {"^h1^", "^OTHER^"}, {"d1^", "d2^"}, {"|2\r", "|3\r"}, {"083000", "082900"}, {"NW", "CA"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
+			{"p1^", "p2^"}, {"^h1^", "^OTHER^"}, {"|c1^", "|c2^"}, {"d1^", "d2^"}, {"|2\r", "|3\r"},
+			{"083000", "082900"}, {"NW", "CA"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
 		} {
 			f := newConfiguredFixture(t, tables)
 			if f.service = d; !strings.HasPrefix(f.exchange(t, edit(resend, change...)), "AE") {
@@ -178,4 +179,12 @@ func TestAResendGetsItsRecordThoughItsSiteNowHasTooMuchToRead(t *testing.T) {
 	tables := siteOf(settings.Site{Fields: map[string][]string{"cabinet": {"ZPV-1"}}})
 	d.want(t, tables, text, "AA")
 	d.want(t, tables, edit(text, "o1", "o2"), "AE :too_long")
+}
+
+// The record's dose left at c1, so a nurse who was told AA would wait at another drawer in vain.
+func TestAnOrderForAWardThatTheTablesLackDoesNotPassForTheOneAtAnotherCabinet(t *testing.T) {
+	d, tables := withNoDigest(t), vocabulary(intake.Tables{Wards: map[string]string{"4E": "c1"}})
+	d.want(t, tables, edit(message("d1"), "|c1^", "|9W^"), "AE o1:unsupported")
+	d.want(t, tables, edit(message("d1"), "|c1^", "|c2^"), "AE o1:unsupported")
+	d.want(t, tables, edit(message("d1"), "|c1^", "|4E^"), "AA")
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+
+	"larchfield.example/unidose/once"
 )
 
 // An Identifier is one of the numbers by which a message knows its patient.
@@ -117,7 +119,7 @@ func (v *Vocabulary) isOwn(id Identifier) bool {
 	return slices.Contains(ownIDTypes, idTypeOf(id.Type)) && (id.Type != "" || !slices.ContainsFunc(id.Authority, national.MatchString))
 }
 
-// Cabinet returns the cabinet that serves a ward, or "" after a problem. A cabinet's
+// Cabinet returns the cabinet that serves a ward, or "" if it can't be told. A cabinet's
 // own id stands for itself.
 func (d *Draft) Cabinet(where, ward string) string {
 	wards := d.vocabulary.tables.Wards
@@ -126,7 +128,9 @@ func (d *Draft) Cabinet(where, ward string) string {
 	}
 	if len(wards) > 0 && !slices.Contains(slices.Collect(maps.Values(wards)), ward) {
 		d.refuseUnlisted(where, "is not in the site's table of wards")
-		return ""
+		if once.CheckName("", ward) != nil { // A ward's name may be any text, so that is no second problem.
+			return ""
+		}
 	}
 	return ward
 }

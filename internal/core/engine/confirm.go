@@ -28,8 +28,9 @@ func (e *Engine) confirmTime(statedMS int64) error {
 		stepMS = 0
 	case far(stepMS):
 		return fmt.Errorf("that is over an hour from the cell's time, %s, and no three of its clocks are within five minutes of it", formatMS(nowMS))
-	case agreed && !far(offsetMS) && far(offsetMS-stepMS): // Or many short steps would make a long one.
-		return fmt.Errorf("that is over an hour from %s, on which three of the cell's clocks agree", formatMS(nowMS+offsetMS))
+	// Or many short steps would make a long one. At the very edge, one late reading would let the clocks be overruled.
+	case agreed && !far(offsetMS) && far(abs(offsetMS-stepMS)+toleranceMS):
+		return fmt.Errorf("that is an hour or more from %s, on which three of the cell's clocks agree", formatMS(nowMS+offsetMS))
 	}
 	if -toleranceMS <= stepMS && stepMS < 0 {
 		stepMS = 0 // The clocks agree with the cell, and to set it back would fail its tasks.

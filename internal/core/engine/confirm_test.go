@@ -42,3 +42,16 @@ func TestManyShortStepsDoNotTakeTheTimeFarFromItsClocks(t *testing.T) {
 		wantLead(t, c, step, "")
 	}
 }
+
+// From the very edge, a late reading would put the clocks out of reach. They could then be overruled, and would hold back no step.
+func TestAStepDoesNotEndWhereAWaveringReadingWouldBeFarFromIt(t *testing.T) {
+	for _, side := range []time.Duration{1, -1} {
+		c := et.New(t)
+		c.TickWith(0, rightClocks)
+		confirm(t, c, side*time.Hour, engine.Declined)
+		confirm(t, c, side*59*minute, engine.Accepted)
+		c.TickWith(0, allOffBy(-side*time.Second))
+		confirm(t, c, side*100*minute, engine.Declined)
+		wantLead(t, c, side*59*minute, "")
+	}
+}

@@ -144,11 +144,12 @@ func (e *Engine) wouldAge(page *wire.Page) bool {
 		page.KeptWindowMs > 0 && TooFarAhead(e.state.NowMs-page.KeptWindowMs, page.KeptStartMs)
 }
 
-// wouldForgetEarly reports whether a task is dated beyond this cell's retention, as one may be whose own cell
-// lets dates lie far ahead. Once it had expired, every new request of its tenant would be too old until that date.
+// wouldForgetEarly reports whether a task's date is still to come and beyond this cell's retention, as its own cell
+// may let dates lie far ahead. Once it had expired, every new request of its tenant would be too old until that date.
 func (e *Engine) wouldForgetEarly(tasks []*wire.Task) bool {
+	leadMS := max(e.retentionMS(), e.state.Settings.GetAheadMs()+maxOffsetMS) // Clocks that lead let that much in here too.
 	return slices.ContainsFunc(tasks, func(task *wire.Task) bool {
-		return e.dateMS(task, programOf(e.rules, task)) > task.AdmittedMs+e.retentionMS()+maxOffsetMS
+		return e.dateMS(task, programOf(e.rules, task)) > max(e.state.NowMs, task.AdmittedMs+leadMS)
 	})
 }
 

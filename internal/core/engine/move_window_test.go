@@ -57,3 +57,48 @@ func TestAnOrderThatIsDatedBeyondTheDestinationsRetentionDoesNotMove(t *testing.
 	step(t, et.NewIn(t, "b", founding), copyOf(a.Page(et.Hospital, 0)), engine.Malformed)
 	step(t, et.NewIn(t, "b", founding, lax), copyOf(a.Page(et.Hospital, 0)), engine.Accepted)
 }
+
+func TestAnOrderThatWasDatedFarAheadMovesOnceItsDateHasCome(t *testing.T) {
+	founding := &wire.Placement{Cells: []string{"a"}}
+	a := et.NewIn(t, "a", founding, func(s *wire.Settings) {
+		s.AheadMs, s.RetentionMs = (10 * day).Milliseconds(), (30 * day).Milliseconds()
+	})
+	b := et.NewIn(t, "b", founding)
+	order := a.Order("o1", "ann", "aspirin")
+	order.OrderedAt = a.Now.Add(9 * day).Format(time.RFC3339)
+	a.Dispense(order)
+	a.Tick(11 * day)
+	b.Tick(11 * day)
+	step(t, a, offer(&wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "b"}), engine.Accepted)
+	step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.Accepted)
+	b.Tick(time.Minute)
+	if receipt := b.Offer(order); receipt.Created {
+		t.Error("its resend was admitted anew")
+	}
+}
+
+// Clocks that lead may let a date in that is up to an hour further ahead, however short the retention.
+func TestOnlyADateThatWrongClocksCouldExplainMayOutlastTheDestinationsRetention(t *testing.T) {
+	founding := &wire.Placement{Cells: []string{"a"}}
+	brief := func(s *wire.Settings) { s.WindowMs, s.RetentionMs = 60_000, 60_000+s.AheadMs+s.DeadlineMs }
+	week := func(s *wire.Settings) { s.RetentionMs = (7 * day).Milliseconds() }
+	lax := func(s *wire.Settings) {
+		s.AheadMs, s.RetentionMs = (10 * day).Milliseconds(), (30 * day).Milliseconds()
+	}
+	for _, test := range []struct {
+		from, to func(*wire.Settings)
+		ahead    time.Duration
+		want     engine.Refusal
+	}{
+		{brief, brief, 64 * minute, engine.Accepted},
+		{lax, week, 7*day + 50*minute, engine.Malformed},
+	} {
+		a := et.NewIn(t, "a", founding, test.from)
+		a.TickWith(0, allOffBy(59*minute))
+		order := a.Order("o1", "ann", "aspirin")
+		order.OrderedAt = a.Now.Add(test.ahead).Format(time.RFC3339)
+		a.Dispense(order)
+		step(t, a, offer(&wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "b"}), engine.Accepted)
+		step(t, et.NewIn(t, "b", founding, test.to), copyOf(a.Page(et.Hospital, 0)), test.want)
+	}
+}
