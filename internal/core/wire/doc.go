@@ -6,7 +6,7 @@ package wire
 
 // Version numbers the formats in this package. A node refuses a peer or a disk
 // with any other.
-const Version = 8
+const Version = 9
 
 // Marshal encodes a message. Equal messages give equal bytes, which digests and
 // votes rely on, because none of ours has a map field.
