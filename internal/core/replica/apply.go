@@ -29,6 +29,7 @@ type applier struct {
 	decoder wire.EntryDecoder
 	// span is that of the last entry applied.
 	span span
+	mark mark
 	// seqs has the last proposal to take effect from each replica.
 	seqs [Size + 1]uint64
 	// freshUntil passes when no tick has been applied for longer than quick disks can explain.
@@ -88,8 +89,12 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 		r.fail(fmt.Errorf("%w: entry %d: %w", why, committed.GetIndex(), err))
 		return 0
 	}
+	if r.checkMark(); r.Err() != nil {
+		return 0
+	}
 	r.engine.Begin(entry)
 	r.engine.HashEntry(committed.Data)
+	r.applier.mark = r.mark()
 	for _, proposal := range entry.Proposals {
 		r.applyProposal(proposal)
 	}

@@ -90,7 +90,7 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	}
 	r.engine = restored
 	a := &r.applier
-	a.index, a.unwritten = checkpoint.GetIndex(), unwritten{}
+	a.index, a.mark, a.unwritten = checkpoint.GetIndex(), r.mark(), unwritten{}
 	a.span = span{checkpoint.GetBuild(), !checkpoint.GetSpanOpen(), a.index}
 	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest(), Stretch: restored.Lineage().Stretch}}
 	a.outvotedBy, a.outvotedAt = 0, a.index

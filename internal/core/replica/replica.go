@@ -149,7 +149,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 	if err := r.restore(saved.Checkpoint); err != nil {
 		return nil, err
 	}
-	r.applier.outvotedBy = replicaSet(saved.Head.GetOutvotedBy())
+	r.applier.outvotedBy = replicaSet(saved.Head.GetOutvotedBy()|saved.Checkpoint.GetOutvotedBy()) &^ (1 << r.ID)
 	if r.applier.span.build != r.Build {
 		// A peer of this build might not be able to replay the other build's entries.
 		// Without them, it is sent the checkpoint.
@@ -207,8 +207,8 @@ func (r *Replica) Flush() Effects {
 			r.work()
 		}
 	}
-	if err := r.Err(); err != nil {
-		return Effects{Stop: err}
+	if r.checkMark(); r.Err() != nil {
+		return Effects{Stop: r.Err()}
 	}
 	r.noteActed()
 	effects := r.effects

@@ -35,3 +35,20 @@ func TestAnUndecodableCheckpointIsNotTakenForDamage(t *testing.T) {
 		t.Errorf("it started with the error %v", err)
 	}
 }
+
+func TestALeaderWhoseEntriesAreSpoiledHasNoFollowersDiskSetAside(t *testing.T) {
+	for _, at := range []int{1, 7} { // In the checksum's tag, and in the stamp.
+		c := newCell(t)
+		leader := c.replicas[1].Status().Leader
+		c.garble = func(from uint64, message *wire.PeerMessage) {
+			for i, encoded := range message.Raft {
+				if m := (&raftpb.Message{}); from == leader && proto.Unmarshal(encoded, m) == nil && len(m.Entries) > 0 && len(m.Entries[0].Data) > at {
+					m.Entries[0].Data[at] ^= 1
+					message.Raft[i], _ = proto.Marshal(m)
+				}
+			}
+		}
+		c.run(5 * time.Second)
+		c.wantServing()
+	}
+}

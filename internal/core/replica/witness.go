@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -32,6 +33,25 @@ func (r *Replica) beginStretch(entry *wire.Entry) {
 	}
 	if joined < quorum {
 		entry.RollCall = r.Witnesses
+	}
+}
+
+// A mark is a second copy of the point that the engine has got to. If that were spoiled in memory and then
+// told to a peer or a shim, it would pass for a history that the cell has forgotten.
+type mark struct {
+	stretch, index, chain uint64
+	hash                  uint32
+}
+
+func (r *Replica) mark() mark {
+	l := r.engine.Lineage()
+	return mark{l.Stretch, l.Index, l.Chain, wire.HashAt(l.Hashes, l.Index, l.Index)}
+}
+
+// checkMark comes before the point is built on, and before it leaves. So no checkpoint has a spoiled one.
+func (r *Replica) checkMark() {
+	if r.mark() != r.applier.mark {
+		r.fail(errors.New("its place in the log has changed in memory; its disk is sound, but check the machine's memory"))
 	}
 }
 

@@ -32,8 +32,12 @@ func EncodeEntry(entry *Entry) []byte {
 	return encoded
 }
 
-// isSpoiled is false of an entry that has no checksum, as those of earlier builds have not.
+// isSpoiled is true of an entry that has only one of the tag and the right checksum. Those of earlier
+// builds have neither. Half of the tag must be there, so that none of those has a checksum by chance.
 func isSpoiled(entry []byte) bool {
-	rest, found := bytes.CutPrefix(entry, checksumTag)
-	return found && len(rest) >= crc32.Size && binary.LittleEndian.Uint32(rest) != crc32.Checksum(rest[crc32.Size:], castagnoli)
+	if len(entry) < len(checksumTag)+crc32.Size || entry[0] != checksumTag[0] && entry[1] != checksumTag[1] {
+		return false
+	}
+	sum := entry[len(checksumTag):]
+	return bytes.HasPrefix(entry, checksumTag) != (binary.LittleEndian.Uint32(sum) == crc32.Checksum(sum[crc32.Size:], castagnoli))
 }

@@ -11,6 +11,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // clockRules note what their replica's own clock reads, as no rules may.
@@ -292,6 +293,29 @@ func TestAnEntryThatIsSpoiledInOneReplicasMemoryFencesNothing(t *testing.T) {
 				s.awaitDispensed(s.placed(plainDrug))
 				bad.swapDisk(blankDisk())
 				bad.tampered = false
+			})
+		})
+	}
+}
+
+// The point that it tells its peers and the shims would be in no history, so they would take it for a forgotten one.
+func TestAPointThatIsSpoiledInOneReplicasMemoryFencesNothing(t *testing.T) {
+	for name, spoil := range map[string]func(*wire.Lineage){
+		"the running hash": func(l *wire.Lineage) { l.Chain ^= 1 << 40 },
+		"the latest hash":  func(l *wire.Lineage) { l.Hashes[len(l.Hashes)-1] ^= 1 },
+		"the stretch":      func(l *wire.Lineage) { l.Stretch ^= 2 },
+		"the index":        func(l *wire.Lineage) { l.Index ^= 1 << 20 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				bad := oneOf(s.random, s.cell.replicas...)
+				bad.tampered = true
+				spoil(bad.core.Engine().Lineage())
+				s.wait(2 * time.Second)
+				s.expect(bad.stopped != nil, "it has not stopped")
+				s.awaitDispensed(s.placed(plainDrug))
+				bad.tampered = false // Its disk is sound.
+				bad.start()
 			})
 		})
 	}
