@@ -20,3 +20,7 @@ that were rearranged check all that they did.
 A third engineer played the case of two that were away since the vouch, and sees no fix. Those three hold and hear exactly what they would if the other two were merely
 cut off, and then they must serve. A shim has seen the lost history, so the cell is fenced and no second dose leaves:
 `TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSecondDose`.
+
+**Still open:** in that case the cell does forget an acknowledged order, and waits for a person to replay the logs. Every vouch was true and only one disk went back, so it is within the
+faults that the cell is meant to survive. A fourth engineer played it again, and agrees that no rule can tell it from a partition: to refuse it, either a vouch would have to wait for
+three peers, which is what it exists to avoid, or three trusted replicas could not serve. `copied_machine_comes_back_test.go` shows it.

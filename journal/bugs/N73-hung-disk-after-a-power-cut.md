@@ -10,9 +10,17 @@ needed a vouch. A replica is promised its trust once all four peers are there.
 - It speaks after the other three have repeated the life. Any three peers that it could then rejoin from include one of those, or the new life itself, so it is told again.
   Without this it might have forgotten and rejoined before they knew.
 
-`spec/lives.pml` holds with such a replica (`UNSYNCED`), and fails without the second condition (`EARLY_WORD`). A disk that hangs before its replica has opened it still leaves only four replicas,
-and calls for a vouch as a dead machine does.
+`spec/lives.pml` holds with such a replica (`UNSYNCED`), and fails without the second condition (`EARLY_WORD`).
 
 **Test.** `TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs`. `TestAClaimStandsOnAnUnsyncedWordOnlyIfThatCannotBeForgotten` fails without any one of the conditions.
 
 **Cost.** A heartbeat has one more field. If that fourth replica forgets and is then vouched for, it is like one that was away: see [N41](N41-vouched-copy-shares-a-life.md).
+
+**Still open:** if the hung disk's log alone is the longest, the other four still wait for a vouch. Its last entry may be committed, with the two other copies rolled back, so they
+may elect nobody who lacks it. Only a leader hands entries on, and that replica can't lead, since it can sync neither its life nor its vote. A fix needs a second way to copy a log,
+outside Raft, which risks more than the wait does and was not tried. `hung_disk_has_the_longest_log_test.go` shows it. A disk that hangs before its replica has opened it also calls for a vouch.
+
+**Reviewed.** A second engineer found the case above, in 8 of 8 seeds, and saw a vouch for the four bring the cell back. Reading found no way to lose an order or to count two lives:
+the fourth's word is bound to the claimant's incarnation and stamp, its first marker follows a sync that has the life, and if it forgets, each peer that it rejoins from sends its list.
+`spec/rejoin.pml` has no lives, and needs no change, since the poll still has all four answers. `spec/lives.pml` lets only one replica forget. A variant in which two may, and each syncs when it likes,
+broke nothing in 23 million states, but that search was not complete.

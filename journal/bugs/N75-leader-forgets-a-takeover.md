@@ -11,3 +11,6 @@ word. No wrong answer was made of it.
 **Test.** `TestALeaderThatHasRestartedNamesNoTakeoverEarlierThanOneItMayHaveDropped`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the base against a restart, a snapshot, compaction at a change of build and entries that are overwritten. A follower that is behind the leader's base
+gets a snapshot whether or not it applies, so the wait can't hold it for good. Nothing was found.
