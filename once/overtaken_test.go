@@ -49,3 +49,20 @@ func TestNeitherOfTwoSideBySideCallsCarriesADeadline(t *testing.T) {
 		t.Errorf("the votes are %v", votes)
 	}
 }
+
+func TestATaskFailsIfItsSideBySideCallsAreHeldUpForAWholeDeadline(t *testing.T) {
+	c := bank(t, func(t *once.Task, r transfer) error {
+		debit.Start(t, posting{r.From, -r.Cents})
+		credit.Start(t, posting{r.To, r.Cents})
+		return nil
+	})
+	c.submit("1", transfer{"a", "b", 5})
+	staleMS := c.engine.NowMS() + c.engine.Settings().DeadlineMs
+	if votes := c.engine.Epoch("bank").Stream; votes[0].StaleMs != staleMS || votes[1].StaleMs != staleMS {
+		t.Fatalf("the votes are %v, and are not stale at %d", votes, staleMS)
+	}
+	c.wait(hourMS)
+	closing := &wire.CloseEpoch{System: "bank", Number: 1, Nonce: 1, Forwarded: new(uint64(0)), Draining: true}
+	c.commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})
+	c.want("1", "failed: deadline")
+}

@@ -8,7 +8,7 @@
 and a late order fails. With X1, a pause in the middle of a turn is noticed too. One between the last look at the time and the write can't be, and docs/promises.md says so.
 
 A call could leave late by other roads too: its third vote was held up, or the replicas reached the shim but not each other. So the vote for a dose now carries its
-order's deadline (`internal/core/engine/deadline.go`), and the shim hands back a call that three of its voters find late. Its order then fails.
+order's deadline (`internal/core/engine/deadline.go`), and the shim hands back a call that three replicas find late. Its order then fails.
 
 - Each replica says how far the cell's time is ahead of the shim's own clock, which no delay of the message can falsify. It reckons the cell's time from its machine's
   uptime at the last tick, so a tick that took long to commit, or no tick at all, does not make it seem earlier.
@@ -23,7 +23,12 @@ and in the simulator `TestACallThatWasBoundLateDoesNotLeaveAfterTheDeadline`. Th
 
 **Cost.** A shim that was paused for over `timing.silence` always opens a new epoch. `Vote`, `Unsent`, `Task`, `ToShim` and `FromShim` have a new field each, and no call is
 handed back until its shim and three replicas have them. A task of another application that starts several calls side by side, or goes on before it waits for
-its first, is past its point of no return once they are bound. Those calls carry no deadline, and are now sent however long the cell has stood still.
+its first, is past its point of no return once they are bound. Those calls have a looser limit: see [N103](N103-side-by-side-calls-never-stale.md).
 
 **Tests replaced.** `TestAThirdVoteThatComesAfterTheCellHasLongStoodStillForwardsNothing` and `TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs` held the rule
 that is gone. The shim's test above, and `TestNoDoseLeavesOnceTheReplicasHaveReachedOnlyTheShimsForAWholeDeadline`, hold what it was for.
+
+**Reviewed.** A second engineer played 2,500 runs in which a bin's orders, under `lanes` and `total`, were let go just before their deadline while the shim or replicas were paused, links were
+cut or slowed, or counters jumped. None was stuck, left late, or broke the simulator's checks of order and of second doses. That and reading found [N100](N100-slow-voter-lets-a-late-dose-go.md),
+[N101](N101-two-builds-cast-unlike-votes.md), [N102](N102-two-jumps-fail-the-waiting-orders.md), N103 and [N104](N104-handed-back-early.md). The deadline is part of the saved vote, so a
+snapshot or a later setting can't make replicas differ in it. The tests that replace the old ones demand that no dose leaves, as those did.

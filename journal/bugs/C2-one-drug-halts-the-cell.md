@@ -35,3 +35,6 @@ That needs a second queue for each hospital, which moves and replays would have 
 
 **Reviewed.** A second engineer found no harm in a void ending a read-only system's probation, since that holds back no dose that another system
 should.
+
+A third read `passTurn` against a false void whose proof comes while the order is parked or after it has moved. The incident is kept, even once closed, for as long as the order is, and is
+taken when it is resumed. For what is still open they see only the second queue, which would change moves and replays to bring forward a bill that is late and not lost.

@@ -21,3 +21,5 @@ replicas' build. A resolution that was made before this change, or posted withou
 
 **Tests replaced.** `TestAGuessDoesNotPassForALineOfTheSystemsLog` demanded that the simulator mark every guess, which hid the bug. It is gone.
 `TestAReplyThatDiffersFromTheLoggedOneIsASecondDoseThoughItComesFirst` now says that its resolution is logged, and expects what it did.
+
+**Reviewed.** A second engineer read each use of `logged` and of a ref, and found no gap. The deleted test only constrained the simulator's person, who now writes more kinds of ref.

@@ -11,3 +11,5 @@ about 11 s whatever the deadline is.
 **Test.** `TestNoDoseLeavesOnceMostDisksHaveHungForAShortDeadline`.
 
 **Cost.** As for C13. An order whose commits take longer than its deadline now always fails.
+
+**Reviewed** with [C13](C13-woken-shim.md).

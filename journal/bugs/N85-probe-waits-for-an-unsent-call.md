@@ -13,3 +13,5 @@ could not be read, so its next attempt went into doubt unsent. If that call was 
 **Cost.** If the register also hangs, one more dose leaves, at C6's waits.
 
 **Tests replaced.** The simulator's count of probes leaves out one whose own call is in doubt unsent, as it does one that has yet to be made.
+
+**Reviewed.** A second engineer read the fix and the simulator's count. That excuses an unsent call only on the terms of one not yet made, and no longer excuses a probe behind a call that the system owes.

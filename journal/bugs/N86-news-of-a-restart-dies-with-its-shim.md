@@ -10,3 +10,5 @@ call. Its shim saw that, but was restarted before the register was back. Control
 **Test.** `TestOthersAreServedIfTheShimThatSawTheRegisterGoDownHasDiedSince`.
 
 **Cost.** `CloseEpoch` has a new field.
+
+**Reviewed.** A second engineer traced the news through a reordered report and a replayed journal, by reading. It counts only for the latest epoch, so one restart frees one probe.

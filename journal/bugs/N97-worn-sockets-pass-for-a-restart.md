@@ -10,3 +10,5 @@ If that was done before the next set was open, the next epoch said that the syst
 **Test.** The last step of `TestOnlyTheEpochThatFollowsTheSystemsOwnHangUpSaysThatItRestarted`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read each way in which a kept connection ends, and found no gap.

@@ -24,3 +24,5 @@ no socket is used after four fifths of the keep-alive, and on average none is re
 
 **Reviewed.** A second engineer traced renewal against a restart, a reset, and a pause of the shim at each step, by reading, and found no gap but the one that the proof has since closed.
 The replaced test was compared with the old one, and keeps its bounds.
+
+The proof was tried on the plain HTTP servers of Python and Node.js, before a first call and between calls. Both close in turn, as a renewal needs.

@@ -12,11 +12,23 @@ func (e *Engine) late(task *Task, nowMS int64) bool {
 	return nowMS >= e.deadlineMS(task) || task.Overdue || task.Admission <= e.state.Timekeeping.OverdueAdmission
 }
 
+// limitWait follows the binding of a call. Those that a task starts side by side as it passes its point of no
+// return can't be handed back one by one. So their shim closes its epoch, which keeps every lane in order.
+// That holds up all other calls, and so is only for a call that has itself waited for a whole deadline.
+func (c *call) limitWait() {
+	if e := c.task.engine; e.pass.staked != nil && !c.spec.Harmless {
+		c.vote().StaleMs = e.state.NowMs + e.state.Settings.DeadlineMs
+	}
+}
+
+// vote is only for a call that this pass has bound.
+func (c *call) vote() *wire.Vote { return c.system.Stream[c.Binding.Number-c.system.Forwarded-1] }
+
 // await stops the pass at a call that has no reply yet.
 //
 // If this pass staked the task on that call, and on no other, nothing more can happen until the call
-// ends. So the task is sure to be able to fail if it is handed back. Any other call must be sent
-// however late it is, or the calls behind it in its lane would pass it.
+// ends. So the task is sure to be able to fail if it is handed back. Any other call would have to
+// be made again, and the calls behind it in its lane would pass it.
 func (t *Task) await(call *call) {
 	p := &t.engine.pass
 	if p.waiting = true; p.staked != call {
@@ -27,8 +39,8 @@ func (t *Task) await(call *call) {
 			return
 		}
 	}
-	system := call.system
-	system.Stream[call.Binding.Number-system.Forwarded-1].DeadlineMs = t.engine.deadlineMS(t)
+	vote := call.vote()
+	vote.DeadlineMs, vote.StaleMs = t.engine.deadlineMS(t), 0
 }
 
 // missedDeadline comes before a call that its shim found late is voided.

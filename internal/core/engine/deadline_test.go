@@ -65,3 +65,23 @@ func TestALateCallIsNotMadeAgainBehindALaterOneOfItsBin(t *testing.T) {
 		c.Want("first", "failed deadline")
 	}
 }
+
+// After the cell's own stall, all the calls that had waited leave at once, and their system is briefly suspected.
+func TestASystemThatIsOnlySlowWithABurstIsNotBlamedForADeadline(t *testing.T) {
+	for ticks, want := range map[int]string{1: "failed deadline", longCallTicks - 1: "failed cabinet_unavailable"} {
+		c := et.New(t, func(s *wire.Settings) { s.CallTicks = longCallTicks })
+		c.Offer(c.Order("waiting", "ann", "d"))
+		for _, id := range offerMany(c, "burst", 32) {
+			c.Reply("formulary", id, et.Free)
+		}
+		for !c.Epoch("cabinet").Health.Probation {
+			tick(c, 1)
+		}
+		c.Offer(c.Order("probe", "bob", "e"))
+		c.Reply("formulary", "probe", et.Free)
+		c.Reply("formulary", "waiting", et.Free)
+		tick(c, ticks)
+		c.Tick(et.Deadline)
+		c.Want("waiting", want)
+	}
+}

@@ -154,6 +154,7 @@ func (t *Task) Send(index int, request []byte) {
 		}
 		call.RequestMark = mark
 		call.bind(request)
+		call.limitWait()
 	}
 	t.endStep()
 }

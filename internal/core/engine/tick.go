@@ -80,9 +80,12 @@ func (e *Engine) timeIsUp(sinceTick uint64) bool {
 }
 
 // toBlame reports whether a task that is late fails because of the system. An epoch that has
-// only just closed is no reason, since the cell's own outage closes them all.
+// only just closed is no reason, since the cell's own outage closes them all. Nor is a silence
+// that is shorter than a call may take: the burst that follows such an outage can cause that.
 func (e *Engine) toBlame(s *system) bool {
-	return e.outOfReach(s) && (s.Health.Probation || s.Number == 0)
+	h := s.Health
+	suspected := s.Open && !e.timeIsUp(min(h.LostTick, h.UnheardTick))
+	return e.outOfReach(s) && (h.Probation && !suspected || s.Number == 0)
 }
 
 // outlastsBriefOutage reports whether a call has been out for longer than an outage of half the

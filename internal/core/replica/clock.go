@@ -97,11 +97,26 @@ func (r *Replica) addTick(entry *wire.Entry) bool {
 			heard++
 		}
 	}
-	if heard < quorum {
+	if heard < quorum || heard == quorum && r.expectsMoreClocks() {
 		return false
 	}
 	entry.TickMs, entry.Uptimes, entry.ClocksMs = r.uptimeMS(r.now), uptimes, clocks
 	return true
+}
+
+// expectsMoreClocks is true just after a pause, if the last tick had more than three. The pause may have been a jump
+// of this machine's counter. With one more such among the first three to answer, the engine would fail every waiting task.
+func (r *Replica) expectsMoreClocks() bool {
+	if r.now >= r.resumedAt+r.timeout()+r.farTime() {
+		return false
+	}
+	heard := 0
+	for _, clock := range r.engine.Timekeeping().GetClocks() {
+		if clock.Heard {
+			heard++
+		}
+	}
+	return heard > quorum
 }
 
 // mayBePast is false only if three wall clocks, this replica's among them, say that a time

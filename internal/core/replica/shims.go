@@ -106,7 +106,7 @@ func (r *Replica) vote(heartbeat bool) {
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
 			Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open,
-			First: link.voted + 1, Votes: votes, TimeLeadMs: r.timeLeadMS(link), Committed: link.committed, Relays: r.relays(link),
+			First: link.voted + 1, Votes: votes, TimeLeadMs: r.timeLeadMS(link, epoch), Committed: link.committed, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(), Hashes: r.engine.HashesSince(link.toldIndex),
 			Fresh: r.fresh(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
@@ -119,8 +119,12 @@ func (r *Replica) vote(heartbeat bool) {
 }
 
 // timeLeadMS is how far the cell's time is ahead of the shim's clock. It is too long by the time that
-// the shim's last message took to come, so a call may be held back that much early, but never sent late.
-func (r *Replica) timeLeadMS(link *shimLink) int64 {
+// the shim's last message took to come, so a call may be held back that much early, but is not sent late.
+// It is zero unless that message was from the incarnation that holds the epoch, since another has another clock.
+func (r *Replica) timeLeadMS(link *shimLink, epoch *wire.Epoch) int64 {
+	if !link.holds(epoch) {
+		return 0
+	}
 	return r.engine.TimeAtMS(r.ID, r.Boot, r.uptimeMS(r.now)) - link.clockMS - (r.now - link.heardAt).Milliseconds()
 }
 

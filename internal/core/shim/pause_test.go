@@ -55,3 +55,52 @@ func TestTwoClocksThatAreAheadHoldNoCallBack(t *testing.T) {
 	r.voteBy(time.Minute, 0, 1, "in time", 3)
 	r.wantForwarded("in time")
 }
+
+func TestReplicasThatHaveNotVotedYetCanFindACallLate(t *testing.T) {
+	r := newRig(t)
+	for _, id := range []uint64{4, 5} {
+		message := r.news(id)
+		message.First, message.TimeLeadMs = 1, time.Hour.Milliseconds()
+		r.FromReplica(0, id, message)
+	}
+	r.voteBy(time.Minute, time.Second, 1, "late", 1, 2)
+	r.voteBy(time.Minute, time.Hour, 1, "late", 3)
+	r.wantForwarded()
+}
+
+// In a rolling change of build, two replicas are of each and the fifth is being restarted.
+func TestAVoteWithNoDeadlineMatchesOneThatHasOne(t *testing.T) {
+	r := newRig(t)
+	r.voteBy(time.Minute, time.Second, 1, "dose", 1, 2)
+	r.vote(1, "dose", 3, 4)
+	r.wantForwarded("dose")
+	if len(r.dissent) > 0 {
+		t.Errorf("the shim reported %v", r.dissent)
+	}
+}
+
+func TestOneVotersDeadlineHoldsNoCallBack(t *testing.T) {
+	r := newRig(t)
+	r.voteBy(time.Minute, time.Hour, 1, "in time", 1)
+	r.voteBy(2*time.Hour, time.Hour, 1, "in time", 2, 3)
+	r.wantForwarded("in time")
+}
+
+func TestAStaleCallEndsItsEpochAndSoNoLaterCallPassesIt(t *testing.T) {
+	r := newRig(t)
+	for id := uint64(1); id <= 3; id++ {
+		message := r.news(id)
+		message.First, message.TimeLeadMs = 1, time.Hour.Milliseconds()
+		message.Votes = []*wire.Vote{
+			{Call: "fresh", Request: []byte("fresh"), StaleMs: 2 * time.Hour.Milliseconds()},
+			{Call: "stale", Request: []byte("stale"), StaleMs: time.Hour.Milliseconds()},
+			{Call: "later", Request: []byte("later")},
+		}
+		r.FromReplica(0, id, message)
+	}
+	r.wait(heartbeat)
+	r.wantForwarded("fresh")
+	if closes := reported(r, (*wire.Command).GetCloseEpoch); len(closes) == 0 || closes[0].GetForwarded() != 1 || !closes[0].Draining {
+		t.Errorf("the shim reported %v, and not that it closed its epoch after one call", closes)
+	}
+}

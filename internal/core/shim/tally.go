@@ -43,7 +43,7 @@ type epoch struct {
 	// voted has the highest number that each replica says it has voted for.
 	voted     [cellSize + 1]uint64
 	forwarded [remembered]uint64
-	// timeLeadMS has how far the cell's time is ahead of the shim's clock, by each replica's latest votes.
+	// timeLeadMS has how far the cell's time is ahead of the shim's clock, by each replica's latest word.
 	timeLeadMS [cellSize + 1]int64
 	// dissented keeps one wrong replica from flooding the log with reports.
 	dissented [cellSize + 1]bool
@@ -52,8 +52,9 @@ type epoch struct {
 // A ballot has each replica's vote for one number.
 type ballot [cellSize + 1]*wire.Vote
 
+// same leaves out the deadlines, on which builds may differ. They decide only whether a call is held back.
 func same(a, b *wire.Vote) bool {
-	return a != nil && b != nil && a.Call == b.Call && a.Apart == b.Apart && a.DeadlineMs == b.DeadlineMs && bytes.Equal(a.Request, b.Request)
+	return a != nil && b != nil && a.Call == b.Call && a.Apart == b.Apart && bytes.Equal(a.Request, b.Request)
 }
 
 func fingerprint(vote *wire.Vote) uint64 {
@@ -86,7 +87,7 @@ func (c *cell) count(id uint64, message *wire.ToShim) {
 	if first == 0 {
 		return
 	}
-	if len(votes) > 0 { // A message with none may be meant for an earlier incarnation, which had another clock.
+	if message.TimeLeadMs != 0 {
 		e.timeLeadMS[id] = message.TimeLeadMs
 	}
 	e.voted[id] = first - 1 + uint64(len(votes))
@@ -124,6 +125,10 @@ func (c *cell) forward() {
 			c.closeEpoch(true)
 			return
 		}
+		if c.isPast(winner, (*wire.Vote).GetStaleMs) {
+			c.closeEpoch(true)
+			return
+		}
 		if turn == maxTurn && len(c.shim.cells) > 1 {
 			c.shim.effects.More = true
 			return
@@ -139,12 +144,12 @@ func (c *cell) forward() {
 	}
 }
 
-// isLate reports whether the next call is past its deadline by the clocks of three of its voters.
-func (c *cell) isLate(vote *wire.Vote) bool {
-	e := c.epoch
-	return vote.DeadlineMs != 0 && c.quorumOf(func(id uint64) bool {
-		return e.ballots[0][id] != nil && c.shim.now.Milliseconds()+e.timeLeadMS[id] >= vote.DeadlineMs
-	})
+// isPast reports whether three voters have set the next call that limit, and three replicas find it past.
+// Those need not have voted yet, or one slow machine among the first three would let the call go.
+func (c *cell) isPast(vote *wire.Vote, limitMS func(*wire.Vote) int64) bool {
+	e, atMS := c.epoch, limitMS(vote)
+	return atMS != 0 && c.quorumOf(func(id uint64) bool { return limitMS(e.ballots[0][id]) == atMS }) &&
+		c.quorumOf(func(id uint64) bool { return c.hears(id) && c.shim.now.Milliseconds()+e.timeLeadMS[id] >= atMS })
 }
 
 func (c *cell) dissent(id, number uint64) {

@@ -757,8 +757,8 @@ type ToShim struct {
 	PatienceMs uint32 `protobuf:"varint,140,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// The replica has applied a tick lately.
 	Fresh bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// With votes: how far the cell's time is ahead of the shim's clock. Unlike a span of time, that
-	// stays true however long the message is on its way.
+	// To the holder of the epoch: how far the cell's time is ahead of the shim's clock. Unlike a span
+	// of time, that stays true however long the message is on its way.
 	TimeLeadMs int64 `protobuf:"zigzag64,180,opt,name=time_lead_ms,json=timeLeadMs,proto3" json:"time_lead_ms,omitempty"`
 	Fenced     bool  `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Unless zero, the roll call that waits for this shim's testimony.

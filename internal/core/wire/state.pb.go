@@ -1130,7 +1130,9 @@ type Vote struct {
 	// The answer to this question may hold up others, so it is not to go with the calls.
 	Apart bool `protobuf:"varint,3,opt,name=apart,proto3" json:"apart,omitempty"`
 	// Unless zero, the cell's time from which the call must not be sent. See engine/deadline.go.
-	DeadlineMs    int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	DeadlineMs int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The same for a call that can't be handed back alone. Its shim closes the epoch instead.
+	StaleMs       int64 `protobuf:"varint,5,opt,name=stale_ms,json=staleMs,proto3" json:"stale_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1191,13 @@ func (x *Vote) GetApart() bool {
 func (x *Vote) GetDeadlineMs() int64 {
 	if x != nil {
 		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Vote) GetStaleMs() int64 {
+	if x != nil {
+		return x.StaleMs
 	}
 	return 0
 }
@@ -2730,13 +2739,14 @@ const file_state_proto_rawDesc = "" +
 	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
 	"\x0eturns_given_up\x18\x0e \x01(\rR\fturnsGivenUp\x12\x1d\n" +
 	"\n" +
-	"probe_lost\x18\x0f \x01(\bR\tprobeLost\"k\n" +
+	"probe_lost\x18\x0f \x01(\bR\tprobeLost\"\x86\x01\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
-	"deadlineMs\"\xe7\a\n" +
+	"deadlineMs\x12\x19\n" +
+	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\xe7\a\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +

@@ -504,6 +504,9 @@ func (this *Vote) EqualVT(that *Vote) bool {
 	if this.DeadlineMs != that.DeadlineMs {
 		return false
 	}
+	if this.StaleMs != that.StaleMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2073,6 +2076,11 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StaleMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.DeadlineMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineMs))
@@ -3799,6 +3807,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.DeadlineMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineMs))
+	}
+	if m.StaleMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StaleMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6820,6 +6831,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeadlineMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleMs", wireType)
+			}
+			m.StaleMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12867,6 +12897,25 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeadlineMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleMs", wireType)
+			}
+			m.StaleMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

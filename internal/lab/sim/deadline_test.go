@@ -165,3 +165,40 @@ func TestACallThatWasBoundLateDoesNotLeaveAfterTheDeadline(t *testing.T) {
 		s.expectReleases(o, 0)
 	})
 }
+
+// A shim has its quorum at the third vote, and those three machines need not all know how long the cell has stood still.
+func TestNoDoseLeavesLateOnTheWordOfOneSlowMachine(t *testing.T) {
+	setup := defaultSetup()
+	setup.deadline = 3 * time.Second
+	play(t, setup, func(s scene) {
+		o := s.placed(plainDrug)
+		s.await("the formulary has replied", func() bool { return s.performed("formulary", o) == 1 })
+		slowDown(s.cell.replicas, slowness{log: 300 * ms})
+		s.wait(250 * ms) // The entry that binds the cabinet's call is being synced.
+		replicas := processesOf(s.cell.replicas...)
+		mend := s.cut(replicas, replicas)
+		s.cell.replicas[0].setRate(0.5)
+		s.wait(setup.deadline + time.Second)
+		slowDown(s.cell.replicas, slowness{})
+		mend()
+		s.await("the order ends", func() bool { return o.final })
+		s.expectReleases(o, 0)
+	})
+}
+
+// The leader takes the jump for a pause, and asks for the time afresh. The first two to answer are not the only two.
+func TestAJumpOfTwoCountersFailsNoOrderWhileAllFiveAreUp(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.system("formulary").pause()
+		o, replicas := s.placed(plainDrug), s.cell.leaderFirst()
+		for _, r := range replicas[3:] {
+			r.drag.late = 90 * ms
+		}
+		s.wait(time.Second)
+		replicas[0].jumpCounter(time.Minute)
+		replicas[1].jumpCounter(time.Minute)
+		s.wait(time.Second)
+		s.system("formulary").resume()
+		s.awaitDispensed(o)
+	})
+}

@@ -1,0 +1,14 @@
+# N93. After hung disks came back, orders failed in the name of a healthy system
+
+**Showed** in 4 of 22 runs of the `hung-disks` scenario. Three disks hung for two deadlines. When they came back, orders that had waited out their deadline failed as
+`cabinet_unavailable` or `formulary_unavailable`, though both systems were well.
+
+**Cause.** Hundreds of calls were bound at once, and took up to 1.4 s to reach their system. Their lateness adds up, so the system was put on probation until its first reply.
+Any probation was reason enough to blame it. This is read from the records, and the test plays the same steps.
+
+**Fix.** A system whose epoch is open is blamed only once it has been silent, or on probation, for as long as a call may take (`toBlame` in `internal/core/engine/tick.go`).
+The early probation stays, since it holds doses back from a system that may be hung.
+
+**Test.** `TestASystemThatIsOnlySlowWithABurstIsNotBlamedForADeadline`.
+
+**Cost.** An order whose deadline comes within `timing.call` of a system's hanging fails as `deadline`.
