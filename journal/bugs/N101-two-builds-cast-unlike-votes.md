@@ -10,3 +10,5 @@ With five, the two that were outvoted were reported as dissenting.
 **Test.** `TestAVoteWithNoDeadlineMatchesOneThatHasOne` and `TestOneVotersDeadlineHoldsNoCallBack`.
 
 **Cost.** None.
+
+A change of format has since shut out the build that gives no deadline. The fix stays, since a later build may reckon one otherwise.
