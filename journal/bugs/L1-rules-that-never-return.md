@@ -14,8 +14,7 @@
 - A replica may give its note and then start again on the old build. So one that has just started decides nothing until a leader that knows of its start has
   named the latest takeover, and that is committed.
 - A replica whose core has been stuck for half a second also syncs its note to its disk, and durably removes it before it acts again (`internal/node/store/lasting.go`).
-  After a reboot that note counts once the disk is vouched for, since an older copy of the disk could hold an older one. It is removed at the start if the log was last written by a
-  build that knows nothing of it.
+  After a reboot that note counts once the disk is vouched for, since an older copy of the disk could hold an older one.
 
 **Test.** `TestANewBuildTakesOverFromOneThatWasKilledWithOrdersInFlight`, `TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed`,
 `TestReplicasThatGoBackToTheOldBuildDuringATakeoverAgreeWithTheRest` and `TestAReplicaDecidesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted`.
@@ -24,7 +23,7 @@ For a reboot, `TestAMendedBuildTakesOverAfterARebootOnceTheDisksThatWereStuckAre
 of all five and a vouch, each of the script's three mistakes got 503 before that part of the fix, and 200 with it.
 
 **Cost.** One unsynced write of 60 bytes in each turn that applies an entry. A replica that starts waits for one of the leader's heartbeats before it applies.
-Entries and the log's head have one more field, and heartbeats two. A turn that follows a stall of half a second waits for up to three syncs. A reboot calls for a vouch.
+Entries have one more field, and heartbeats two. A turn that follows a stall of half a second waits for up to three syncs. A reboot calls for a vouch.
 
 **Tests replaced.** `TestAChangedRuleRewritesNoFinishedOrder` demanded that a crashed cell never serve on another build. It now may, if a checkpoint already
 covers the order, so the test also accepts a 200, but only with the order still `dispensed`.
@@ -41,7 +40,6 @@ since the rules may only be slow. `reboot_after_a_hang_test.go` shows it.
 disks, and found no way to a second call or a changed answer. A leader did not name a takeover that its log had
 dropped: see [N75](N75-leader-forgets-a-takeover.md). The three changed tests were checked: none accepts a rewritten order, and the wait in the third changes no assertion.
 A third engineer added the synced note, and sees nothing left to try for a disk that is lost.
-A fourth found that a synced note outlasted a return to 89678f9, which acts on and leaves the file there. After a reboot and a true vouch it would have let a build decide
-entries again. `TestASyncedNoteIsVoidOnceABuildThatKnowsNothingOfItHasRun` failed before the fix. By reading: a slow replica's note is true all the same, a failed sync stops the replica before
+A fourth found that a synced note would outlast a return to a build that knows nothing of it. Every such build has an earlier format, and so refuses the disk. By reading: a slow replica's note is true all the same, a failed sync stops the replica before
 it acts, and a suspect neither votes nor answers. An older copy's note counts only on a false vouch. For a lost disk the one fix is the one above, which adds a round trip to every
 answer, for the sake of a mistake in the rules that meets a second fault. It was not tried.

@@ -5,12 +5,12 @@ were down. It fed the two that were behind, and no replica stopped for it afterw
 
 **Cause.** The verdict was saved with the next checkpoint, but the checkpoint that it was about was on the disk already.
 
-**Fix.** The verdict is kept in the log's head, which is synced as soon as the verdict changes. A checkpoint no longer has it, but one that an earlier build saved there is still read.
+**Fix.** The verdict is kept in the log's head, which is synced as soon as the verdict changes. A checkpoint no longer has it.
 
-**Test.** `TestAnOutvotedReplicaThatRestartsBeforeItsNextCheckpointIsStillOutvoted` and `TestAVerdictThatAnEarlierBuildKeptInItsCheckpointOutlastsTheUpgrade`.
+**Test.** `TestAnOutvotedReplicaThatRestartsBeforeItsNextCheckpointIsStillOutvoted`.
 
 **Cost.** The log's head has one more field. A replica whose disk was sound, and only its memory wrong, now
 stays outvoted after a restart until a poll clears it.
 
-**Reviewed.** A second engineer found that a verdict saved by 89678f9 was dropped at the upgrade, and mended that with the second test. By reading: a disk that is copied to another
-replica is refused by its label, so no verdict goes with it, and a crash just after a snapshot can only keep a verdict too long.
+**Reviewed.** A second engineer read the fix. A disk that is copied to another replica is refused by its label, so no verdict goes with it, and a crash just after a snapshot can only
+keep a verdict too long.

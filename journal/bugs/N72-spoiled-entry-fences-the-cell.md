@@ -6,13 +6,13 @@ all 16 runs the cell was fenced, on the word of that replica or of a shim that h
 **Cause.** The entry still decoded, so that replica's log had another hash, which is just what a forgotten history looks like.
 
 **Fix.** A leader begins each entry with a checksum (`internal/core/wire/checksum.go`). A follower refuses an entry that fails it on arrival, as it does one that can't be
-decoded. An entry that fails it when it is applied is this replica's own damage, so its disk is set aside and it catches up. A right checksum behind a wrong
-tag is a spoiled entry too. The point that a replica has got to (its stretch, index and running hash) is kept twice, and compared before it is built on or told to anyone.
+decoded. An entry that fails it when it is applied is this replica's own damage, so its disk is set aside and it catches up.
+The point that a replica has got to (its stretch, index and running hash) is kept twice, and compared before it is built on or told to anyone.
 A replica whose two copies differ stops, and keeps its disk.
 
 **Test.** `TestAnEntryThatIsSpoiledInOneReplicasMemoryFencesNothing`, `TestAFlipOfAnyBitOfAnEntryIsCaught` and `TestAPointThatIsSpoiledInOneReplicasMemoryFencesNothing`.
 
-**Cost.** An entry has 6 bytes more, and a CRC of it is taken up to twice on each replica. An entry of an earlier build has none, and is taken as it is.
+**Cost.** An entry has 6 bytes more, and a CRC of it is taken up to twice on each replica.
 
 **Reviewed.** A second engineer flipped each bit of an entry, and 9 of the tag's 16 passed for sound. A flip in the running hash, the latest hash, the stretch or the index
 still fenced the cell. Both are mended above, and the last two tests failed before that. A leader whose entries are spoiled is replaced, and no follower's disk is set aside:

@@ -55,7 +55,7 @@ func BenchmarkAnOrder(b *testing.B) {
 			admit.By = "ehr-h017"
 			commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 		}
-		encoded := wire.Marshal(&wire.Entry{Proposals: []*wire.Proposal{{Commands: commands}}})
+		encoded := wire.EncodeEntry(&wire.Entry{Proposals: []*wire.Proposal{{Commands: commands}}})
 		b.StartTimer()
 
 		decoded, _ := decoder.Decode(encoded)

@@ -203,7 +203,7 @@ func (r *Replica) writeLog() {
 		Head: &wire.LogHead{
 			Term: l.term, Vote: l.vote, BaseIndex: base.index, BaseTerm: base.term, LastIndex: last.index,
 			Marker: marker, Inherited: r.trust.inherited, Loss: r.trust.loss, Lives: slices.Clone(r.lives.known[1:]),
-			OutvotedBy: uint32(r.applier.outvotedBy), TendsNote: true,
+			OutvotedBy: uint32(r.applier.outvotedBy),
 		},
 		Entries: l.slice(max(l.dirtyFrom, base.index+1), last.index),
 	}

@@ -67,7 +67,7 @@ func TestAPeersDigestIsComparedOnlyIfItIsFromTheSameHistory(t *testing.T) {
 		one := new(uint64(1))
 		committed, _ := proto.Marshal(&raftpb.Message{ // It has no field that can fail.
 			Type: raftpb.MsgApp.Enum(), From: new(uint64(leader)), To: &r.ID, Term: one, Commit: one,
-			Entries: []*raftpb.Entry{{Term: one, Index: one, Data: wire.Marshal(&wire.Entry{Build: 1, Stretch: stretch})}},
+			Entries: []*raftpb.Entry{{Term: one, Index: one, Data: wire.EncodeEntry(&wire.Entry{Build: 1, Stretch: stretch})}},
 		})
 		r.FromPeer(leader, &wire.PeerMessage{Raft: [][]byte{committed}})
 		r.FromPeer(peer, &wire.PeerMessage{Stretch: peersStretch, Index: 1, Decided: &wire.Digest{Index: 1, Value: 42}})

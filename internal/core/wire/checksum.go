@@ -26,18 +26,20 @@ var ErrSpoiled = errors.New("its checksum is wrong")
 // EncodeEntry encodes an entry for the log, with a checksum that EntryDecoder checks.
 func EncodeEntry(entry *Entry) []byte {
 	size, start := entry.SizeVT(), len(checksumTag)+crc32.Size
-	encoded := Append(make([]byte, start, start+size), entry, size)
-	copy(encoded, checksumTag)
-	binary.LittleEndian.PutUint32(encoded[len(checksumTag):], crc32.Checksum(encoded[start:], castagnoli))
+	return putChecksum(Append(make([]byte, start, start+size), entry, size))
+}
+
+// putChecksum fills in the room that has been left before an entry.
+func putChecksum(encoded []byte) []byte {
+	sum := encoded[copy(encoded, checksumTag):]
+	binary.LittleEndian.PutUint32(sum, crc32.Checksum(sum[crc32.Size:], castagnoli))
 	return encoded
 }
 
-// isSpoiled is true of an entry that has only one of the tag and the right checksum. Those of earlier
-// builds have neither. Half of the tag must be there, so that none of those has a checksum by chance.
 func isSpoiled(entry []byte) bool {
-	if len(entry) < len(checksumTag)+crc32.Size || entry[0] != checksumTag[0] && entry[1] != checksumTag[1] {
+	if len(entry) == 0 { // Raft itself begins each term with an empty entry.
 		return false
 	}
-	sum := entry[len(checksumTag):]
-	return bytes.HasPrefix(entry, checksumTag) != (binary.LittleEndian.Uint32(sum) == crc32.Checksum(sum[crc32.Size:], castagnoli))
+	rest, found := bytes.CutPrefix(entry, checksumTag)
+	return !found || len(rest) < crc32.Size || binary.LittleEndian.Uint32(rest) != crc32.Checksum(rest[crc32.Size:], castagnoli)
 }

@@ -10,10 +10,8 @@ import (
 func TestAFlipOfAnyBitOfAnEntryIsCaught(t *testing.T) {
 	var decoder wire.EntryDecoder
 	entry := &wire.Entry{StampUs: 1_800_000_000_000_000, TickMs: 100, Build: 7}
-	for _, sound := range [][]byte{wire.EncodeEntry(entry), wire.Marshal(entry)} {
-		if _, err := decoder.Decode(sound); err != nil {
-			t.Fatal(err)
-		}
+	if _, err := decoder.Decode(wire.EncodeEntry(entry)); err != nil {
+		t.Fatal(err)
 	}
 	for bit := range 8 * len(wire.EncodeEntry(entry)) {
 		spoiled := wire.EncodeEntry(entry)

@@ -32,6 +32,7 @@ func FuzzEntryDecoderAgreesWithTheGeneratedCode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var decoder wire.EntryDecoder
 		for _, data := range [][]byte{first, second} {
+			data = wire.WithChecksum(data)
 			got, err := decoder.Decode(data)
 			want := &wire.Entry{}
 			// The generated code lets through some bytes that are no protobuf at all.
@@ -60,7 +61,7 @@ func TestAppendingFieldsIsEncodingTheList(t *testing.T) {
 func TestTheDecoderLetsGoOfAnEntryThatWasLongerThanTheNext(t *testing.T) {
 	entryOf := func(commands int) []byte {
 		admit := &wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Request: []byte("a request of some length")}}}
-		return wire.Marshal(&wire.Entry{Proposals: []*wire.Proposal{{Commands: slices.Repeat([]*wire.Command{admit}, commands)}}})
+		return wire.EncodeEntry(&wire.Entry{Proposals: []*wire.Proposal{{Commands: slices.Repeat([]*wire.Command{admit}, commands)}}})
 	}
 	var decoder wire.EntryDecoder
 	long := entryOf(3)

@@ -144,10 +144,8 @@ type Checkpoint struct {
 	// An encoded EngineState.
 	Engine []byte `protobuf:"bytes,5,opt,name=engine,proto3" json:"engine,omitempty"`
 	// The build that the latest entry named, and whether that build's span goes on.
-	Build    uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
-	SpanOpen bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
-	// Only earlier builds write this. See LogHead.
-	OutvotedBy    uint32 `protobuf:"varint,15,opt,name=outvoted_by,json=outvotedBy,proto3" json:"outvoted_by,omitempty"`
+	Build         uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
+	SpanOpen      bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,13 +227,6 @@ func (x *Checkpoint) GetSpanOpen() bool {
 		return x.SpanOpen
 	}
 	return false
-}
-
-func (x *Checkpoint) GetOutvotedBy() uint32 {
-	if x != nil {
-		return x.OutvotedBy
-	}
-	return 0
 }
 
 type EngineState struct {
@@ -2329,9 +2320,7 @@ type LogHead struct {
 	// The latest life of each replica that this one knows of, in the order of their ids.
 	Lives []uint64 `protobuf:"fixed64,8,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	// A bit for the id of each peer that has outvoted it, so that a restart does not clear its name.
-	OutvotedBy uint32 `protobuf:"varint,9,opt,name=outvoted_by,json=outvotedBy,proto3" json:"outvoted_by,omitempty"`
-	// Its writer removes the disk's note of how far it had acted before it acts again. Earlier builds don't.
-	TendsNote     bool `protobuf:"varint,10,opt,name=tends_note,json=tendsNote,proto3" json:"tends_note,omitempty"`
+	OutvotedBy    uint32 `protobuf:"varint,9,opt,name=outvoted_by,json=outvotedBy,proto3" json:"outvoted_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2434,13 +2423,6 @@ func (x *LogHead) GetOutvotedBy() uint32 {
 		return x.OutvotedBy
 	}
 	return 0
-}
-
-func (x *LogHead) GetTendsNote() bool {
-	if x != nil {
-		return x.TendsNote
-	}
-	return false
 }
 
 // LogFrame is one write of the log, as it lies on the disk.
@@ -2631,7 +2613,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xce\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xb3\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2640,9 +2622,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12\x1f\n" +
-	"\voutvoted_by\x18\x0f \x01(\rR\n" +
-	"outvotedBy\"\xfa\b\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xfa\b\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -2872,7 +2852,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04shim\x18\f \x01(\tR\x04shim\x12\x1a\n" +
 	"\bsettlers\x18< \x03(\tR\bsettlers\x12\x18\n" +
 	"\astopped\x18= \x01(\bR\astopped\x12\x14\n" +
-	"\x05heard\x18\r \x01(\fR\x05heard\"\xce\x02\n" +
+	"\x05heard\x18\r \x01(\fR\x05heard\"\xaf\x02\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -2886,10 +2866,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04loss\x182 \x01(\tR\x04loss\x12\x14\n" +
 	"\x05lives\x18\b \x03(\x06R\x05lives\x12\x1f\n" +
 	"\voutvoted_by\x18\t \x01(\rR\n" +
-	"outvotedBy\x12\x1d\n" +
-	"\n" +
-	"tends_note\x18\n" +
-	" \x01(\bR\ttendsNote\"\xc2\x01\n" +
+	"outvotedBy\"\xc2\x01\n" +
 	"\bLogFrame\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
 	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +

@@ -54,9 +54,6 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	if this.SpanOpen != that.SpanOpen {
 		return false
 	}
-	if this.OutvotedBy != that.OutvotedBy {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1083,9 +1080,6 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 	if this.OutvotedBy != that.OutvotedBy {
 		return false
 	}
-	if this.TendsNote != that.TendsNote {
-		return false
-	}
 	if this.Loss != that.Loss {
 		return false
 	}
@@ -1217,11 +1211,6 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.OutvotedBy != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutvotedBy))
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.SpanOpen {
 		i--
@@ -3183,16 +3172,6 @@ func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.TendsNote {
-		i--
-		if m.TendsNote {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.OutvotedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutvotedBy))
 		i--
@@ -3450,9 +3429,6 @@ func (m *Checkpoint) SizeVT() (n int) {
 	}
 	if m.SpanOpen {
 		n += 2
-	}
-	if m.OutvotedBy != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutvotedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4276,9 +4252,6 @@ func (m *LogHead) SizeVT() (n int) {
 	if m.OutvotedBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutvotedBy))
 	}
-	if m.TendsNote {
-		n += 2
-	}
 	l = len(m.Loss)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4566,25 +4539,6 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpanOpen = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutvotedBy", wireType)
-			}
-			m.OutvotedBy = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutvotedBy |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9956,26 +9910,6 @@ func (m *LogHead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TendsNote", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TendsNote = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
@@ -10607,25 +10541,6 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SpanOpen = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutvotedBy", wireType)
-			}
-			m.OutvotedBy = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutvotedBy |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16090,26 +16005,6 @@ func (m *LogHead) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TendsNote", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TendsNote = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)

@@ -44,9 +44,6 @@ func (d *disk) Next(after string) (next string, err error) {
 }
 
 func (d *disk) writeLog(write *replica.LogWrite) {
-	if !write.Head.TendsNote {
-		d.lasting = nil
-	}
 	d.beganBlank = d.beganBlank && write.Marker == nil
 	keepThrough := write.Head.LastIndex
 	if len(write.Entries) > 0 {

@@ -28,16 +28,12 @@ type lastingNote struct {
 	kept   bool
 }
 
-// read returns nil if there is no copy, or it is damaged. It removes one that has not been tended: an
-// earlier build has then run on the disk, and may have acted further.
-func (n *lastingNote) read(path string, tended bool) (*wire.Digest, error) {
+// read returns nil if there is no copy, or it is damaged.
+func (n *lastingNote) read(path string) (*wire.Digest, error) {
 	text, err := os.ReadFile(path)
 	n.path, n.latest, n.kept = path, nil, err == nil
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	}
-	if !tended {
-		return nil, n.remove()
 	}
 	note := &wire.Digest{}
 	if _, unread := fmt.Sscanf(string(text), lastingFormat, &note.Index, &note.Value, &note.Stretch); unread == nil && string(text) == lastingText(note) {
@@ -61,10 +57,6 @@ func (n *lastingNote) follow(note *wire.Digest) error {
 	if !n.kept {
 		return nil
 	}
-	return n.remove()
-}
-
-func (n *lastingNote) remove() error {
 	if err := os.Remove(n.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -6,13 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 func TestASyncedNoteLastsUntilTheReplicaActsAgain(t *testing.T) {
 	d, stuck := newDisk(t), &wire.Digest{Index: 17, Value: 2, Stretch: 3}
-	must(t, d.WriteLog(&replica.LogWrite{Head: &wire.LogHead{TendsNote: true}}))
 	wantAfterReboot := func(want *wire.Digest) {
 		t.Helper()
 		d.options.MarkerDir = t.TempDir()
@@ -40,17 +38,4 @@ func TestASyncedNoteLastsUntilTheReplicaActsAgain(t *testing.T) {
 	must(t, err)
 	must(t, os.WriteFile(path, []byte(strings.Replace(string(text), "17", "16", 1)), 0o600))
 	wantAfterReboot(nil)
-}
-
-// That build has acted further, and left the note as it was.
-func TestASyncedNoteIsVoidOnceABuildThatKnowsNothingOfItHasRun(t *testing.T) {
-	d := newDisk(t)
-	must(t, d.NoteActed(&wire.Digest{Index: 17}))
-	must(t, d.SyncActed())
-	for _, tends := range []bool{false, true} {
-		must(t, d.WriteLog(&replica.LogWrite{Head: &wire.LogHead{TendsNote: tends}}))
-		if d.reopen(); d.saved.Lasting != nil {
-			t.Fatalf("the disk has the note %v", d.saved.Lasting)
-		}
-	}
 }

@@ -126,7 +126,7 @@ func (s *Store) load() (saved replica.Saved, err error) {
 	}
 	saved.Disk, saved.Marker, saved.SetAside = s, s.marker.read(), s.exists(damagedFolder)
 	saved.Acted = s.readActed()
-	saved.Lasting, err = s.lasting.read(s.path(lastingFile), saved.Head.GetTendsNote())
+	saved.Lasting, err = s.lasting.read(s.path(lastingFile))
 	return saved, err
 }
 

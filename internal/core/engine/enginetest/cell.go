@@ -183,7 +183,7 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 
 // apply gives the engine a copy of the entry, as a log would.
 func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Receipt) {
-	data := wire.Marshal(original)
+	data := wire.EncodeEntry(original)
 	entry, err := new(wire.EntryDecoder).Decode(data)
 	if err != nil {
 		c.t.Fatal(err)
