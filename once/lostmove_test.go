@@ -133,3 +133,15 @@ func TestAChangeThatARestoredSourceHadMadeIsNotMadeAgainByARestoredDestination(t
 	b.submit("next", transfer{"x", "y", 1})
 	b.wantNotes("next", `"earlier":1,"before":5`)
 }
+
+func TestAResendDoesNotFailOnceALogShowsACallThatIsNotSaidToFollowAnother(t *testing.T) {
+	c := startAs(t, "a", ledger)
+	c.commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "bank", Nonce: c.engine.Epoch("bank").Nonce}}})
+	c.submit("resent", transfer{"x", "y", 5})
+	request, _ := json.Marshal(posting{"y", 5})
+	forgotten := engine.AttemptID(&wire.Task{Cell: "a", Position: 77, Tenant: "t", Id: "resent"}, credit.Name(), 1)
+	c.commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{Call: forgotten, Request: request, Replies: [][]byte{[]byte(yes)}}}})
+	if result := c.record("resent").Result; result != engine.Unexplained {
+		t.Errorf("the bank has credited it, and its result is %q", result)
+	}
+}

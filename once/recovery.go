@@ -21,6 +21,10 @@ type Recovery struct {
 	// Follows has, by a call's name, another whose reply the rules always have before they make
 	// it. Logs that have the first and lack the second are not whole.
 	Follows map[string]string
+	// Owes reports whether a task that has had these replies, by the names of their calls, is sure
+	// to make the named call. With it, unfence refuses logs that may have lost such a call, and says
+	// when one is too old to be made.
+	Owes func(call string, replies map[string]json.RawMessage) bool
 
 	// Counts has, by the name of an outside system, a count that its replies carry.
 	Counts map[string]Count
@@ -62,7 +66,7 @@ type Detail struct {
 func (a *App[R]) recovery() app.Recovery {
 	r := app.Recovery{
 		ReplyFields: map[string][]string{}, Counts: map[string]app.Count{}, ReplyByHand: a.Recovery.ReplyByHand,
-		Rebuilds:     a.Recovery.Rebuild != nil,
+		Rebuilds: a.Recovery.Rebuild != nil, Owes: a.Recovery.Owes,
 		DoubtColumns: a.Recovery.DoubtColumns, IncidentColumns: a.Recovery.IncidentColumns,
 	}
 	var names, systems []string

@@ -13,6 +13,7 @@ import (
 var recovery = once.Recovery{
 	Rebuild: rebuild,
 	Follows: map[string]string{cabinet.Name(): formulary.Name(), billing.Name(): cabinet.Name(), register.Name(): cabinet.Name()},
+	Owes:    owes,
 	Counts:  map[string]once.Count{cabinet.Name(): binCount, register.Name(): binCount},
 	Details: []once.Detail{
 		{Name: "remaining", Usage: "cabinet: the dose was released, and left this much in the bin"},
@@ -49,15 +50,29 @@ func rebuild(call string, request json.RawMessage, at time.Time) any {
 	}
 }
 
-// loggedTotal returns the daily total with which a replayed order called the cabinet.
+// loggedTotal returns the daily total with which a replayed order called the cabinet, or 0 if
+// no line has told that.
 func (o order) loggedTotal(t *once.Task) (total int64, replayed bool) {
 	request, replayed := cabinet.Logged(t)
 	if !replayed {
 		return 0, false
 	}
 	var logged loggedRequest
-	_ = json.Unmarshal(request, &logged) // If the log does not say, only this dose is known to count.
-	return max(logged.DailyTotal, o.quantity), true
+	_ = json.Unmarshal(request, &logged) // An order that is known only by its bill has no request.
+	if logged.DailyTotal < o.quantity {
+		return 0, true
+	}
+	return logged.DailyTotal, true
+}
+
+// owes is step 5 of the rules.
+func owes(call string, replies map[string]json.RawMessage) bool {
+	var drug listing
+	var bin release
+	if json.Unmarshal(replies[formulary.Name()], &drug) != nil || json.Unmarshal(replies[cabinet.Name()], &bin) != nil || !bin.Released {
+		return false
+	}
+	return call == billing.Name() && drug.PriceCents > 0 || call == register.Name() && drug.Controlled
 }
 
 func loggedBin(request json.RawMessage) string {

@@ -97,9 +97,9 @@ func dispense(t *once.Task, o order) error {
 	for _, dose := range recent {
 		dailyTotal += dose.Value.quantity
 	}
-	if passed {
+	if loggedTotal > 0 {
 		dailyTotal = loggedTotal
-	} else if dailyTotal > drug.MaxDaily {
+	} else if !passed && dailyTotal > drug.MaxDaily {
 		return once.Reject("dose_limit")
 	}
 	t.Note("daily_total", dailyTotal)

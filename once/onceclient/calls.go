@@ -48,6 +48,8 @@ type CallAttempts struct {
 	// A task's id stays taken for TakenUS, and no record is kept of one that ended by ExpiredUS.
 	TakenUS   int64 `json:"taken_us"`
 	ExpiredUS int64 `json:"expired_us"`
+	// FencedAt is the last position that a fenced cell had given out.
+	FencedAt uint64 `json:"fenced_at,omitempty"`
 }
 
 // Unfinished names a task that is in flight, or is or has been parked.

@@ -200,6 +200,7 @@ func (c *call) void() {
 	})
 	c.task.engine.wake(c.task)
 	c.takeProof()
+	c.doubtIfFollowed()
 }
 
 // drop gives up a call that is not needed, or a harmless one that is still out.

@@ -136,8 +136,8 @@ const (
 	// Rejected is the result of a task that the rules turned down. Of its changes to
 	// the stored state, only those that it had committed are kept.
 	Rejected = "rejected"
-	// Unexplained is the result of a replayed task that changed something outside, though the
-	// rules would now turn it down without doing so. It is also the kind of its incident.
+	// Unexplained is the result of a task that changed something outside in a forgotten history,
+	// though the rules now can't get so far. It is also a kind of incident.
 	Unexplained = "unexplained"
 )
 

@@ -132,7 +132,10 @@ func (t *Task) takeUnrecorded(attempt *wire.Evidence) {
 	case t.Result != "":
 	case mayAct && t.canFail():
 		// The forgotten history may have made that earlier call too, and there is no reply to go by.
-		t.decide(Outcome{Failed, Fenced})
+		t.decide(Outcome{Unexplained, Fenced})
+	case call.isPresumed():
+		call.change(func() { call.Stage, call.Binding = wire.Call_NEEDED, nil })
+		t.takeLogged(attempt)
 	case call.made() || call.Voids > 0:
 		call.takeProof()
 	case t.takeLogged(attempt):
@@ -142,7 +145,7 @@ func (t *Task) takeUnrecorded(attempt *wire.Evidence) {
 
 // doubtCallBefore follows proof of a call that the rules make only after another. That one was
 // performed too, so the task may neither make it nor fail. It is in doubt until its own log is shown.
-// Its id is taken to be a first attempt's. If that was void, the log's later attempt answers it.
+// Its id is taken to be a first attempt's. If the log has another, that takes its place.
 func (t *Task) doubtCallBefore(attempt *wire.Evidence) {
 	index, follows := FindCall(t.engine.rules, t.engine.specOf(attempt).Follows)
 	if !follows || t.calls[index].spec.Harmless || t.calls[index].made() {
@@ -155,6 +158,20 @@ func (t *Task) doubtCallBefore(attempt *wire.Evidence) {
 		call.Binding.Stopped = true // The task would go on to calls whose logs may be still to come.
 		t.takePosition()
 		t.doubtCallBefore(before)
+	}
+}
+
+// isPresumed reports whether the call is in doubt only by doubtCallBefore's word.
+func (c *call) isPresumed() bool {
+	return c.isLogged() && c.Binding.GetStopped() && len(c.LoggedRequest)+len(c.Binding.Heard) == 0
+}
+
+// doubtIfFollowed follows the void of an attempt that was out when proof came of a later call.
+func (c *call) doubtIfFollowed() {
+	for i := range c.task.calls {
+		if later := &c.task.calls[i]; c.LoggedAttempt == 0 && later.spec.Follows == c.spec.Name && later.isLogged() {
+			c.task.doubtCallBefore(&wire.Evidence{Call: later.attemptID()})
+		}
 	}
 }
 

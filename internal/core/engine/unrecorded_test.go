@@ -64,15 +64,35 @@ func TestAResendInFlightTakesTheReleaseThatALogShowsInPlaceOfItsOwn(t *testing.T
 	}
 }
 
-func TestAResendInFlightNeitherReleasesNorFailsOnceALogShowsItsBill(t *testing.T) {
-	resolve := func(c *et.Cell, reply string) {
-		c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: &wire.Reply{Call: lostRelease, Body: []byte(reply)}}}})
+func resolveLostRelease(c *et.Cell, reply string) {
+	c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: &wire.Reply{Call: lostRelease, Body: []byte(reply)}}}})
+}
+
+func TestAResendThatIsKnownOnlyByItsBillCountsTheDaysOtherDoses(t *testing.T) {
+	for _, secondAttempt := range []bool{false, true} {
+		c := et.New(t)
+		c.Dispense(c.Order("earlier", "ann", "saline"))
+		offerResend(c, "ann")
+		showLine(c, "a:77:h1:o1:billing:1", `{}`, `{"ref":"r"}`)
+		reply := et.Released
+		if secondAttempt {
+			showLine(c, "a:77:h1:o1:cabinet:2", strings.Replace(lostWithdrawal, `"daily_total":1`, `"daily_total":2`, 1), et.Released)
+			reply = et.Void
+		}
+		c.Reply("formulary", "o1", strings.Replace(et.Priced, `"max_daily":4`, `"max_daily":2`, 1))
+		resolveLostRelease(c, reply)
+		if order := c.Lookup("o1"); order.State != "dispensed" || order.DailyTotal != 2 {
+			t.Errorf("it is the day's second dose, and it is %s with a total of %d", order.State, order.DailyTotal)
+		}
 	}
+}
+
+func TestAResendInFlightNeitherReleasesNorFailsOnceALogShowsItsBill(t *testing.T) {
 	for name, reconcileCabinet := range map[string]func(*et.Cell){
-		"released by its first attempt": func(c *et.Cell) { resolve(c, et.Released) },
+		"released by its first attempt": func(c *et.Cell) { resolveLostRelease(c, et.Released) },
 		"released by its second": func(c *et.Cell) {
 			showLine(c, "a:77:h1:o1:cabinet:2", lostWithdrawal, et.Released)
-			resolve(c, et.Void)
+			resolveLostRelease(c, et.Void)
 		},
 	} {
 		for _, total := range []bool{false, true} {
@@ -93,6 +113,23 @@ func TestAResendInFlightNeitherReleasesNorFailsOnceALogShowsItsBill(t *testing.T
 			})
 		}
 	}
+}
+
+func TestAResendWhoseOwnAttemptProvesVoidReleasesNothingOnceALogShowsItsBill(t *testing.T) {
+	c := et.New(t)
+	offerResend(c, "ann")
+	c.Reply("formulary", "o1", et.Priced)
+	c.WantSent("cabinet", "o1")
+	showLine(c, "a:77:h1:o1:billing:1", `{}`, `{"ref":"r"}`)
+	c.Open("cabinet", et.Ordered|et.Settle)
+	c.WantSent("cabinet", "settle o1")
+	c.Reply("cabinet", "o1", et.Void)
+	c.Tick(2 * et.Deadline)
+	c.WantSent("cabinet")
+	c.Want("o1", "in_doubt")
+	resolveLostRelease(c, et.Released)
+	c.WantSent("billing")
+	c.Want("o1", "dispensed")
 }
 
 func TestAParkedResendIsNotBilledOnceALogShowsItsBill(t *testing.T) {

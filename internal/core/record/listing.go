@@ -30,6 +30,8 @@ type Listing struct {
 	// A task's id stays taken for TakenUS, and no record is kept of one that ended by ExpiredUS.
 	TakenUS   int64 `json:"taken_us"`
 	ExpiredUS int64 `json:"expired_us"`
+	// FencedAt is the last position that a fenced cell had given out.
+	FencedAt uint64 `json:"fenced_at,omitempty"`
 
 	// Running counts the attempts of the unfinished tasks, which come first.
 	Running int `json:"-"`
@@ -56,7 +58,7 @@ func BeginListing(e *engine.Engine, system string, after uint64, parked string) 
 		l.EndedEpoch--
 	}
 	takenMS, expiredMS := e.Horizon()
-	l.TakenUS, l.ExpiredUS = takenMS*1000, expiredMS*1000
+	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, expiredMS*1000, e.Fence().GetPosition()
 	if parked != "" {
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {

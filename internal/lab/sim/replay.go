@@ -26,10 +26,11 @@ var errDeclined = errors.New("the cell declined")
 func (c *cell) demandUnfenced() {
 	w := c.w
 	logs := map[string][]io.ReaderAt{}
+	var seams []string // A call may have been lost just where its log was rotated, and this operator knows that no file is missing.
 	for _, s := range w.systems {
 		s.crash()
 		s.start()
-		logs[s.name] = s.rotatedLog()
+		logs[s.name], seams = s.rotatedLog(), append(seams, s.name+":2")
 	}
 	pending, running := "the fence is not lifted", false
 	w.demandNo(func() string {
@@ -41,7 +42,7 @@ func (c *cell) demandUnfenced() {
 			}
 			w.runMover(run, "", func(mover.Mover) error {
 				return operator.Replay{
-					App: w.load.App, Cells: run, Cell: c.name, Logs: logs, Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
+					App: w.load.App, Cells: run, Cell: c.name, Logs: logs, Despite: seams, Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
 				}.Run(context.Background())
 			}, func(err error) {
 				if err != nil && !errors.Is(err, errMoverDied) && !errors.Is(err, errDeclined) && c.furthest().Fence() != nil {

@@ -50,7 +50,7 @@ is taken for fenced.`,
 	}
 	why, flags := requireWhy(cmd), cmd.Flags()
 	logs := flags.StringArray("log", nil, "a system's action log, as `SYSTEM=FILE`; give every system's, and each file of a rotated one, oldest first")
-	despite := flags.StringArray("despite", nil, "go on though a log does not look whole at this `CALL` or system, because you know that it is")
+	despite := flags.StringArray("despite", nil, "go on though a log does not look whole at this `CALL`, or other name that the refusal gives, because you know that it is")
 	since := flags.Time("whole-since", time.Time{}, []string{time.RFC3339}, p.App.Say("you attest that every log is whole from this `TIME` on, so forgotten {task}s older than retention come back too"))
 	risk := flags.Bool("risk-two-owners", false, p.App.Say("go on if a cell can't be asked, though a {tenant} that moved there is then served by both"))
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {

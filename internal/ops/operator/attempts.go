@@ -35,6 +35,8 @@ type survey struct {
 type cellSurvey struct {
 	// nowUS is the latest time that the cell has told. The next two are as in its first page.
 	nowUS, takenUS, expiredUS int64
+	// fencedAt is the last position that it remembers, if it is fenced.
+	fencedAt uint64
 	// endedEpoch is the latest that was over when the survey began.
 	endedEpoch uint64
 	// newest is the last to be sent of the calls that the log has.
@@ -116,7 +118,8 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	cell := s.cells[page.Cell]
 	if cell == nil {
 		cell = &cellSurvey{
-			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, unfinished: map[uint64]bool{}, firstInFlight: math.MaxUint64,
+			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt,
+			unfinished: map[uint64]bool{}, firstInFlight: math.MaxUint64,
 		}
 		s.cells[page.Cell] = cell
 	}

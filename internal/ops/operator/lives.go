@@ -37,12 +37,12 @@ type lifeAt struct {
 }
 
 func (s *search) findLives() error {
-	if len(s.wanted) == 0 {
+	if len(s.wanted)+len(s.old) == 0 {
 		return nil
 	}
 	for _, system := range s.App.Systems() {
 		_, err := s.read(system, func(action *outside.Action, file io.ReaderAt, at extent) {
-			if task := taskOf(action.Call); s.wanted[task] && performed(action) && engine.IsCallID(s.App.Rules, action.Call) {
+			if task := taskOf(action.Call); (s.wanted[task] || s.old[task]) && performed(action) && engine.IsCallID(s.App.Rules, action.Call) {
 				if len(s.files) == 0 || s.files[len(s.files)-1] != file {
 					s.files = append(s.files, file)
 				}
@@ -56,6 +56,9 @@ func (s *search) findLives() error {
 	slices.SortFunc(s.places, func(a, b place) int {
 		return cmp.Or(cmp.Compare(a.task, b.task), cmp.Compare(a.file, b.file), cmp.Compare(a.offset, b.offset))
 	})
+	if err := s.checkOld(); err != nil {
+		return err
+	}
 	for _, task := range slices.Sorted(maps.Keys(s.wanted)) {
 		lives, err := s.livesOf(task)
 		if err != nil {
@@ -73,6 +76,9 @@ func (s *search) findLives() error {
 				s.checkReach(lines, lines[acted])
 			}
 			cell, position := engine.ParseOrigin(lines[acted].Call)
+			if last && !s.onWord[task] {
+				s.checkSeams(lines, lines[acted])
+			}
 			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, int32(i)})
 		}
 	}
@@ -161,8 +167,7 @@ func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
 	for _, spec := range s.App.Rules.Calls() {
 		system := engine.SystemOf(spec.Name)
 		if firstUS, dated := s.firstUS[system]; !spec.Harmless && !hasCall(lines, spec.Name) && (!dated || firstUS+s.slowUS[system] > acted.AtUS) {
-			s.suspect(system, "its log begins after %.300s, so it may lack a call that followed that one", acted.Call)
-			s.firstUS[system] = 0 // One sign is enough.
+			s.suspectOnce(system, "its log begins after %.300s, so it may lack a call that followed that one", acted.Call)
 		}
 	}
 }

@@ -48,6 +48,10 @@ type search struct {
 	// These are sets of tasks, by hashOfTask. A person has said that a task of onWord made a call
 	// which the log lacks.
 	unfinished, onWord, wanted map[uint64]bool
+	// old has the forgotten tasks that acted before the logs are said to be whole.
+	old map[uint64]bool
+	// spans is by file.
+	spans map[io.ReaderAt]span
 	// slowUS has how far each system's clock is known to be behind the cell's.
 	slowUS map[string]int64
 	// firstUS has the time of the earliest line in each system's log.
@@ -56,6 +60,7 @@ type search struct {
 	latest []*wire.Evidence
 	// signs are those that a log is not whole.
 	signs []error
+	told  map[string]bool
 
 	files  []io.ReaderAt
 	places []place
@@ -73,7 +78,8 @@ func taskOf(call string) uint64 {
 func (r Replay) search(ctx context.Context) (*search, error) {
 	s := &search{
 		Replay: r, owned: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
-		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{},
+		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{},
+		spans: map[io.ReaderAt]span{}, told: map[string]bool{},
 	}
 	for _, system := range r.App.Systems() {
 		if err := s.searchLog(ctx, system); err != nil {
@@ -120,7 +126,7 @@ func (s *search) read(system string, visit func(*outside.Action, io.ReaderAt, ex
 
 func (s *search) searchLog(ctx context.Context, system string) error {
 	index, tenants := newLogIndex(), map[string]bool{}
-	torn, err := s.read(system, func(action *outside.Action, _ io.ReaderAt, _ extent) {
+	torn, err := s.read(system, func(action *outside.Action, file io.ReaderAt, _ extent) {
 		index.add(action)
 		if us := timeOf(action); us != 0 {
 			s.firstUS[system] = min(us, cmp.Or(s.firstUS[system], us))
@@ -130,6 +136,9 @@ func (s *search) searchLog(ctx context.Context, system string) error {
 		}
 		if cell, number := engine.ParseOrigin(action.Call); cell == s.Cell && engine.IsCallID(s.App.Rules, action.Call) {
 			s.highest = max(s.highest, number)
+			span := s.spans[file]
+			span.add(timeOf(action))
+			s.spans[file] = span
 		}
 	})
 	if err != nil {
@@ -215,8 +224,12 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 		if skipped(action, known) && (!known && s.isCovered(action) || cell == s.Cell && position > s.cell.firstInFlight) {
 			s.suspect(action.Call, "its lane's count skips just before it")
 		}
-		if task := taskOf(action.Call); (!known || surveyed.disputed[hash]) && !isHarmless(s.App, action.Call) && (s.isCovered(action) || s.unfinished[task]) {
-			s.wanted[task] = true
+		if task := taskOf(action.Call); (!known || surveyed.disputed[hash]) && !isHarmless(s.App, action.Call) {
+			if s.isCovered(action) || s.unfinished[task] {
+				s.wanted[task] = true
+			} else if s.App.Recovery.Owes != nil && cell == s.Cell && position > s.cell.fencedAt {
+				s.old[task] = true
+			}
 		}
 	})
 	if latest.Call != "" {

@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
+)
+
+// A call that a task owes, and that its log lacks, is made once the fence is lifted. A system
+// whose replies carry no count gives no sign of a hole in its log, so these signs go by what is owed.
+
+// A span has the first and the last time in one file of a log. Only the fenced cell's calls count,
+// since another cell may have gone on while this one's waited.
+type span struct{ firstUS, lastUS int64 }
+
+func (s *span) add(us int64) {
+	if us != 0 {
+		s.firstUS, s.lastUS = min(us, cmp.Or(s.firstUS, us)), max(us, s.lastUS)
+	}
+}
+
+// systemsOwed lists the systems of the calls that are sure to follow a life's lines, and are not among them.
+func (s *search) systemsOwed(lines []outside.Action) (systems []string) {
+	if s.App.Recovery.Owes == nil {
+		return nil
+	}
+	replies := map[string]json.RawMessage{}
+	for _, line := range lines {
+		replies[engine.CallName(line.Call)] = line.Reply
+	}
+	for _, spec := range s.App.Rules.Calls() {
+		if replies[spec.Name] == nil && s.App.Recovery.Owes(spec.Name, replies) {
+			systems = append(systems, engine.SystemOf(spec.Name))
+		}
+	}
+	return systems
+}
+
+// checkSeams looks for an owed call that fell due between two files of its log. A file that was
+// left out there would have it.
+func (s *search) checkSeams(lines []outside.Action, acted outside.Action) {
+	for _, system := range s.systemsOwed(lines) {
+		actedUS, endUS := acted.AtUS-s.slowUS[system], int64(0)
+		for i, file := range s.Logs[system] {
+			span := s.spans[file]
+			if endUS != 0 && endUS < actedUS && actedUS < span.firstUS {
+				s.suspectOnce(fmt.Sprint(system, ":", i+1), "a file may be missing before this one, since the log lacks a call that was due then, after %.300s", acted.Call)
+			}
+			endUS = max(endUS, span.lastUS)
+		}
+	}
+}
+
+// checkOld looks for a call that would never be made, since its task is forgotten and too old to be replayed.
+func (s *search) checkOld() error {
+	for _, task := range slices.Sorted(maps.Keys(s.old)) {
+		lives, err := s.livesOf(task)
+		if err != nil {
+			return err
+		}
+		lines := lives[len(lives)-1]
+		if s.isCovered(&lines[len(lines)-1]) || s.unfinished[task] || s.onWord[task] {
+			continue
+		}
+		for _, system := range s.systemsOwed(lines) {
+			// Logs are rotated at different times, so one that begins later says nothing of the call.
+			if line := lines[len(lines)-1]; s.firstUS[system]+s.slowUS[system] <= line.AtUS {
+				s.suspectOnce(system+":old", "a call is owed after %.300s, which is older than retention, so it is made only with --whole-since", line.Call)
+			}
+		}
+	}
+	return nil
+}
+
+// suspectOnce is for a sign that many tasks would give.
+func (s *search) suspectOnce(name, format string, args ...any) {
+	if !s.told[name] {
+		s.told[name] = true
+		s.suspect(name, format, args...)
+	}
+}
