@@ -25,3 +25,6 @@ so fence the destination of such a source, as SECURITY.md says that it can by a 
 `TestAReceiptFromTheLostTimeCostsAReplayAndNoOrder` confirms that, and shows that no order is lost. It needs a `move` that outlives the whole restore, so the runbook has the operator stop it. The
 destination can't just refuse that receipt: were the source's newer disks put back, each cell would name the other for good. `move --undo` sends its step only to the source.
 The replaced test wanted the very behaviour that loses orders. What it guarded is held by the door's test, whose hand-over would otherwise be taken, and by the new one.
+
+That receipt is no bug under the contract, as a third engineer read it. The contract forbids a fence under the faults that a cell must survive. This one needs a whole cell to be restored, which is beyond them,
+and a `move` of the lost time that is still running, against step 3 of the runbook. Until the replays the destination serves nothing of that hospital, so no promise about an order is broken.

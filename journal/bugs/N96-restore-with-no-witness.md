@@ -10,3 +10,5 @@ cell would have been too late, since the cell serves as soon as it starts. `unfe
 **Test.** `TestOldDisksAreFencedByShimsThatHaveOnlySeenABlankCell` takes its steps, and they were taken under load: see [R1](R1-replay.md).
 
 **Cost.** The senders must be kept away for one start of the cell.
+
+**Reviewed.** A second engineer read the runbook's steps against the test, which takes each of them, and found nothing. They were not taken again.

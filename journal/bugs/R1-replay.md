@@ -64,3 +64,7 @@ lost time: from a backup, from empty disks, and from disks of 4d6f7d2. No call w
 call made comes through whole. The replaced tests and the simulator's checks were compared with the old ones, and are as strict. Two more were found by reading:
 [N50](N50-replayed-dose-counts-from-confirm-time.md) and [N51](N51-old-forgotten-order-is-never-billed.md).
 The OpenAPI test had marked `/v1/replay` as having succeeded. It now gets a real 204.
+
+The run that left 9,765 orders unfinished was played again with both cells and `load` on one busy core. Three such runs left 92, 7,423 and 10,963, and one on two cores left none. In the last two, most attempts got no answer at all from the
+first seconds on, before any restore. `unfence` succeeded each time, no call was made twice, and at the end neither cell had an order in flight or in doubt.
+So nothing was stuck. It is a cell that is offered more than it can carry, as in [T1](T1-chaos-at-capacity.md).
