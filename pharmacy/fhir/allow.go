@@ -18,12 +18,18 @@ type members = map[string]json.RawMessage
 // such as R5's effectiveDosePeriod.
 var otherVersion = regexp.MustCompile(`^https?://hl7\.org/fhir/\d`)
 
+// changesMeaning matches the standard's extensions that say what doNotPerform and priorPrescription do.
+// Neither belongs on a MedicationRequest, but a sender that puts one there does not want this dose as it stands.
+var changesMeaning = regexp.MustCompile(`(?i)/request-(doNotPerform|replaces)\b`)
+
 // checkElements holds the whole request against the allow-lists.
 func (t *translation) checkElements() {
 	t.checkMembers(t.members, elements, "", root)
 	for i, extension := range t.Extension {
 		if otherVersion.MatchString(extension.Url) {
 			t.Refuse(indexed(root+".extension", i), "carries an element of another version of FHIR, which is not read")
+		} else if changesMeaning.MatchString(extension.Url) {
+			t.Refuse(indexed(root+".extension", i), "forbids this order or replaces another, which an extension may not do")
 		}
 	}
 	var resources []members

@@ -17,7 +17,7 @@ var elements = []element{
 	refused("implicitRules", unknownMeaning),
 	harmless("language"), harmless("text"),
 	honoured("contained", "May hold the Medication, which is judged below, and people, places, findings and coverage, which are harmless."),
-	honoured("extension", "FHIR forbids one to change the meaning, so it is not read. One that carries an element of another FHIR version is refused."),
+	honoured("extension", "FHIR forbids one to change the meaning, so it is not read. One that carries an element of another FHIR version is refused, as are request-doNotPerform and request-replaces."),
 	refused("modifierExtension", unknownMeaning),
 	honoured("identifier", "The one, or the one of type PLAC, is the order's id, and its system the namespace. The others, and the assigner of one with no system, tell a next dose from a resend.").of(orderNumber),
 	honoured("status", "Must be active."),

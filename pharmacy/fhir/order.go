@@ -87,7 +87,7 @@ func (t *translation) refuseOtherMeanings() {
 		meta = *t.Meta
 	}
 	notReal := func(label r4.Coding) bool {
-		return slices.Contains([]string{"HTEST", "TRAIN", "SUBSETTED", "REDACTED", "MASKED"}, strings.ToUpper(text(label.Code)))
+		return slices.Contains([]string{"HTEST", "TRAIN", "SUBSETTED", "REDACTED", "MASKED"}, strings.ToUpper(strings.TrimSpace(text(label.Code))))
 	}
 	const marksNotReal = "marks test data or a part of a resource, and the dose would be real"
 	repeats := t.DispenseRequest.NumberOfRepeatsAllowed
