@@ -9,3 +9,5 @@
 **Test.** `TestAFirstFloodLeavesRoomForAnotherHospital`.
 
 **Cost.** The cause of that 429 is now `cell_full`.
+
+**Reviewed.** A second engineer read how the window of one bounds that lane for all hospitals, and found nothing.

@@ -6,10 +6,22 @@
 **Cause.** A system on probation lets one order at a time call the cabinet, and only its own reply ends that. An order that finds its bin empty never calls it. So such orders go
 one after another until one of them gets a dose, and the rest may reach their deadline.
 
-**Fix.** None has been tried. To let several go at once could release several doses while the system is away. To count that queue at admission would refuse all but 60 or so orders in every outage.
+Admission did not count that queue. So while orders came faster than one for each turn of the cabinet, they went on failing for as long as the bins stayed empty:
+4,044 of 4,554 in the first test below. Under `total` the orders behind them failed too.
 
-**Test.** `empty_bins_on_probation_test.go` is expected to fail.
+**Fix.** The engine counts the orders in a row that needed a system, called the cabinet, and then did without it (`Spared`). From eight on, a system on probation counts at admission as taking
+one order in each round (`overfillsProbation` in `internal/core/engine/backlog.go`). Any reply of the system clears the count, so an ordinary outage refuses no more than it did.
+Still only one dose may probe.
 
-**Cost.** None.
+**Test.** `TestOrdersForBinsThatHaveLongBeenEmptyDoNotFailDuringOrAfterAnOutage`, `TestUnderTotalOrderingAFewOrdersForEmptyBinsFailNoOthersAfterAnOutage` and
+`TestBinsThatRunEmptyDuringAProbationGetOrdersRefusedAndFailNone` fail without it. The two `TestEmptyBins...` tests beside them show who is not refused.
 
-**Still open:** all of it. It takes some hundred orders in a row that need the system and find no stock. They end `failed` where they would have been `rejected`.
+**Cost.** A new field in a system's health. After eight such orders, a probation admits only 35 to 70 orders that need the system at a time, until it replies.
+
+**Still open:** the orders that were admitted before eight had found their bins empty, as when the bins run out just as the outage begins. `empty_bins_on_probation_test.go` shows it.
+Also, under `lanes`, if under a quarter of the orders are controlled. Either takes some hundred controlled orders in a row that find no stock. They end `failed` where they would have been `rejected`.
+
+**Why not more.** Until the cabinet replies, a cell can't tell a register that is back, and bins that are empty, from one that hangs, and bins that are full. A new connection and a void
+both come from a register that performs nothing. In the second case only one dose may leave, so in the first, too, only one order at a time may call the cabinet. That leaves refusal.
+But before any bin has been found empty, this backlog is that of any outage, and to refuse it would turn away all but 60 or so orders in each. And admission can't tell which orders
+are controlled, so to refuse for a register that few need would hold the whole cell to a hundred orders a second, for the sake of orders that get no dose either way.

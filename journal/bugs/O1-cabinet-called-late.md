@@ -24,3 +24,9 @@ Where n cells share a system's sockets, each refuses a burst at one nth of the s
 No rule at admission can foresee that a system will become much slower than it has been, or is slower than its first guess. Orders may then still wait out their deadline.
 
 **Reviewed.** A second engineer read the sharing among cells and the 429 after stalls and outages, and flooded a system that few orders need. That found [N23](N23-flood-at-a-system-that-few-need.md).
+
+The rule that counts turns at admission was reviewed later. No count was found to leak: each is kept by the call's own totals or let go with the task's claims, and a cell with
+nothing waiting always admits. Resends to a cell that was refusing new orders were all accepted. In the engine's rig, 3,000 orders a second from 1, 3 or 140 hospitals met no 429, under either ordering.
+With 70 sockets at the register, the 6,000 orders that came at once after a stall did: a quarter were refused, and refusals went on for about a second. That is the cost that [N23](N23-flood-at-a-system-that-few-need.md) names.
+With real processes, while the format was still 8, a cell of 89678f9 that was stopped cleanly started with this rule and all its orders. A rolling upgrade halted it as `diverged`, and a start after a crash
+lost two replicas so, because the saved state has new fields. Format 9 refuses such disks and peers.

@@ -213,14 +213,15 @@ func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
 	return false
 }
 
-// isFullFor is for the lane of a stored value. A claim that is only reserved may have any tag.
+// isFullFor is for the lane of a stored value. A claim that is only reserved may have any tag,
+// and one whose task has waited for another tag may be in one line with this one too.
 func (l *lane) isFullFor(tag string) bool {
 	if l.claims < maxSteppedLane {
 		return false
 	}
 	alike := l.claims
 	for c := range l.all() {
-		if c.tag != tag {
+		if c.tag != tag && !c.task.WaitedAcrossTags {
 			alike--
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	million     = 1_000_000
 	// A system that more tasks than this do without is one that few need.
 	maxSkippedPPM = million * 3 / 4
+	// Once so many tasks in a row have spared a system, the next are expected to.
+	manySpared = 8
 )
 
 // An allowance is the percentage of the deadline that a queue may take to clear. A tenant may hold
@@ -36,7 +38,7 @@ var likelyWork, possibleWork = allowance{40, 6}, allowance{48, 12}
 // isBacklogged reports whether a new task of the tenant would wait too long.
 func (e *Engine) isBacklogged(tenant string) bool {
 	for _, s := range e.systems {
-		if !e.mayDefer(s) && e.overfills(tenant, s) {
+		if !e.mayDefer(s) && (e.overfills(tenant, s) || e.overfillsProbation(tenant, s)) {
 			return true
 		}
 	}
@@ -51,15 +53,41 @@ func (e *Engine) exceeds(a allowance, length, held, perTurn int, turnUS int64) b
 
 func (e *Engine) overfills(tenant string, s *system) bool {
 	// A system that few tasks need must not stop the others, as it would if it were gone for good.
-	fewNeedIt := s.Health.SkippedPpm > maxSkippedPPM
+	fewNeedIt := s.fewNeedIt()
 	if fewNeedIt && e.outOfReach(s) && e.state.Ticks > s.Health.LostTick+e.briefOutageTicks() {
 		return false
 	}
 	window, turnUS := e.sureWindow(s), e.turnUS(s)
-	needed := s.needers.Held(tenant)
-	planned := min(s.planned, max(0, e.share.Held(tenant)-needed))
+	needed, planned := e.callsOf(tenant, s)
 	return e.exceeds(possibleWork, s.needed+s.planned, needed+planned, window, turnUS) ||
 		(needed > 0 || !fewNeedIt) && e.exceeds(likelyWork, s.needed+s.likely(s.planned), needed+s.likely(planned), window, turnUS)
+}
+
+// overfillsProbation is for a system that tasks have been sparing: they need it, act, and then have
+// nothing to tell it, as when a bin is empty. Such a probe ends no probation, so the tasks go on one
+// at a time even once the system is back.
+func (e *Engine) overfillsProbation(tenant string, s *system) bool {
+	// In lanes, the many tasks that don't need the system pass that queue, and must not be refused for it.
+	if !s.Health.Probation || s.Health.Spared < manySpared || s.fewNeedIt() && !e.state.Settings.GetTotal() {
+		return false
+	}
+	needed, planned := e.callsOf(tenant, s)
+	return e.exceeds(likelyWork, s.needed+s.likely(s.planned), needed+s.likely(planned), 1, e.roundUS())
+}
+
+func (s *system) fewNeedIt() bool { return s.Health.SkippedPpm > maxSkippedPPM }
+
+// callsOf counts the tenant's needed calls to the system, and as many as it may have planned.
+func (e *Engine) callsOf(tenant string, s *system) (needed, planned int) {
+	needed = s.needers.Held(tenant)
+	return needed, min(s.planned, max(0, e.share.Held(tenant)-needed))
+}
+
+// countSpared comes just before a call is dropped.
+func (c *call) countSpared() {
+	if h := c.system.Health; c.Stage == wire.Call_NEEDED && c.task.hasActed() {
+		h.Spared = min(h.Spared+1, manySpared)
+	}
 }
 
 // likely is how many of so many planned calls will be needed, if tasks go on as they have of late.

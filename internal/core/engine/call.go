@@ -207,6 +207,7 @@ func (c *call) void() {
 func (c *call) drop() {
 	c.task.engine.assert(!c.changesOutside(), "a call that may have changed something outside is never dropped")
 	c.system.forgetCall(c)
+	c.countSpared()
 	c.finish(wire.Call_DROPPED)
 }
 

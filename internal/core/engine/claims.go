@@ -121,7 +121,20 @@ func (t *Task) behind(index int, tags []string) bool {
 	for c := t.claims[index].ahead; c != nil; c = c.ahead {
 		if c.task != t && hasTag(tags, c.tag) {
 			t.waitsInLane, c.awaited, t.engine.pass.waiting = c, true, true
+			if !t.hasWaited(storedState) {
+				t.WaitedAcrossTags = t.claims[index].isBehindAnotherOf(tags)
+			}
 			t.noteWaitBehind(storedState, c.task)
+			return true
+		}
+	}
+	return false
+}
+
+// isBehindAnotherOf leaves out the claim's own tag.
+func (c *claim) isBehindAnotherOf(tags []string) bool {
+	for ahead := c.ahead; ahead != nil; ahead = ahead.ahead {
+		if ahead.task != c.task && ahead.tag != c.tag && hasTag(tags, ahead.tag) {
 			return true
 		}
 	}
@@ -147,7 +160,7 @@ func (t *Task) store(changes []Change) {
 
 func (t *Task) leaveClaims() {
 	t.leaveRound()
-	t.HoldsClaims = false
+	t.HoldsClaims, t.WaitedAcrossTags = false, false
 	for i := range t.claims {
 		t.engine.leave(&t.claims[i])
 	}

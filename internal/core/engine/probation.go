@@ -74,7 +74,7 @@ func (e *Engine) hear(call *call) {
 		if h.Probation {
 			h.BackTick = e.state.Ticks
 		}
-		h.Probation, h.Probe, h.Probes, h.TurnsGivenUp, h.Unheard, h.Staked = false, 0, 0, 0, 0, 0
+		h.Probation, h.Probe, h.Probes, h.TurnsGivenUp, h.Unheard, h.Staked, h.Spared = false, 0, 0, 0, 0, 0, 0
 	}
 }
 

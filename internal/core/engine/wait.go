@@ -13,9 +13,13 @@ import (
 // storedState stands for the name of a call, in a wait for a stored value.
 const storedState = ""
 
+func (t *Task) hasWaited(call string) bool {
+	return slices.ContainsFunc(t.Waits, func(wait *wire.Wait) bool { return wait.Call == call })
+}
+
 // firstWait returns a new wait to fill in, or nil if the call has had one.
 func (t *Task) firstWait(call string) *wire.Wait {
-	if slices.ContainsFunc(t.Waits, func(wait *wire.Wait) bool { return wait.Call == call }) {
+	if t.hasWaited(call) {
 		return nil
 	}
 	wait := &wire.Wait{Call: call, AfterUs: t.engine.stampUS - t.StampUs}

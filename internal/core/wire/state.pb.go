@@ -903,6 +903,8 @@ type SystemHealth struct {
 	TurnSamples uint32 `protobuf:"varint,132,opt,name=turn_samples,json=turnSamples,proto3" json:"turn_samples,omitempty"`
 	// A task has called it while holding a stored value. See engine/round.go.
 	InRound bool `protobuf:"varint,133,opt,name=in_round,json=inRound,proto3" json:"in_round,omitempty"`
+	// The tasks that have needed it, acted, and then done without it since its last reply. See engine/backlog.go.
+	Spared uint32 `protobuf:"varint,134,opt,name=spared,proto3" json:"spared,omitempty"`
 	// Unless zero, the ticks for which it is usual that no reply has come. See engine/silence.go.
 	UsualTicks uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
 	// The count of ticks when the probe took its turn, and how many probes have given theirs
@@ -1085,6 +1087,13 @@ func (x *SystemHealth) GetInRound() bool {
 	return false
 }
 
+func (x *SystemHealth) GetSpared() uint32 {
+	if x != nil {
+		return x.Spared
+	}
+	return 0
+}
+
 func (x *SystemHealth) GetUsualTicks() uint64 {
 	if x != nil {
 		return x.UsualTicks
@@ -1243,6 +1252,8 @@ type Task struct {
 	Committed bool `protobuf:"varint,130,opt,name=committed,proto3" json:"committed,omitempty"`
 	// It opens a round of total ordering, and still holds its claims. See engine/round.go.
 	OpensRound bool `protobuf:"varint,131,opt,name=opens_round,json=opensRound,proto3" json:"opens_round,omitempty"`
+	// It has had to wait for a claim with another tag than its own, and still holds its claims.
+	WaitedAcrossTags bool `protobuf:"varint,132,opt,name=waited_across_tags,json=waitedAcrossTags,proto3" json:"waited_across_tags,omitempty"`
 	// It waits on the disk to make its deferred calls.
 	Parked bool `protobuf:"varint,30,opt,name=parked,proto3" json:"parked,omitempty"`
 	// Unless zero, it was parked, and is back in memory under this number.
@@ -1480,6 +1491,13 @@ func (x *Task) GetCommitted() bool {
 func (x *Task) GetOpensRound() bool {
 	if x != nil {
 		return x.OpensRound
+	}
+	return false
+}
+
+func (x *Task) GetWaitedAcrossTags() bool {
+	if x != nil {
+		return x.WaitedAcrossTags
 	}
 	return false
 }
@@ -2688,7 +2706,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06system\"\xe1\x05\n" +
+	" \x01(\tR\x06system\"\xfa\x05\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -2713,7 +2731,8 @@ const file_state_proto_rawDesc = "" +
 	"\vskipped_ppm\x18\x83\x01 \x01(\x03R\n" +
 	"skippedPpm\x12\"\n" +
 	"\fturn_samples\x18\x84\x01 \x01(\rR\vturnSamples\x12\x1a\n" +
-	"\bin_round\x18\x85\x01 \x01(\bR\ainRound\x12\x1f\n" +
+	"\bin_round\x18\x85\x01 \x01(\bR\ainRound\x12\x17\n" +
+	"\x06spared\x18\x86\x01 \x01(\rR\x06spared\x12\x1f\n" +
 	"\vusual_ticks\x18\f \x01(\x04R\n" +
 	"usualTicks\x12\x1b\n" +
 	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
@@ -2726,7 +2745,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x19\n" +
-	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\xe7\a\n" +
+	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\x96\b\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2761,7 +2780,8 @@ const file_state_proto_rawDesc = "" +
 	"staleReads\x12\x1d\n" +
 	"\tcommitted\x18\x82\x01 \x01(\bR\tcommitted\x12 \n" +
 	"\vopens_round\x18\x83\x01 \x01(\bR\n" +
-	"opensRound\x12\x16\n" +
+	"opensRound\x12-\n" +
+	"\x12waited_across_tags\x18\x84\x01 \x01(\bR\x10waitedAcrossTags\x12\x16\n" +
 	"\x06parked\x18\x1e \x01(\bR\x06parked\x12\x18\n" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
 	"\tinherited\x18  \x01(\bR\tinherited\x12#\n" +

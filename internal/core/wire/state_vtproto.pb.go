@@ -473,6 +473,9 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.InRound != that.InRound {
 		return false
 	}
+	if this.Spared != that.Spared {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -682,6 +685,9 @@ func (this *Task) EqualVT(that *Task) bool {
 		return false
 	}
 	if this.OpensRound != that.OpensRound {
+		return false
+	}
+	if this.WaitedAcrossTags != that.WaitedAcrossTags {
 		return false
 	}
 	if len(this.Resends) != len(that.Resends) {
@@ -1880,6 +1886,13 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Spared != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Spared))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.InRound {
 		i--
 		if m.InRound {
@@ -2158,6 +2171,18 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xd2
 		}
+	}
+	if m.WaitedAcrossTags {
+		i--
+		if m.WaitedAcrossTags {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OpensRound {
 		i--
@@ -3760,6 +3785,9 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.InRound {
 		n += 3
 	}
+	if m.Spared != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Spared))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3917,6 +3945,9 @@ func (m *Task) SizeVT() (n int) {
 		n += 3
 	}
 	if m.OpensRound {
+		n += 3
+	}
+	if m.WaitedAcrossTags {
 		n += 3
 	}
 	if len(m.Resends) > 0 {
@@ -6633,6 +6664,25 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InRound = bool(v != 0)
+		case 134:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spared", wireType)
+			}
+			m.Spared = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Spared |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7728,6 +7778,26 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpensRound = bool(v != 0)
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedAcrossTags", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitedAcrossTags = bool(v != 0)
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resends", wireType)
@@ -12659,6 +12729,25 @@ func (m *SystemHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InRound = bool(v != 0)
+		case 134:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spared", wireType)
+			}
+			m.Spared = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Spared |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13784,6 +13873,26 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OpensRound = bool(v != 0)
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedAcrossTags", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitedAcrossTags = bool(v != 0)
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resends", wireType)

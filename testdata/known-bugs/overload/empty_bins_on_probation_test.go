@@ -9,7 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// No dose leaves, so the register is never called, and stays on probation.
+// No dose leaves, so the register is never called, and stays on probation. The orders all come before any bin is found empty.
 func TestOrdersForEmptyBinsDoNotFailAfterAShortOutageOfTheRegister(t *testing.T) {
 	r := newRush(t, false, nil)
 	r.listing, r.release = allControlled, `{"ref":"r","released":false,"remaining":0}`
