@@ -51,8 +51,10 @@ func oweTheSilent(k *wire.Timekeeping, entry *wire.Entry, trio int, ms int64) {
 func writeOffFalseDebts(k *wire.Timekeeping, entry *wire.Entry) {
 	for i, returning := range k.Uptimes {
 		claimMS, ok := readClaim(returning, entry, i)
+		// A right machine may have drifted while it was silent, by as much as the slew makes up.
+		driftMS := max(0, returning.Ms+claimMS-returning.HeardMs) / 1000
 		for trio, ms := range returning.OwedMs {
-			if !ok || claimMS-ms >= -toleranceMS {
+			if !ok || claimMS-ms >= -toleranceMS-driftMS {
 				continue
 			}
 			for _, expected := range k.Uptimes {

@@ -69,8 +69,11 @@ func (e *Engine) measure(entry *wire.Entry) (elapsedMS int64) {
 // passOverRevisions is for a reading that rises as its doubt falls, which it does when a slow link
 // mends. The machine was further ahead than the leader knew, so that is no time that has passed.
 // It keeps what the machines whose readings have stayed as sure have counted meanwhile.
+//
+// A former leader's reading falls as its doubt rises. It gets as much back, if three machines say how
+// much that is, since one of those is right. Or the cell would lose time at each change of leader.
 func passOverRevisions(k *wire.Timekeeping, entry *wire.Entry) {
-	var counted []int64
+	var asSure, lessSure []int64
 	var fallsMS [cellSize]int64
 	for i, expected := range k.Uptimes[:min(cellSize, len(entry.Uptimes))] {
 		_, uptimeMS, heard := readUptime(entry, i)
@@ -78,12 +81,20 @@ func passOverRevisions(k *wire.Timekeeping, entry *wire.Entry) {
 			continue
 		}
 		doubtMS := min(max(entry.Uptimes[i].GetDoubtMs(), 0), maxClockMS)
-		if _, ok := readClaim(expected, entry, i); ok && doubtMS < expected.DoubtMs {
-			fallsMS[i] = expected.DoubtMs - doubtMS
-		} else if ok && wasHeard(k, i) {
-			counted = append(counted, uptimeMS-expected.HeardMs)
+		if _, ok := readClaim(expected, entry, i); ok {
+			switch fallsMS[i] = expected.DoubtMs - doubtMS; {
+			case fallsMS[i] > 0 || !wasHeard(k, i):
+			case fallsMS[i] < -playMS:
+				lessSure = append(lessSure, uptimeMS-expected.HeardMs)
+			default:
+				asSure = append(asSure, uptimeMS-expected.HeardMs)
+			}
 		}
 		expected.DoubtMs = doubtMS
+	}
+	counted := asSure
+	if len(asSure) < majority {
+		counted = append(counted, lessSure...)
 	}
 	var passedMS int64
 	if len(counted) > 0 {
@@ -91,7 +102,11 @@ func passOverRevisions(k *wire.Timekeeping, entry *wire.Entry) {
 	}
 	for i, expected := range k.Uptimes {
 		claimMS, _ := readClaim(expected, entry, i)
-		expected.Ms += min(fallsMS[i], max(0, claimMS-passedMS))
+		if fallsMS[i] > 0 {
+			expected.Ms += min(fallsMS[i], max(0, claimMS-passedMS))
+		} else if len(asSure) >= majority {
+			expected.Ms -= min(-fallsMS[i], max(0, passedMS-claimMS))
+		}
 	}
 }
 

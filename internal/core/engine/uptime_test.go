@@ -286,3 +286,36 @@ func TestAFastMachineThatLeavesLooksLikeTwoSlowOnesOfWhichOneJumps(t *testing.T)
 	}
 	wantCountsFor(t, slow, day)
 }
+
+// Only one machine is wrong. The two that return have drifted by 50 millionths, as right ones may.
+func TestDriftInALongAbsenceDoesNotWriteOffATrueDebt(t *testing.T) {
+	c := withTwoDown(t)
+	c.TickWith(3*day, rightClocks)
+	c.Machines[0].Error = -2 * hour
+	c.TickWith(2*hour, rightClocks)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+
+	setDown(c, true, 1, 2)
+	setDown(c, false, 3, 4)
+	c.Machines[0].Error, c.Machines[3].Error, c.Machines[4].Error = 0, -13*time.Second, -13*time.Second
+	c.TickWith(0, et.Clocks{0, 0, 0, 13 * time.Second, 13 * time.Second})
+	wantCountsFor(t, c, day)
+}
+
+func TestChangesOfLeaderOnSlowLinksLoseNoTime(t *testing.T) {
+	c := et.New(t)
+	var first time.Duration
+	for change := range 20 {
+		for i := range c.Machines {
+			c.Machines[i].Delay = 900 * time.Millisecond
+		}
+		c.Machines[change%len(c.Machines)].Delay = 0
+		c.TickWith(5*time.Second, rightClocks)
+		lag := c.Now.Sub(time.UnixMilli(c.NowMS()))
+		if change == 0 {
+			first = lag
+		} else if (lag - first).Abs() > 200*time.Millisecond {
+			t.Fatalf("after %d changes the cell has fallen %v further behind", change, lag-first)
+		}
+	}
+}

@@ -73,6 +73,8 @@ type Machine struct {
 	Boot  uint64
 	Error time.Duration
 	Down  bool
+	// Delay is how long its link to the leader takes each way. Its uptime is read that much too low.
+	Delay time.Duration
 }
 
 // New returns a cell in which each system has an open epoch, with both abilities.
@@ -136,7 +138,9 @@ func (c *Cell) TickWith(by time.Duration, clocks Clocks) {
 	c.Now = c.Now.Add(by)
 	entry := &wire.Entry{TickMs: c.Now.Add(c.MonotonicError).UnixMilli()}
 	for i, machine := range c.Machines {
-		entry.Uptimes = append(entry.Uptimes, &wire.Uptime{Boot: machine.Boot, LeadMs: machine.Error.Milliseconds()})
+		entry.Uptimes = append(entry.Uptimes, &wire.Uptime{
+			Boot: machine.Boot, LeadMs: (machine.Error - machine.Delay).Milliseconds(), DoubtMs: 2 * machine.Delay.Milliseconds(),
+		})
 		if i < len(clocks) && machine.Down {
 			entry.ClocksMs = append(entry.ClocksMs, 0)
 		} else if i < len(clocks) {

@@ -1,0 +1,11 @@
+# N116. Each change of leader on slow links lost time
+
+**Showed.** In the simulator, in a review of [N56](N56-mended-links-age-a-task.md). Every link had taken 0.9 s each way since a power cut. Six changes of leader put the cell 2.4 s further behind, so orders outlasted their deadlines.
+
+**Cause.** N56's fix passed over the rise of the new leader's reading, but counted the fall of the former one's. The machines went into arrears one by one, until they were most.
+
+**Fix.** A reading that falls as its doubt rises is passed over too, as far as three machines that are as sure as before have counted (`passOverRevisions`).
+
+**Test.** `TestChangesOfLeaderOnSlowLinksLoseNoTime`. The scenario now loses nothing.
+
+**Cost.** None. Where fewer than three stay as sure, as with two replicas down, a change of leader can still lose up to the delay, which the slew makes up.
