@@ -21,7 +21,7 @@ const maxUnvouchedMS = 200
 type uptime struct {
 	boot uint64
 	// leadMS is how far it is ahead of this replica's. doubtMS is how much further it may be, by the
-	// quickest round trip so far.
+	// stamp that has reached it most quickly so far.
 	leadMS, doubtMS int64
 	// after is a time, by this replica's clock, before which the last reading was not taken.
 	after time.Duration
@@ -61,8 +61,9 @@ func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 	if after != u.after {
 		u.answeredMS = heartbeat.UptimeMs
 	}
+	utmostMS := min(u.leadMS+u.doubtMS, mostMS)
 	u.leadMS, u.after, u.heardAt = min(max(u.leadMS, leastMS), mostMS), after, r.now
-	u.doubtMS = min(u.doubtMS, mostMS-u.leadMS)
+	u.doubtMS = max(0, utmostMS-u.leadMS)
 	// A peer that has gone deaf says so only after its timeout, but its answers show it sooner.
 	deaf := heartbeat.UptimeMs-u.answeredMS > max(maxUnvouchedMS, 2*p.gaps.Longest().Milliseconds())
 	u.unvouched = deaf && u.leadMS-leastMS > maxUnvouchedMS

@@ -59,3 +59,16 @@ func TestAFastClockDoesNotSpeakForAPeerThatHasYetToFindItselfDeaf(t *testing.T) 
 		}
 	}
 }
+
+// The round trip stays as long as it was, but the heartbeat's part of it has gone.
+func TestALeadThatRisesWithinItsDoubtTakesThatMuchOffTheDoubt(t *testing.T) {
+	const trip = 1800 * time.Millisecond
+	r, p := &Replica{Config: Config{Election: 400 * time.Millisecond}}, &peer{knowsUs: true}
+	for _, delay := range []time.Duration{trip / 2, 0} {
+		r.now += 2 * time.Second
+		r.noteUptime(p, &wire.Heartbeat{UptimeMs: (r.now - delay).Milliseconds(), AfterStampUs: (r.now - trip).Microseconds(), HearsYou: true})
+	}
+	if u := p.uptime; u.leadMS != 0 || u.doubtMS != 900 {
+		t.Errorf("the lead has risen from -900 to %d ms, and its doubt has gone from 1800 to %d ms", u.leadMS, u.doubtMS)
+	}
+}
