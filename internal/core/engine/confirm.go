@@ -89,7 +89,7 @@ func (e *Engine) correct(byMS int64) {
 // snapshot's time, so all the lost time is taken for an error, and ages nothing. But the lines of
 // the cell's latest calls show how far behind it was at most when it made them. The rest has passed.
 //
-// A short step is left alone, since it may have rested on wrong clocks and gone too far.
+// A step may have gone too far, on an operator's word. So it also keeps what three clocks don't bear out.
 func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 	var lagMS, admittedMS int64
 	for _, line := range latest {
@@ -98,9 +98,14 @@ func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 			lagMS, admittedMS = max(lagMS, e.timeOf(line)-task.AdmittedMs), max(admittedMS, task.AdmittedMs)
 		}
 	}
+	offsets := heardOffsetsMS(e.state.Timekeeping)
+	if admittedMS == 0 || len(offsets) < majority {
+		return
+	}
+	aheadMS := max(0, -offsets[len(offsets)-majority])
 	for _, c := range e.state.Timekeeping.Corrections {
-		if !c.Slewed && far(c.ToMs-c.FromMs) && admittedMS != 0 && admittedMS <= c.FromMs {
-			c.ToMs = min(c.ToMs, c.FromMs+lagMS)
+		if !c.Slewed && admittedMS <= c.FromMs {
+			c.ToMs = min(c.ToMs, c.FromMs+lagMS+aheadMS)
 		}
 	}
 }

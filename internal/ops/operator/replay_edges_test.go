@@ -78,9 +78,13 @@ func (w *ward) resume(snapshot *et.Cell) {
 func (w *ward) confirmAndUnfence() {
 	w.restore(w.Cell)
 	w.TickWith(30*time.Minute, make(et.Clocks, 5))
-	confirm := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: w.Now.UnixMilli()}}
-	w.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: confirm}}})
+	w.confirm(w.Now)
 	w.unfence()
+}
+
+func (w *ward) confirm(stated time.Time) {
+	confirm := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: stated.UnixMilli()}}
+	w.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: confirm}}})
 }
 
 func TestADoseCountsFromItsReleaseThoughTheTimeWasConfirmedOverTheLostTime(t *testing.T) {
@@ -156,4 +160,24 @@ func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughItsLineH
 	w.confirmAndUnfence()
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
+}
+
+func TestLostTimeOfUnderAnHourAgesADoseAsFarAsThreeClocksBearItOut(t *testing.T) {
+	for name, tooFar := range map[string]time.Duration{"the step is right": 0, "it goes too far": 8 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t)
+			w.dispense("kept", "bob", et.Free)
+			snapshot := w.Backup()
+			w.Tick(20 * time.Minute)
+			w.resume(snapshot)
+			w.restore(w.Cell)
+			w.TickWith(0, et.Clocks{0, 0, 0, tooFar, tooFar})
+			w.confirm(w.Now.Add(tooFar))
+			w.unfence()
+			w.TickWith(23*time.Hour+38*time.Minute, make(et.Clocks, 5))
+			w.wantCounted("bob", 1, 0)
+			w.TickWith(4*time.Minute, make(et.Clocks, 5))
+			w.wantCounted("bob", 0, 0)
+		})
+	}
 }
