@@ -19,3 +19,6 @@ A correction for the last 10 s was weighed and left out. The destination can't t
 of all its hospitals, which now ends exactly 24 hours after `admitted_at`. Records keep their times, so further moves between the same cells add nothing.
 
 Another engineer agrees. The 10 s are real by a true clock, as the test shows. But the contract counts a dose by `admitted_at` alone, which a move may not change, so a correction would reject orders that it says to dispense.
+
+A third agrees that the contract demands it. Its second rule counts the doses whose `admitted_at` is later than the new order's less 24 hours, and the cell does just that after a move, to the millisecond.
+The 10 s are the destination's clock being ahead, as any cell's may be. To refuse every lead would refuse every move, since a page takes time on its way.

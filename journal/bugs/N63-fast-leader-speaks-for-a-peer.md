@@ -27,3 +27,6 @@ Within one round trip, a leader whose counter gains sees just what it would see 
 Both are worse than the bug, which takes a wrong counter on the leader and slow links together.
 
 **Reviewed.** A second engineer tried the above, and found that the fix missed a peer that is deaf and has not said so: see [N87](N87-fast-leader-speaks-for-a-deaf-peer.md).
+
+Another tried a third rule: to let the lead pass a peer's word by only as much as the round trip has grown. It passed the known test, whose leader was fast from the start, but not once the leader turns fast midway.
+The test now does that. The leader's own clock measures the round trip, so that grows with its gain.

@@ -7,18 +7,25 @@ longer than their day, and never for less.
 that returned. If the debt was false, they claimed too little, began 500 ms in arrears, or had to start afresh. The wall clocks made up the loss as a correction, which ages no dose.
 
 **Fix.** Each of the ten trios of machines keeps its own account of what a silent machine is owed, and the time moves by no more than each trio allows (`engine/trio.go`). The right trio's
-account is true, so it alone prevents [N55](N55-false-debt-hides-a-true-one.md), whose second kind of claim is gone. A trio's account is written off if one of it returns over 10 s short.
+account is true, so it alone prevents [N55](N55-false-debt-hides-a-true-one.md), whose second kind of claim is gone. A trio's account is written off if one of it returns over 10 s short, beyond drift.
 A smaller shortfall proves nothing, since a jump of the leader's can put a tick that far ahead ([N54](N54-short-jumps-add-up.md)).
 
 **Test.** `TestAFalseDebtDoesNotHoldTheTimeBack`, and in the simulator `TestAFastCounterAmongTheOnlyThreeDoesNotHoldTheTimeBackWhenOthersReturn`. Both seeds pass, with no correction.
 `engine/uptime_search_test.go` plays random histories of two wrong machines. Of 3,000 with fast ones, 1,644 held the time back needlessly before, and none now. Of 3,000 with any faults, none ends a dose early.
 
 **Cost.** A field of the state takes the place of another. An older disk loads, and a debt on it stays as it was reckoned. An account holds while at most two machines go wrong during one replica's absence.
-With three, of which one jumps in the very tick in which that replica returns, a dose could age by the least of their errors.
+With three, of which one jumps in the very tick in which that replica returns, a dose could age by the lesser of that jump and the debt, though the other two are only just over 10 s short.
 
-**Tests replaced.** `checkCorrections` fails the run again. It excuses only the time that is hidden as below, which it reckons from the log's ticks: for two that share under three machines, the lesser of
-the time between them and the gain of the fast counters that they don't share. A correction may pass that by 500 ms, for readings that came late. `false_debt_test.go` looked only for the old excuse.
+**Tests replaced.** `checkCorrections` fails the run again. It excuses only the time that is hidden as below, which it reckons from the log's ticks and the machines' true gains (`sim/hidden.go`).
+A correction may pass that by 500 ms, for readings that came late. `false_debt_test.go` looked only for the old excuse.
 
 **Still open:** a part that no rule can mend. A fast machine gains X among the only three, and is gone when others return, after a stop of about X or more. Doses then count for longer by X, or by the stop if that is less.
 The ticks are the same if that machine was right, its two companions stood still for X, and those of them that stayed have now jumped. No time has then passed since the last tick, and to count any would end a dose early.
 `TestAFastMachineThatLeavesLooksLikeTwoSlowOnesOfWhichOneJumps` plays both, and `fast_machine_leaves_test.go` is expected to fail.
+
+**Reviewed.** A second engineer tried drift, and one wrong machine then ended a dose early: see [N114](N114-drift-writes-off-a-true-debt.md). The cost of three wrong machines was understated, and is corrected above.
+The check of corrections excused any gain of a machine that two ticks did not share. It now excuses only a gain among the only three, by a machine that has left, and not if the stop was far shorter:
+`TestOnlyAGainThatCouldBeADebtExcusesACorrection`. It passed 120 runs in which one or two fast machines came and went, of which 36 made a correction. Apart from that excuse it is as it was before N68 was found.
+
+The proof holds. It does not cover a fast machine whose wall clock is mended before it leaves. To cut each account to what three wall clocks bear out was tried for that, and put the cell's time two hours ahead:
+they also deny a true debt once it has been paid, and the silent machines have still counted it.

@@ -10,3 +10,5 @@ pause, until the cell had waited that out. Where stalls have lengthened the time
 **Test.** `TestAPauseInTheMiddleOfATurnDoesNotPutTheTimeAhead`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it for a tick that could be made before the readings are taken, and for a peer with no reading. `Flush` takes them first. Only its test was run.

@@ -9,3 +9,5 @@
 **Test.** `TestTheHistoryKeepsItsOrderWhileTheGainWaversAboutAWholeMillisecond`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it, and found nothing. A reading can step back only with a wall clock that had gained, as its comment says.

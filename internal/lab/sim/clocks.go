@@ -44,9 +44,7 @@ type timeWatch struct {
 	// nowMS is the cell's time at that entry, and corrections are all that it had made by then.
 	nowMS       int64
 	corrections correction.Spans
-	// hidden is what a fast counter has hidden from any cell, up to lastTick, and no correction has made up.
-	hidden   time.Duration
-	lastTick *wire.Entry
+	hidden      hiddenTime
 	// worstError is the most that it was off, either way, while the cell was not halted.
 	worstError time.Duration
 	// worstSlew is the most that it was off by no more than a slew. The worst error won't do for that:

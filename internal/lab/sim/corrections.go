@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/replica"
-	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/correction"
 	"larchfield.example/unidose/internal/lab/workload"
 )
@@ -28,64 +26,12 @@ func (c *cell) checkCorrections(e *engine.Engine, lastMS int64) {
 		c.w.reached["time corrected"]++
 		switch length := time.Duration(made.ToMs-made.FromMs) * ms; {
 		case t.told:
-		case len(t.wrong) == 0 || !c.hadGap() && !t.anySlowCounter && !t.excuseAsHidden(length):
+		case len(t.wrong) == 0 || !c.hadGap() && !t.anySlowCounter && !t.hidden.excuse(length):
 			c.w.fail("cell %s lets %v age nothing, though it could tell that they had passed", c.name, length)
 		case made.FromMs < lastMS || made.ToMs > e.NowMS():
 			c.w.fail("cell %s lets %v age nothing, which is more than its time has stepped", c.name, length)
 		}
 	}
-}
-
-// noteHiddenTime adds up the time that no cell could have told from a debt, in the ticks up to an index.
-//
-// Say that two ticks share under three machines, and a fast one is not among those. They might be
-// the wrong ones, which were slow while it gained, and have now jumped. All that the others have counted
-// would then have passed earlier. That hides no more than it gained, nor than passed between the ticks.
-func (c *cell) noteHiddenTime(through uint64) {
-	t := &c.time
-	for index := t.applied + 1; t.anyWrongCounter && index <= through; index++ {
-		last, tick := t.lastTick, c.committed(index)
-		if tick.TickMs == 0 {
-			continue
-		}
-		if t.lastTick = tick; last == nil {
-			continue
-		}
-		var counted []time.Duration
-		var gained time.Duration
-		for i, r := range c.replicas {
-			if last.ClocksMs[i] > 0 && tick.ClocksMs[i] > 0 {
-				counted = append(counted, time.Duration(tick.TickMs+tick.Uptimes[i].LeadMs-last.TickMs-last.Uptimes[i].LeadMs)*ms)
-			} else {
-				gained += r.machine.gained
-			}
-		}
-		if len(counted) <= replica.Size/2 {
-			t.hidden += max(0, min(gained, slices.Min(counted)))
-		}
-	}
-}
-
-// committed returns the entry that most disks have at an index.
-func (c *cell) committed(index uint64) *wire.Entry {
-	entry, most := &wire.Entry{}, 0
-	for _, r := range c.replicas {
-		term := r.disk.term(index)
-		if holders := c.count(func(other *replicaNode) bool { return other.disk.term(index) == term }); term != 0 && holders > most {
-			entry, most = &wire.Entry{}, holders
-			if entry.UnmarshalVT(r.disk.entries[index-r.disk.head.GetBaseIndex()-1].Data) != nil {
-				entry.Reset()
-			}
-		}
-	}
-	return entry
-}
-
-// excuseAsHidden spends the hidden time on a correction, which also makes up for readings that came late.
-func (t *timeWatch) excuseAsHidden(length time.Duration) bool {
-	excused := t.hidden > 0 && length <= t.hidden+500*ms
-	t.hidden = max(0, t.hidden-length)
-	return excused
 }
 
 // correctedBy is the sum of the corrections up to that time of the cell.

@@ -9,13 +9,14 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// The peer's clock is right, this replica's runs twice as fast, and their link takes 0.9 s each way.
+// The peer's clock is right, and their link takes 0.9 s each way. After 4 s this replica's clock runs twice as fast.
 func TestAFastClockDoesNotSpeakForAPeerOverASlowLink(t *testing.T) {
 	const delay = 900 * time.Millisecond
 	r, p := &Replica{Config: Config{Election: 400 * time.Millisecond}}, &peer{knowsUs: true}
+	ours := func(at time.Duration) time.Duration { return at + max(0, at-4*time.Second) }
 	for now := 2 * time.Second; now < 10*time.Second; now += 50 * time.Millisecond {
-		r.now = 2 * now
-		r.noteUptime(p, &wire.Heartbeat{UptimeMs: (now - delay).Milliseconds(), AfterStampUs: (2 * (now - 2*delay)).Microseconds(), HearsYou: true})
+		r.now = ours(now)
+		r.noteUptime(p, &wire.Heartbeat{UptimeMs: (now - delay).Milliseconds(), AfterStampUs: ours(now - 2*delay).Microseconds(), HearsYou: true})
 		if aheadMS := r.uptimeMS(r.now) + p.uptime.leadMS - now.Milliseconds(); r.toldTheTime(p) && aheadMS > 500 {
 			t.Fatalf("a tick would put the peer's uptime %d ms ahead", aheadMS)
 		}
