@@ -11,28 +11,52 @@ type Failing struct {
 	Reason        string
 }
 
-// recentEnds has one count for each of the last seconds. It is not saved, and decides nothing.
-type recentEnds [failingSeconds]struct {
-	second int64
-	Failing
+func (f *Failing) add(task *Task) {
+	if f.Ended++; task.Result == Failed {
+		f.Failed, f.Reason = f.Failed+1, task.Reason
+	}
+}
+
+func (f *Failing) mostFailed() bool { return 2*f.Failed > f.Ended }
+
+// recentEnds is not saved, and decides nothing.
+type recentEnds struct {
+	// seconds has one count for each of the last seconds.
+	seconds [failingSeconds]struct {
+		second int64
+		Failing
+	}
+	// sinceSuccess counts from the first failure since a task last got through. The latest was at failedMS.
+	sinceSuccess Failing
+	failedMS     int64
 }
 
 func (r *recentEnds) add(task *Task, nowMS int64) {
 	second := nowMS / 1000
-	count := &r[uint64(second)%failingSeconds]
+	count := &r.seconds[uint64(second)%failingSeconds]
 	if count.second != second {
 		count.second, count.Failing = second, Failing{}
 	}
-	if count.Ended++; task.Result == Failed {
-		count.Failed, count.Reason = count.Failed+1, task.Reason
+	count.add(task)
+	switch {
+	case task.Result == Failed:
+		r.failedMS = nowMS
+		r.sinceSuccess.add(task)
+	case task.Result == Rejected && r.sinceSuccess.Failed > 0:
+		r.sinceSuccess.add(task)
+	default:
+		r.sinceSuccess = Failing{}
 	}
 }
 
 // Failing is zero unless most of the tasks that ended lately failed. It is only this replica's view.
+//
+// Those failures are not forgotten while a task that came soon after them still waits, and none has got
+// through. That task may be too young to be a Holdup, and the cell would seem well for a moment.
 func (e *Engine) Failing() (sum Failing) {
-	now := e.state.NowMs / 1000
+	r, now := &e.recentEnds, e.state.NowMs/1000
 	for second := now - failingSeconds + 1; second <= now; second++ {
-		count := e.recentEnds[uint64(second)%failingSeconds]
+		count := r.seconds[uint64(second)%failingSeconds]
 		if count.second != second {
 			continue
 		}
@@ -40,8 +64,11 @@ func (e *Engine) Failing() (sum Failing) {
 			sum.Failed, sum.Reason = sum.Failed+count.Failed, count.Reason
 		}
 	}
-	if 2*sum.Failed <= sum.Ended {
-		return Failing{}
+	if sum.mostFailed() {
+		return sum
 	}
-	return sum
+	if oldest := e.tasks.first(); oldest != nil && oldest.AdmittedMs < r.failedMS+1000*failingSeconds && r.sinceSuccess.mostFailed() {
+		return r.sinceSuccess
+	}
+	return Failing{}
 }

@@ -79,3 +79,40 @@ func TestOrdersAreFailingWhileMostOfThoseThatEndedLatelyFailed(t *testing.T) {
 	c.Tick(5 * time.Second)
 	want(engine.Failing{})
 }
+
+// After an outage the backlog fails all at once. The orders that follow are at first too young to be a Holdup.
+func TestOrdersAreStillFailingUntilOneOfThoseThatFollowGetsThrough(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.CallTicks = 30 })
+	fail := func(id string) {
+		c.Offer(c.Order(id, id, "saline"))
+		c.Tick(et.Deadline)
+		c.Want(id, "failed formulary_unavailable")
+	}
+	want := func(failed int, when string) {
+		t.Helper()
+		if got := c.Failing(); got.Failed != failed {
+			t.Errorf("%s it reports %+v", when, got)
+		}
+	}
+	c.Close("formulary")
+	fail("first")
+	fail("second")
+	c.Tick(4 * time.Second)
+	c.Open("formulary", et.Settle)
+	c.Place(c.Order("waiting", "ann", "saline"), et.Free)
+	c.Tick(2 * time.Second)
+	c.Place(c.Order("unlisted", "bob", "saline"), `{"ref":"r","listed":false}`)
+	c.Want("unlisted", "rejected not_on_formulary")
+	wantHoldups(t, c)
+	want(2, "while the next order waits")
+	c.Place(c.Order("good", "cy", "aspirin"), et.Free)
+	c.Reply("cabinet", "good", et.Released)
+	want(0, "once an order has got through")
+
+	c.Reply("cabinet", "waiting", et.Released)
+	c.Close("formulary")
+	fail("long-ago")
+	c.Tick(time.Minute)
+	c.Offer(c.Order("later", "di", "saline"))
+	want(0, "for an order that came long after the failure")
+}
