@@ -99,10 +99,20 @@ func (a *Attempt) leavesFateOpen() bool {
 func (a *Attempt) defers() bool { return a.HTTP == http.StatusAccepted && a.retryAfterSeconds != "" }
 
 // metFullLane reports whether a task was refused only because too many that it conflicts with are waiting.
-func (a *Attempt) metFullLane() bool {
+func (a *Attempt) metFullLane() bool { return a.cause() == "lane_full" }
+
+// metOverload reports whether a request was refused because the cell is busy. One whose room for deferred
+// tasks is full need not be, and it stays so for as long as a system is away.
+func (a *Attempt) metOverload() bool {
+	cause := a.cause()
+	return a.HTTP == http.StatusTooManyRequests && cause != "lane_full" && cause != "deferred_full"
+}
+
+// cause is empty but for a 429 that gives one.
+func (a *Attempt) cause() string {
 	if a.HTTP != http.StatusTooManyRequests {
-		return false
+		return ""
 	}
 	problem, _ := errors.AsType[*Problem](a.decode(nil))
-	return problem.Cause == "lane_full"
+	return problem.Cause
 }

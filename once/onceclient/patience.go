@@ -1,9 +1,6 @@
 package onceclient
 
-import (
-	"net/http"
-	"time"
-)
+import "time"
 
 // An overloaded replica stops reading a connection whose requests it keeps refusing, so even pings go unanswered.
 // To hang up would send all of that connection's requests again, at once and to replicas that are as busy, until
@@ -15,7 +12,7 @@ const (
 
 // noteOverload is told of each answer.
 func (c *cell) noteOverload(last Attempt) {
-	if last.HTTP == http.StatusTooManyRequests && !last.metFullLane() {
+	if last.metOverload() {
 		c.overloadedAt.Store(new(last.End))
 	}
 }

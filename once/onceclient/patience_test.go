@@ -43,6 +43,8 @@ func TestOnlyARecentOverloadEarnsPatience(t *testing.T) {
 		c.noteOverload(Attempt{End: time.Now(), HTTP: 503})
 		c.noteOverload(Attempt{End: time.Now(), HTTP: 429, Body: []byte(`{"cause":"lane_full"}`)})
 		want(1, "after an outage and a full lane")
+		c.noteOverload(Attempt{End: time.Now(), HTTP: 429, Body: []byte(`{"cause":"deferred_full"}`)})
+		want(1, "while a system is away")
 		c.noteOverload(Attempt{End: time.Now(), HTTP: 429, Body: []byte(`{"cause":"overload"}`)})
 		want(overloadPatience, "in an overload")
 		time.Sleep(overloadMemory)

@@ -16,10 +16,15 @@ import (
 const overdueAfter = 20 * time.Second
 
 // A line is where one tenant's resends wait. Those of admitted tasks have their own: they cost the cell
-// little, and must not stand behind new tasks that it has no room for.
+// little, and must not stand behind new tasks that it has no room for. So do reads and the like, which
+// are refused for reasons of their own, and must hold back no task.
 type line struct {
-	tenant   string
-	admitted bool
+	tenant           string
+	admitted, noTask bool
+}
+
+func (r request) lineOf(tenant string) line {
+	return line{tenant, r.task != nil && r.task.admitted, r.task == nil}
 }
 
 // A ticket is a request's place in any line, however often it has to come back.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -106,4 +107,26 @@ func TestATurnThatMeetsABriefOutageIsStillEarnedBack(t *testing.T) {
 	if b.debt != 0 {
 		t.Errorf("a debt of %d is left", b.debt)
 	}
+}
+
+func TestATenantsOverdueReadsHoldBackNoneOfItsTasks(t *testing.T) {
+	c := connect(t, []*fakeReplica{newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			succeed(w, r)
+			return
+		}
+		w.Header().Set("Retry-After", "0")
+		w.WriteHeader(http.StatusTooManyRequests)
+	})})
+	q := &c.home("h1", 0).budget.queue
+	_ = q.enter(t.Context(), line{}, newTicket()) // The queue stands still.
+	go c.Record(t.Context(), "h1", "o0")
+	for aged := false; !aged; runtime.Gosched() {
+		q.mu.Lock()
+		if aged = q.all.Len() > 0; aged {
+			oldest(&q.all).issued = time.Now().Add(-2 * overdueAfter)
+		}
+		q.mu.Unlock()
+	}
+	complete(t, c)
 }

@@ -84,7 +84,7 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 		err = c.pause(ctx, wait+rand.N(wait/2))
 		// An outage that has lasted builds a backlog just as an overload does.
 		if err == nil && (overloaded || backoff == maxBackoff) {
-			paid, err = ration, ration.wait(ctx, c.closed, line{tenant, r.task != nil && r.task.admitted}, place)
+			paid, err = ration, ration.wait(ctx, c.closed, r.lineOf(tenant), place)
 		}
 		if err != nil {
 			return fmt.Errorf("%w (last attempt: %v)", err, last.decode(nil))
