@@ -10,3 +10,6 @@ and noted the one that it had meant to send. The door was right to refuse it.
 **Test.** Those two scenarios, and `plain-snapshots` and `plain-flood`, which resend in the same way. All four hold with that seed.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read every change to outsider/ since 89678f9. ORC-9 now has the date that the record notes, and the rule `refusals` is as it was. No promise, limit or older scenario is weaker:
+`abilities` now goes by each system's own claim, and the faults that gained arguments keep their old values as defaults. The scenarios were not played again.

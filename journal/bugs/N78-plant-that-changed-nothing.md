@@ -9,3 +9,5 @@
 **Test.** The plants in that same record, which are now all caught.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer checked that only the choice of the order has changed. The plant rewrites final records alone, so the old choice could plant nothing. It must still be caught, by the same rule.
