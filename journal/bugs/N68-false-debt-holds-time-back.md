@@ -13,7 +13,7 @@ A smaller shortfall proves nothing, since a jump of the leader's can put a tick 
 **Test.** `TestAFalseDebtDoesNotHoldTheTimeBack`, and in the simulator `TestAFastCounterAmongTheOnlyThreeDoesNotHoldTheTimeBackWhenOthersReturn`. Both seeds pass, with no correction.
 `engine/uptime_search_test.go` plays random histories of two wrong machines. Of 3,000 with fast ones, 1,644 held the time back needlessly before, and none now. Of 3,000 with any faults, none ends a dose early.
 
-**Cost.** A field of the state takes the place of another. An older disk loads, and a debt on it stays as it was reckoned. An account holds while at most two machines go wrong during one replica's absence.
+**Cost.** A field of the state takes the place of another. An account holds while at most two machines go wrong during one replica's absence.
 With three, of which one jumps in the very tick in which that replica returns, a dose could age by the lesser of that jump and the debt, though the other two are only just over 10 s short.
 
 **Tests replaced.** `checkCorrections` fails the run again. It excuses only the time that is hidden as below, which it reckons from the log's ticks and the machines' true gains (`sim/hidden.go`).

@@ -94,7 +94,7 @@ func (c *cell) committed(index uint64) *wire.Entry {
 	entry, most := &wire.Entry{}, 0
 	for _, r := range c.replicas {
 		term := r.disk.term(index)
-		if holders := c.count(func(other *replicaNode) bool { return other.disk.term(index) == term }); term != 0 && index > r.disk.head.GetBaseIndex() && holders > most {
+		if holders := c.count(func(other *replicaNode) bool { return other.disk.term(index) == term }); term != 0 && holders > most {
 			entry, most = &wire.Entry{}, holders
 			if entry.UnmarshalVT(r.disk.entries[index-r.disk.head.GetBaseIndex()-1].Data) != nil {
 				entry.Reset()
