@@ -25,3 +25,4 @@ closed this, but the usual 3,000 orders a second then met 49,441 answers of 429 
 A third engineer read the rounds for what a restored replica might count otherwise, and found nothing: `findRound` follows only a task's first wait, which is saved, and every way out of
 flight lets go of the round. They see no fix for what is still open. At the peak, with a formulary that takes 0.11 s, over 300 ordinary orders await it at any time, and as many that conflict can
 fill the deadline. So no limit on unread orders admits the one and refuses the other. They also found that the line is slower than its rounds on a probation with empty bins, which is [N99](N99-empty-bins-never-end-a-probation.md).
+With real processes, an outage under ordinary traffic showed [N122](N122-few-conflicts-refuse-in-an-outage.md).

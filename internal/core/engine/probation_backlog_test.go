@@ -96,3 +96,18 @@ func TestOnePatientsFloodOfInteractingDrugsAtEmptyBinsFailsNoOrder(t *testing.T)
 	}
 	r.wantServed(64)
 }
+
+// Only one order in a hundred is for the patient of the one before it.
+func TestUnderTotalOrderingAFewConflictsGetNoOrderRefusedInAnOutage(t *testing.T) {
+	r := interacting(t)
+	r.flow(1, 30, 10)
+	r.flow(1, 0, 10)
+	r.apply(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "cabinet", Number: 1, Nonce: 1}}})
+	for n := range 3000 {
+		if r.offer("h", fmt.Sprint("p", n-n%100/99)); n%30 == 0 {
+			r.step()
+		}
+	}
+	r.reopen(&wire.OpenEpoch{System: "cabinet", Ordered: true})
+	r.wantServed(r.orders)
+}

@@ -72,9 +72,13 @@ func (t *Task) leaveRound() {
 
 // isLineTooLong reports whether a new task of the tenant would wait for too many rounds.
 func (e *Engine) isLineTooLong(tenant string) bool {
-	unread := 0 // A task that has yet to read is among those whose calls are only planned.
+	// A task that has yet to read is among those whose calls are only planned. But a call that
+	// is made in the round stays planned for as long as its task waits in the line.
+	unread := 0
 	for _, s := range e.systems {
-		unread = max(unread, s.planned)
+		if !s.Health.InRound {
+			unread = max(unread, s.planned)
+		}
 	}
 	likely := func(tasks int) int { return int(int64(tasks) * e.state.FoundRoundsPpm / million) }
 	held := e.rounds.Held(tenant) + likely(min(unread, e.share.Held(tenant)))

@@ -1,0 +1,12 @@
+# N122. Under `total`, a few conflicts got ordinary traffic refused in an outage
+
+**Showed.** In a test of [O12](O12-total-admits-too-many.md)'s fix, with real processes. At 300 ordinary orders a second, billing was away for 10 s. There were 2,110 answers of 429, though the backlog cleared in a second.
+
+**Cause.** Orders that have yet to read are expected to conflict as recent ones did. They were counted by their planned calls, but the cabinet's call stays planned while its order waits in
+the line. So the whole backlog counted as unread, and each conflict in it counted many times.
+
+**Fix.** The calls that are made within a round are left out of that count (`isLineTooLong` in `internal/core/engine/round.go`).
+
+**Test.** `TestUnderTotalOrderingAFewConflictsGetNoOrderRefusedInAnOutage`, which admitted 1,197 of 3,300 orders without the fix. The run above then met no 429, and no order failed.
+
+**Cost.** None.
