@@ -17,7 +17,7 @@ For every system, an order now fails early only after half the deadline, plus 6 
 | How fast do they drain? | At most 2,000 a second, with 16 to 256 at billing at a time as its replies are slow or prompt, and only into the emptier half of the cell. | As fast as there is room: the calls of new orders would queue behind thousands, and go into doubt. |
 | What id has a call that moved? | The one that it had in its first cell. | A new one: after a restore, nobody could find in billing's log that another cell had sent it. |
 | Who gets 429 at the limit? | Every new order of a hospital that has used up its share. | Only priced orders: the price is known only after admission. An admitted order can't be turned away, so it would have to fail. |
-| How does the Go client wait? | Its deferred orders take turns, 128 a second while they are still deferred, and at full speed afterwards. | A backoff for each order: doubling from 1 s is ten resends for each order in ten minutes, or 25,000 a second. |
+| How does the Go client wait? | Its deferred orders take turns, 128 a second while they are still deferred, and [up to 2,048 at a time](bugs/T1-chaos-at-capacity.md) as they are found to have ended. | A backoff for each order: doubling from 1 s is ten resends for each order in ten minutes, or 25,000 a second. |
 
 **Probes.** With a backlog there is always a call to probe with, and a 502 comes back at once, so probing would make hundreds of doubts a second.
 The wait after a lost probe starts at 1 s and doubles up to 64 s. That alone would be slow to notice a return. So a system with `settle` is also asked

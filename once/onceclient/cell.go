@@ -28,8 +28,7 @@ type cell struct {
 	turn               atomic.Uint32
 	connected          sync.Once
 	budget, laneBudget budget
-	// polls has a place for each deferred task that is being asked after.
-	polls chan struct{}
+	polls              *polls
 	// doubting is set while the other cells are asked whether this one's tenants have left, and doubts counts those questions.
 	doubting atomic.Bool
 	doubts   int
@@ -48,7 +47,7 @@ type replica struct {
 }
 
 func newCell() *cell {
-	c := &cell{polls: make(chan struct{}, maxPolls)}
+	c := &cell{polls: newPolls()}
 	c.turn.Store(rand.Uint32()) // or short-lived clients would all pick the same replica
 	return c
 }

@@ -54,7 +54,7 @@ func TestATenantIsFoundThatLeftACellWhichThenStoppedServing(t *testing.T) {
 }
 
 func TestADeadCellsDeferredTasksHoldUpNoOtherCells(t *testing.T) {
-	const stranded = 2 * maxPolls
+	const stranded = 2 * minPolls
 	deferTask := func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Retry-After", "1")
 		answer(http.StatusAccepted, `{"state":"pending"}`)(w, r)

@@ -195,7 +195,7 @@ func FuzzAnswer(f *testing.F) {
 }
 
 func TestDeferredTasksTakeTurnsToBeResent(t *testing.T) {
-	const tasks = 5 * maxPolls
+	const tasks = 5 * minPolls
 	var back atomic.Bool
 	replica := newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
 		if back.Load() {
@@ -216,7 +216,7 @@ func TestDeferredTasksTakeTurnsToBeResent(t *testing.T) {
 		})
 	}
 	time.Sleep(3 * pollGap)
-	if sent, most := replica.requests.Load(), tasks+maxPolls*int64(time.Since(began)/pollGap); sent > most {
+	if sent, most := replica.requests.Load(), tasks+minPolls*int64(time.Since(began)/pollGap); sent > most {
 		t.Errorf("%d requests were sent, and %d would do", sent, most)
 	}
 	back.Store(true)
