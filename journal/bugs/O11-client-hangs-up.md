@@ -1,16 +1,33 @@
 # O11. Under a storm of resends the Go client hung up on live replicas
 
-**Showed.** `unidose-lab bench slow-storm --rate 5000`, with the nodes on two cores. The cell served 19% of its capacity with its replicas half idle.
+**Showed.** `unidose-lab bench slow-storm --rate 5000`, with the nodes on two cores. The cell served 19% of that rate with its replicas half idle, and thousands of orders were never served.
 
-**Cause.** The throttle stops reading a connection whose requests are being refused, so its pings go unanswered. The client dropped it after 350 ms of silence, and sent all that was on it again.
+**Cause.** There were three.
 
-**Fix.** A link doubles that limit, up to 16 times, whenever its replica fell silent and then took a new connection promptly. A frozen replica can't do that. The limit falls back after a slow or failed dial, or half a minute of calm.
+- The throttle stops reading a connection whose requests are being refused, so its pings go unanswered. The client dropped it after 350 ms of silence, and sent all that was on it again.
+  With a backlog of 100,000 that kept the client so busy that it heard no replica in time, and it never recovered.
+- The load lost orders. If a hedge got a 429, the attempt that it was a hedge for was given up, and the player took that for the last word and never resent the order.
+  That also kept the storm smaller than it should be, and hid the worst of the collapse.
+- Two cores don't carry 5,000 orders a second. Offered that rate by a client that keeps to its budget they served about 2,900, and in the row `overload`, where nothing is resent, 2,300.
 
-**Test.** `TestPatienceGrowsForABusyReplicaAndNotForAFrozenOne` and `TestPatienceEndsAfterACalm`.
+**Fix.** For 30 s after a cell has said that it is overloaded, the client bears its replicas' silence for 16 times as long. That replaces a first attempt, in which each connection
+learnt patience from its own hang-ups. It learnt too late, and forgot at any slow dial, which is just what an overload brings. The player now resends such an order.
 
-**Cost.** A replica that freezes just after it was busy keeps its connections for up to 5.6 s. Hedges move their requests meanwhile, within the client's budget.
+These runs have the mended player, with the driver on two more cores of a busy machine. Every audit was clean.
 
-**Reviewed.** A second engineer read the change, and found nothing.
+| The client | Served, % of 5,000 | Never served |
+| --- | --- | --- |
+| hangs up after 350 ms | 18 | 83,389 |
+| learns from hang-ups | 9, 8 | 87,078, 79,357 |
+| bears 30 s, as an experiment | 67 | 0 |
+| **bears 5.6 s in an overload** | 58, 74, 60 | 0, 0, 0 |
+| the same with no storm, in `overload` | 45 | – |
 
-**Still open:** the row is no better. In three runs each on a quiet machine, 4d6f7d2 served 35, 47 and 39% of that rate, and this change 41, 41 and 25%. Thousands of orders
-were never served by either. So hanging up is not the whole cause, or two cores carry less than that rate. `storm-of-resends.py`, among the known bugs, runs the row.
+So a storm now costs nothing that we can measure. The row still misses its 90% at `--rate 5000`, as `overload` does, since that flag must be the capacity.
+
+**Test.** `TestAReplicaThatHasJustRefusedIsNotHungUpOnForItsFirstSilence`, `TestOnlyARecentOverloadEarnsPatience` and `TestAnOrderWhoseHedgeIsRefusedIsSentAgain`. Each fails without its fix.
+
+**Cost.** A replica that freezes within 30 s of an overload keeps its connections for 5.6 s. Hedges move their requests meanwhile, within the client's budget.
+
+**Tests replaced.** The first attempt's two tests went with it. They called only its counter, and no connection. `storm-of-resends.py` is gone too. It demanded 4,500 orders a second of two cores
+that serve less with no storm at all. The runs above are its command, but for the driver's cores.

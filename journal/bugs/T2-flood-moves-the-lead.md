@@ -14,3 +14,16 @@
 
 At 451a28c, with the new floods, one run on 18 cores had no election, served every honest request within 2.8 s, and peaked at 656 MiB. Its audit failed for a fault of the
 load's own clock, [N66](N66-history-drifts.md). An earlier run, on a machine that was overloaded fourfold and before S2 was mended, had three elections.
+
+At fc7ab43 it passed three times running on 8 cores, with its limits unchanged. Every honest request was served, and every audit was clean.
+
+| Seed | Cores | Elections | Slowest honest request, s | Largest replica, MiB |
+| --- | --: | --: | --: | --: |
+| 1610813133 | 8 | 0 | 1.8 | 660 |
+| 4276369749 | 8 | 0 | 1.9 | 656 |
+| 1040595624 | 8 | 0 | 2.2 | 645 |
+| 1929031554 | 4 | **1** | 3.2 | 651 |
+| 937370518 | 4 | 0 | 4.6 | 645 |
+
+The last two came first, with the 13 nodes, the floods and the honest clients all on four cores. In the one that failed, the leader was not heard for 470 ms, which is
+beyond the 400 that a flooded replica is allowed. No build was changed between the five.
