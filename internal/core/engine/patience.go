@@ -41,15 +41,21 @@ func (e *Engine) learnPatience(s *system) {
 	h.SlowestBefore, h.Slowest, h.Replies = max(h.Slowest, 1), 0, 0
 }
 
-// patience is the ticks for which an attempt that is made now may go unanswered. Only a first
-// attempt is hurried, because an early settle may itself be why an attempt was void. Nor is
-// a resumed task's, which nobody waits for, and which may well queue behind the others.
+// patience is the ticks for which an attempt that is made now may go unanswered. A resumed
+// task's is not hurried, since nobody waits for it, and it may well queue behind the others.
 func (c *call) patience() uint64 {
 	limit, learned := uint64(c.task.engine.state.Settings.CallTicks), c.system.Health.Patience
-	if !c.system.Settle || learned == 0 || c.SettledVoids > 0 || c.task.Resumed != 0 {
+	if !c.system.Settle || learned == 0 || c.task.Resumed != 0 {
 		return limit
 	}
 	return min(learned, limit)
+}
+
+// isUnanswered reports whether an attempt that is out has had its time. An early settle may itself be why an
+// attempt was void, so the next is not hurried during its grace.
+func (c *call) isUnanswered() bool {
+	e, b := c.task.engine, c.Binding
+	return e.state.Ticks >= b.DueTick && (!c.inGrace() || e.timeIsUp(b.Tick))
 }
 
 // mayAskEarly reports whether a call in doubt should be settled again before its own turn. On

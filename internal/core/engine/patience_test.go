@@ -3,6 +3,7 @@ package engine_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
@@ -52,6 +53,26 @@ func TestACallIsSettledOnceItsReplyIsLaterThanThatSystemsEverAre(t *testing.T) {
 		}
 		if got := ticksUntilDoubt(c); got != example.want {
 			t.Errorf("%s got %d ticks, want %d", example.name, got, example.want)
+		}
+	}
+}
+
+func TestASecondAttemptIsGivenACallsTimeAndNoMoreThoughMostTicksLag(t *testing.T) {
+	for _, countEvery := range []int{1, 3} {
+		c := et.New(t, func(s *wire.Settings) { s.CallTicks = longCallTicks })
+		c.Open("formulary", et.Settle)
+		lookUp(c, "a", 3)
+		lookUp(c, "b", 3)
+		ticksUntilDoubt(c)
+		c.ReplyTo(c.Call("formulary", "lost", 1), et.Void)
+		ticks := 0
+		for ; c.InDoubt() == 0 && ticks < 100; ticks++ {
+			c.Now = c.Now.Add(100 * time.Millisecond)
+			c.Begin(&wire.Entry{TickMs: c.Now.UnixMilli(), Lagging: ticks%countEvery > 0})
+			c.End()
+		}
+		if ticks != longCallTicks {
+			t.Errorf("with one tick in %d counted, it was in doubt after %d", countEvery, ticks)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	for _, task := range tasks {
 		for i := range task.calls {
 			call := &task.calls[i]
-			if b := call.Binding; b != nil && !b.InDoubt && e.state.Ticks >= b.DueTick {
+			if b := call.Binding; b != nil && !b.InDoubt && call.isUnanswered() {
 				call.change(func() { b.InDoubt, b.DoubtTick = true, e.state.Ticks })
 				call.restartDrain()
 			}
