@@ -2,13 +2,47 @@
 
 **Showed.** `taskset -c 0-7 unidose-lab chaos --rate 5000 --count 200 --seed 9167249` left 397,144 orders unfinished at 4d6f7d2. Its audit was clean, and no order failed.
 
-**Cause.** The faults nearly stop the cell in a quarter of all seconds, so at capacity the backlog can only grow, until the load sends no more. The client had a part: an admitted order's resend stood in one line with its hospital's new orders.
+**Cause.** The test asks for more than those cores have. The load holds 250,000 requests, and sends none beyond that, so all the rest must end while the faults go on.
 
-**Fix.** Only in part. Admitted orders now have a line of their own, and [O8](O8-hot-bin-in-client.md) is mended.
+| Seed | 9167249 | 7179241 |
+| --- | --: | --: |
+| orders offered, and in how many seconds | 1,257,000 in 249 | 1,275,000 in 252 |
+| seconds in which the faults, as drawn, took away a majority, the formulary or the cabinet | 62 | 68 |
+| so each other second would have to end, were recovery instant and no other fault of any cost | 5,390 | 5,570 |
+| what the cell ended a second once all faults were over, with a full backlog | 5,170 | 4,460 |
+| seconds in which it really ended under 500 | 91 | 84 |
 
-**Test.** `TestABacklogIsResentAsFastAsItGetsThroughAndHoldsUpNoOtherTenant` holds the new line. `chaos-at-capacity.py`, among the known bugs, runs the command unchanged.
+The product had four parts in it too, which showed once the test below could tell the orders apart.
 
-**Cost.** None.
+- The client gave each hospital an equal turn, and let new orders pass those that waited. The largest hospitals' orders then got through only as their patience ran out.
+- It asked after 64 deferred orders at a time. A busy cell takes half a second over each, so 5,111 that it had admitted were never asked after in time.
+- A second attempt at a call was left alone for 30 ticks that count, and in a busy cell only one in three does. Its doubt lasted 10 s.
+- For the same reason such an attempt took 9 s to go into doubt, and the doubts ahead of it in its lane waited for that.
 
-**Still open:** the first seed still fails, unchanged, at 451a28c. The cell acknowledged about 2,400 orders a second during the faults, of 5,000 offered,
-and 462,056 were left unfinished, of which the load never sent at least 422,429. The audit was clean, and no order failed. The other two seeds were not run again. No test has yet been written that demands only what such a cell can give.
+**Fix.** A request keeps its place in its hospital's line. Once one has waited 20 s, every second turn goes to the oldest of all, and that hospital's new orders join the line. A turn lasts through a brief outage.
+Each deferred order that is found to have ended lets one more be asked after, up to 2,048. And a second attempt's grace goes by the cell's time as well as by ticks.
+
+**Test.** The command is unchanged, and `chaos-at-capacity.py` keeps it as an expected failure. With `--overload` it has the same load, faults, seeds, patience and other checks, and demands this instead:
+
+- Each order that the cell's export, an action log or an answer shows to have been admitted had its final answer within the 3 minutes.
+- Each other order got a 429 or a 503, or was never sent because the load was full.
+- From the end of each healing's doubts to the next fault, 90% of the rate is acknowledged.
+
+`TestAnOverloadMayTurnOrdersAwayButStrandNone` holds that judgement. These are all of its runs, in order, on 8 cores of a busy machine. Every audit was clean, and no order failed.
+
+| Seed | Fixes | Admitted, and not ended | Never sent | Slowest, s | Between faults, a second | Longest doubt, s | Verdict |
+| --- | --- | --: | --: | --: | --: | --: | --- |
+| 9167249 | the first | | | | | **5.8** | failed |
+| 9167249 | and the third | 0 | 259,340 | 134 | 5,559 | 3.6 | passed |
+| 7179241 | the same | **5,111** | 423,091 | 180 | 4,535 | 1.3 | failed |
+| 7179241 | and the second | | | | | **7.0** | failed |
+| 4658067 | the same | | | | | **5.3** | failed |
+| 7179241 | all four | 0 | 322,255 | 166 | 5,019 | 3.0 | passed |
+
+Two more runs were stopped early, to make room for a later build. The fixes' own tests each fail without their fix: those of `queue_test.go`, `TestMoreDeferredTasksAreAskedAfterAtOnceAsTheyAreFoundToHaveEnded`,
+`TestASecondDoubtLastsNoLongerInACellWhoseTicksLag` and `TestASecondAttemptIsGivenACallsTimeAndNoMoreThoughMostTicksLag`.
+
+**Cost.** While a hospital has a backlog that is over 20 s old, its new orders wait behind it in the client, and the other hospitals may get only half of the turns.
+
+**Still open:** the unchanged command fails, as it must on those cores. And the doubt of 5.3 s was not traced. A question that `settle` never answered is still repeated only after 30 ticks that count, and
+a third attempt is left alone for 6 s, so either can outlast a healing by over 5 s. Seed 9167249 was not run again with the last two fixes.

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Every order must end, though the cell is at its capacity and meets a fault every second. The control is the rate 2000."""
+"""Every order must end, though the cell is at its capacity and meets a fault every second. The control is the rate 2000.
+
+With --overload, the same command demands only what such a cell can give."""
 import sys
 
 from lab import lab, verdict
