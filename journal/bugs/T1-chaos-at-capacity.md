@@ -38,6 +38,7 @@ Each deferred order that is found to have ended lets one more be asked after, up
 | 7179241 | and the second | | | | | **7.0** | failed |
 | 4658067 | the same | | | | | **5.3** | failed |
 | 7179241 | all four | 0 | 322,255 | 166 | 5,019 | 3.0 | passed |
+| 4658067 | the same | 0 | 224,998 | 106 | 5,984 | 3.4 | passed |
 
 Two more runs were stopped early, to make room for a later build. The fixes' own tests each fail without their fix: those of `queue_test.go`, `TestMoreDeferredTasksAreAskedAfterAtOnceAsTheyAreFoundToHaveEnded`,
 `TestASecondDoubtLastsNoLongerInACellWhoseTicksLag` and `TestASecondAttemptIsGivenACallsTimeAndNoMoreThoughMostTicksLag`.
