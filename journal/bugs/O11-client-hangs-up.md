@@ -29,5 +29,13 @@ So a storm now costs nothing that we can measure. The row still misses its 90% a
 
 **Cost.** A replica that freezes within 30 s of an overload keeps its connections for 5.6 s. Hedges move their requests meanwhile, within the client's budget.
 
-**Tests replaced.** The first attempt's two tests went with it. They called only its counter, and no connection. `storm-of-resends.py` is gone too. It demanded 4,500 orders a second of two cores
-that serve less with no storm at all. The runs above are its command, but for the driver's cores.
+**Tests replaced.** The first attempt's two tests went with it. They called only its counter, and no connection.
+
+**Still open:** `storm-of-resends.py` still fails. It demands 4,500 orders a second of two cores that serve less with no storm at all. The runs above are its command, but for the driver's cores.
+No test yet demands, as strictly, only what those cores can give.
+
+**Reviewed.** A second engineer struck one of three fake replicas while it held an order, with and without a recent 429, and with the budget whole and spent. Every order ended, and new ones avoided that replica at once.
+A dead replica was left within 0.2 s, and so was a frozen one, unless the cell was overloaded and the budget spent as well. Then it took the full 5.6 s, and an overload is just when the budget is spent.
+A partition looks the same to the client as that freeze. [N119](N119-patience-while-billing-is-away.md) came of this.
+The player's change only sends more, and its older tests are unchanged. The failing script had been deleted with nothing as strict in its place, so it is back, unchanged.
+What is left to try is a test on a quiet machine that holds the storm to 90% of what `overload` serves on the same cores, with no order unserved.

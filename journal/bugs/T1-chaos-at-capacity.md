@@ -47,3 +47,12 @@ Two more runs were stopped early, to make room for a later build. The fixes' own
 
 **Still open:** the unchanged command fails, as it must on those cores. And the doubt of 5.3 s was not traced. A question that `settle` never answered is still repeated only after 30 ticks that count, and
 a third attempt is left alone for 6 s, so either can outlast a healing by over 5 s. Seed 9167249 was not run again with the last two fixes.
+
+**Reviewed.** A second engineer read the changes to the test, and did not run it at capacity. Its load, faults, seeds, patience and limits are unchanged, and without `--overload` an unfinished order still fails it.
+The new verdict is strict about admitted orders: it finds them in three ways, counts the patience from when each was due, and fails an order that was sent, or held back by the client, and never answered.
+It gives way in two places. Orders that the load had no room for are excused, though nobody refused them, and the same load leaves no choice in that. And the rate between faults counts
+an acknowledgment when it is heard, so orders that ended earlier and were asked after late can raise it.
+
+The client's queue let one request through at a time, and lost none, while 200 entered it and gave up at random. But reads could hold back orders, which is [N120](N120-reads-hold-back-orders.md).
+In 300 random runs of an engine whose ticks lagged and whose time jumped, with every attempt void, none was asked about before its grace had passed, at most five were voided, and the order always ended.
+The reviewer sees no fix for the unchanged command. For the long doubts one is left to try: to repeat an unanswered question by the cell's time too.
