@@ -32,6 +32,8 @@ type conn struct {
 	address string
 	web     *http.ClientConn
 	socket  *socket
+	// ended is set before it is closed. net/http calls a closed connection available until a request has failed on it.
+	ended atomic.Bool
 
 	// mu is held to replace the stream.
 	mu     sync.Mutex
@@ -73,6 +75,7 @@ func dial(ctx context.Context, address string, options Options) (c *conn, err er
 func (c *conn) watch(ctx context.Context, silence time.Duration, patience func() int) {
 	defer c.web.Close()
 	defer c.socket.Close()
+	defer c.ended.Store(true)
 	changed := make(chan struct{}, 1)
 	c.web.SetStateHook(func(web *http.ClientConn) {
 		if web.Err() != nil && len(changed) == 0 {
@@ -100,7 +103,9 @@ func (c *conn) watch(ctx context.Context, silence time.Duration, patience func()
 }
 
 // available reports whether the connection can take another request.
-func (c *conn) available() bool { return c.web.Available() > 0 && !c.stream.Load().full() }
+func (c *conn) available() bool {
+	return !c.ended.Load() && c.web.Available() > 0 && !c.stream.Load().full()
+}
 
 // launch sends a message at most once, and lands the flight with what comes of it.
 func (c *conn) launch(ctx context.Context, m message, f *flight) {
