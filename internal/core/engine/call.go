@@ -169,10 +169,14 @@ func (e *Engine) vote(c *call, request []byte) {
 
 // overtake tells the calls ahead in the lane that this one was performed.
 func (c *call) overtake() {
-	for ahead := c.claim.ahead; ahead != nil && !ahead.call.Overtaken; ahead = ahead.ahead {
-		ahead.call.Overtaken = true
-		if ahead.call.Stage != wire.Call_BOUND {
+	for next := c.claim.ahead; next != nil && !next.call.Overtaken; {
+		ahead := next.call
+		next, ahead.Overtaken = next.ahead, true
+		if ahead.Stage != wire.Call_BOUND {
 			c.task.engine.wake(ahead.task)
+		}
+		if ahead.Stage == wire.Call_NEEDED && ahead.HandedBack {
+			ahead.giveWay()
 		}
 	}
 }
@@ -201,6 +205,7 @@ func (c *call) void() {
 	c.task.engine.wake(c.task)
 	c.takeProof()
 	c.doubtIfFollowed()
+	c.retryAhead()
 }
 
 // drop gives up a call that is not needed, or a harmless one that is still out.
@@ -214,7 +219,7 @@ func (c *call) drop() {
 func (c *call) finish(stage wire.Call_Stage) {
 	c.task.engine.assert(c.unfinished(), "a call finishes once")
 	c.task.engine.table.digest.addNumber(c.task.Admission<<8 | uint64(stage))
-	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane = stage, nil, false, false })
+	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane, c.HandedBack = stage, nil, false, false, false })
 	c.task.engine.leave(&c.claim)
 }
 

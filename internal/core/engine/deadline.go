@@ -4,12 +4,13 @@ import "larchfield.example/unidose/internal/core/wire"
 
 // A call that is bound in time may reach its shim long afterwards: a vote is held up, or the disks
 // hang on the entry that bound it. So the vote for the call that takes a task past its point of no
-// return carries the task's deadline. After that the shim hands the call back, and the task fails.
+// return carries the task's deadline. After that the shim hands the call back.
+// Only the cell's own time fails the task, since the shim may be early.
 
 func (e *Engine) deadlineMS(task *Task) int64 { return task.AdmittedMs + e.state.Settings.DeadlineMs }
 
 func (e *Engine) late(task *Task, nowMS int64) bool {
-	return nowMS >= e.deadlineMS(task) || task.Overdue || task.Admission <= e.state.Timekeeping.OverdueAdmission
+	return nowMS >= e.deadlineMS(task) || task.Admission <= e.state.Timekeeping.OverdueAdmission
 }
 
 // limitWait follows the binding of a call. Those that a task starts side by side as it passes its point of no
@@ -43,14 +44,51 @@ func (t *Task) await(call *call) {
 	vote.DeadlineMs, vote.StaleMs = t.engine.deadlineMS(t), 0
 }
 
-// missedDeadline comes before a call that its shim found late is voided.
+// takeBackLate voids a call that its shim found late.
 //
-// The shim may be early, by as long as its messages take. So the call is made again, unless the next
-// tick would fail the task anyway, or a later call of its lane may have left meanwhile.
-func (c *call) missedDeadline() {
-	e, task := c.task.engine, c.task
+// The shim may be early, by as long as its messages take or its counter has jumped. So the call is made again
+// once no later call of its lane is out. If one of those is performed, or the deadline is about to
+// come anyway, the task can only wait for that, and lets the lane go on meanwhile.
+func (c *call) takeBackLate() {
+	e := c.task.engine
 	c.system.forgetCall(c)
-	task.Overdue = e.late(task, e.state.NowMs+2*tickMS) || c.Overtaken || c.canBeOvertaken()
+	if c.void(); c.Stage != wire.Call_NEEDED || !c.task.canFail() {
+		return
+	}
+	tooLate := c.Overtaken || e.late(c.task, e.state.NowMs+2*tickMS)
+	if c.HandedBack = tooLate || c.canBeOvertaken(); tooLate {
+		c.giveWay()
+	}
+}
+
+// giveWay is for a call that was handed back, and will never be made again.
+func (c *call) giveWay() {
+	c.LeftLane = true
+	c.task.engine.leave(&c.claim)
+}
+
+// retryAhead follows a void. If this was the last call of its lane that was out, those that were
+// handed back ahead of it can be made again in order.
+func (c *call) retryAhead() {
+	if c.canBeOvertaken() {
+		return
+	}
+	for ahead := c.claim.ahead; ahead != nil && ahead.call.Stage != wire.Call_BOUND; ahead = ahead.ahead {
+		if ahead.call.HandedBack {
+			ahead.call.HandedBack = false
+			c.task.engine.wake(ahead.task)
+		}
+	}
+}
+
+// isHandedBack reports whether the task must not be run, because it would make that call again.
+func (t *Task) isHandedBack() bool {
+	for i := range t.calls {
+		if t.calls[i].HandedBack {
+			return t.canFail()
+		}
+	}
+	return false
 }
 
 // TimeAtMS returns the cell's time at the moment when a replica's machine has that uptime. That is later

@@ -35,6 +35,9 @@ func TestAnOrderThatItsShimFindsLateFailsAndLeavesTheCabinetInGoodStanding(t *te
 	c.Reply("formulary", "o", et.Free)
 	c.WantSent("cabinet", "o")
 	handBackLate(c, "o", 1)
+	c.WantSent("cabinet")
+	c.Want("o", "pending")
+	c.Tick(100 * time.Millisecond)
 	c.Want("o", "failed deadline")
 	if c.TimeOut(); c.Epoch("cabinet").Health.Probation {
 		t.Error("the cabinet is on probation for not answering a call that it never got")
@@ -62,7 +65,36 @@ func TestALateCallIsNotMadeAgainBehindALaterOneOfItsBin(t *testing.T) {
 		}
 		handBackLate(c, "first", 1)
 		c.WantSent("cabinet")
+		if !answered {
+			c.Reply("cabinet", "second", et.Released)
+		}
+		c.Place(c.Order("third", "cy", "d"), et.Free)
+		c.WantSent("cabinet", "third")
+		c.Reply("cabinet", "third", et.Released)
+		c.Tick(et.Deadline - time.Millisecond)
+		c.Want("first", "pending")
+		c.Tick(time.Millisecond)
+		c.WantSent("cabinet")
 		c.Want("first", "failed deadline")
+	}
+}
+
+func TestCallsOfOneBinThatAreAllHandedBackEarlyAreMadeAgainInOrder(t *testing.T) {
+	ids := []string{"first", "second", "third"}
+	for _, order := range [][]int{{0, 1, 2}, {1, 0, 2}} {
+		c := et.New(t)
+		for _, id := range ids {
+			c.Place(c.Order(id, id, "d"), et.Free)
+		}
+		c.WantSent("cabinet", ids...)
+		for _, i := range order {
+			handBackLate(c, ids[i], uint64(i+1))
+		}
+		c.WantSent("cabinet", ids...)
+		for _, id := range ids {
+			c.ReplyTo(c.Call("cabinet", id, 2), et.Released)
+			c.Want(id, "dispensed")
+		}
 	}
 }
 

@@ -146,8 +146,9 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 	}
 	if b := call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil) {
 		if unsent.Late {
-			call.missedDeadline()
+			call.takeBackLate()
+		} else {
+			call.void()
 		}
-		call.void()
 	}
 }

@@ -100,7 +100,7 @@ func (t *Task) run() {
 	// What a task waits for is not saved, so nothing may be left of an earlier run.
 	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
 	switch {
-	case t.Result != "":
+	case t.Result != "" || t.isHandedBack():
 		return
 	case t.Fault != "":
 		if t.canFail() { // The calls that it had made have all proved void.

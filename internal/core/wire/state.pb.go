@@ -1262,9 +1262,7 @@ type Task struct {
 	Inherited bool    `protobuf:"varint,32,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	Waits     []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
 	// The first resend through each other door. No client is shown them. See engine/resend.go.
-	Resends []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
-	// Its shim has found it past its deadline, which the cell's time may not show yet.
-	Overdue       bool `protobuf:"varint,180,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Resends       []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1535,13 +1533,6 @@ func (x *Task) GetResends() []*Sending {
 		return x.Resends
 	}
 	return nil
-}
-
-func (x *Task) GetOverdue() bool {
-	if x != nil {
-		return x.Overdue
-	}
-	return false
 }
 
 // Sending is a request as it came through one door.
@@ -1942,8 +1933,10 @@ type Call struct {
 	Binding *Binding `protobuf:"bytes,6,opt,name=binding,proto3" json:"binding,omitempty"`
 	// A later call in its lane was performed.
 	Overtaken bool `protobuf:"varint,7,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
-	// It was performed, and let its lane go on without waiting for a readable reply.
+	// It has let its lane go on: it was performed and has no readable reply, or it will never be made.
 	LeftLane bool `protobuf:"varint,70,opt,name=left_lane,json=leftLane,proto3" json:"left_lane,omitempty"`
+	// Its shim found it late before the cell did, and it can't be made again for now. See engine/deadline.go.
+	HandedBack bool `protobuf:"varint,180,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// Unless empty, the call was replayed from an action log, and its ids begin with these.
 	LoggedCell   string `protobuf:"bytes,50,opt,name=logged_cell,json=loggedCell,proto3" json:"logged_cell,omitempty"`
 	LoggedNumber uint64 `protobuf:"varint,51,opt,name=logged_number,json=loggedNumber,proto3" json:"logged_number,omitempty"`
@@ -2050,6 +2043,13 @@ func (x *Call) GetOvertaken() bool {
 func (x *Call) GetLeftLane() bool {
 	if x != nil {
 		return x.LeftLane
+	}
+	return false
+}
+
+func (x *Call) GetHandedBack() bool {
+	if x != nil {
+		return x.HandedBack
 	}
 	return false
 }
@@ -2745,7 +2745,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x19\n" +
-	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\x96\b\n" +
+	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\xfb\a\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2786,8 +2786,7 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
 	"\tinherited\x18  \x01(\bR\tinherited\x12#\n" +
 	"\x05waits\x18q \x03(\v2\r.unidose.WaitR\x05waits\x12+\n" +
-	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresends\x12\x19\n" +
-	"\aoverdue\x18\xb4\x01 \x01(\bR\aoverdueJ\x04\b\x15\x10\x16\"7\n" +
+	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresendsJ\x04\b\x15\x10\x16\"7\n" +
 	"\aSending\x12\x12\n" +
 	"\x04door\x18\x01 \x01(\tR\x04door\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xe4\x01\n" +
@@ -2822,7 +2821,7 @@ const file_state_proto_rawDesc = "" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
 	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
 	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\x12\x16\n" +
-	"\x06logged\x18\a \x01(\bR\x06logged\"\xac\x05\n" +
+	"\x06logged\x18\a \x01(\bR\x06logged\"\xce\x05\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -2831,7 +2830,9 @@ const file_state_proto_rawDesc = "" +
 	"\x11answered_after_us\x18\x05 \x01(\x03R\x0fansweredAfterUs\x12*\n" +
 	"\abinding\x18\x06 \x01(\v2\x10.unidose.BindingR\abinding\x12\x1c\n" +
 	"\tovertaken\x18\a \x01(\bR\tovertaken\x12\x1b\n" +
-	"\tleft_lane\x18F \x01(\bR\bleftLane\x12\x1f\n" +
+	"\tleft_lane\x18F \x01(\bR\bleftLane\x12 \n" +
+	"\vhanded_back\x18\xb4\x01 \x01(\bR\n" +
+	"handedBack\x12\x1f\n" +
 	"\vlogged_cell\x182 \x01(\tR\n" +
 	"loggedCell\x12#\n" +
 	"\rlogged_number\x183 \x01(\x04R\floggedNumber\x12%\n" +

@@ -1,4 +1,3 @@
-// Copy to: internal/lab/sim
 package sim
 
 import (
@@ -20,7 +19,8 @@ func TestAJumpOfAShimsCounterFailsNoOrderBeforeItsDeadline(t *testing.T) {
 		s.cut([]*process{shim.process}, processesOf(s.cell.leaderFirst()[1:]...))
 		shim.startedAt -= 1500 * ms
 		s.system("formulary").resume()
-		s.wait(500 * ms)
-		s.expect(!first.final || s.performed("cabinet", first) == 1, "the order ended as %+v", first.record)
+		s.await("the order ends", func() bool { return first.final })
+		waited := time.Duration(first.record.EndedMs-first.record.AdmittedMs) * ms
+		s.expect(waited >= setup.deadline || s.performed("cabinet", first) == 1, "the order ended after %v as %+v", waited, first.record)
 	})
 }
