@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -26,12 +27,13 @@ var errDeclined = errors.New("the cell declined")
 func (c *cell) demandUnfenced() {
 	w := c.w
 	logs := map[string][]io.ReaderAt{}
-	var seams []string // A call may have been lost just where its log was rotated, and this operator knows that no file is missing.
+	var despite []string // A call may have been lost just where its log was rotated, and this operator knows that no file is missing.
 	for _, s := range w.systems {
 		s.crash()
 		s.start()
-		logs[s.name], seams = s.rotatedLog(), append(seams, s.name+":2")
+		logs[s.name], despite = s.rotatedLog(), append(despite, s.name+":2")
 	}
+	var wholeSince time.Time // The operator says how far back the logs go only when the command asks.
 	pending, running := "the fence is not lifted", false
 	w.demandNo(func() string {
 		if !running && pending != "" {
@@ -42,10 +44,18 @@ func (c *cell) demandUnfenced() {
 			}
 			w.runMover(run, "", func(mover.Mover) error {
 				return operator.Replay{
-					App: w.load.App, Cells: run, Cell: c.name, Logs: logs, Despite: seams, Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
+					App: w.load.App, Cells: run, Cell: c.name, Logs: logs, Despite: despite, WholeSince: wholeSince,
+					Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
 				}.Run(context.Background())
 			}, func(err error) {
-				if err != nil && !errors.Is(err, errMoverDied) && !errors.Is(err, errDeclined) && c.furthest().Fence() != nil {
+				if wholeSince.IsZero() && asksHowFarBack(err) {
+					// These logs have never been cut, however late their first lines are.
+					wholeSince = dawn
+					for _, s := range w.systems {
+						despite = append(despite, s.name)
+					}
+					w.reached["old task replayed on the operator's word"]++
+				} else if err != nil && !errors.Is(err, errMoverDied) && !errors.Is(err, errDeclined) && c.furthest().Fence() != nil {
 					w.fail("the replay was refused: %v", err)
 				}
 				w.after(time.Second, func() { // A last step of one that died has taken effect by then, or never will.
@@ -59,6 +69,12 @@ func (c *cell) demandUnfenced() {
 	})
 	w.reached["action logs replayed"]++
 	c.restored = false // The same loss must not fence it again.
+}
+
+// asksHowFarBack reports whether a replay was refused for a task that is older than retention.
+func asksHowFarBack(err error) bool {
+	return errors.Is(err, operator.ErrNotWhole) &&
+		(strings.Contains(err.Error(), "--whole-since") || strings.Contains(err.Error(), "may lack a call that followed"))
 }
 
 func isFenced(r *replicaNode) bool { return !r.up || r.status().Fence != nil }
