@@ -114,18 +114,25 @@ func (r *region) restore(name string, run uint64) {
 
 func TestEachPaymentCountsOnceThroughMovesUndoneMovesExpiryAndRestores(t *testing.T) {
 	for seed := range uint64(60) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playMovesAndRestores(t, rand.New(rand.NewPCG(seed, 0))) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playMovesAndRestores(t, rand.New(rand.NewPCG(seed, 0)), false) })
 	}
 }
 
-func playMovesAndRestores(t *testing.T, random *rand.Rand) {
+func TestEachPaymentCountsOnceThoughBothEndsOfMovesAreRestored(t *testing.T) {
+	for seed := range uint64(120) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playMovesAndRestores(t, rand.New(rand.NewPCG(seed, 0)), true) })
+	}
+}
+
+// playMovesAndRestores either restores any cell, or restores one and lets records expire. For both at once, see the known issues.
+func playMovesAndRestores(t *testing.T, random *rand.Rand, anyCell bool) {
 	r := &region{t: t, cells: map[string]*cell[transfer]{}, backups: map[string]*cell[transfer]{}}
 	for _, name := range r.Names() {
 		r.cells[name] = startAs(t, name, ledger)
 		r.backups[name] = r.cells[name].clone()
 	}
 	payments, balances := map[string]int{}, map[string]int{}
-	unlucky := r.Names()[random.IntN(3)] // With both ends of a move restored, see the known issues.
+	unlucky := r.Names()[random.IntN(3)]
 	for turn := range 60 {
 		name := r.Names()[random.IntN(3)]
 		switch draw := random.IntN(40); {
@@ -152,7 +159,10 @@ func playMovesAndRestores(t *testing.T, random *rand.Rand) {
 		case draw < 35:
 			t.Logf("%s is backed up", name)
 			r.backups[name] = r.cells[name].clone()
-		case draw < 39:
+		case draw < 39, anyCell:
+			if anyCell {
+				unlucky = name
+			}
 			t.Logf("%s is restored", unlucky)
 			r.restore(unlucky, uint64(turn+100))
 		default:

@@ -5,12 +5,19 @@ Cell a was restored from before the move back, and later b from before the last 
 
 **Cause.** A copy that is made again takes the place of the destination's own values and histories. Here the source has forgotten the tenant's last stay, so its state is the older.
 The replay does not make up for it, since the destination still has those tasks' records.
+An unfinished move does the same with no earlier stay, if the destination's backup has records from it that the source's lacks.
 
-**Fix.** None yet.
+**Fix.** See `engine/stay.go`. The state must have the changes of just those tasks that the replay will not run.
 
-**Test.** `stale_source_test.go`, among the known bugs.
+- A cell knows which stay its state is from, and takes nothing from pages of an earlier one. A task of its own that it had left behind is taken back when its lines are replayed.
+- A history that is copied again keeps the entries of the records that only the destination has. A task that is replayed from the top first drops any copy of its entries.
+- Every move writes plain values to the set that is not in use, where only a move back did. A record that claims one notes the move that brought it, and until a move has been received it is
+  withheld and replayed. That takes the place of [N52](N52-copied-state-is-changed-again.md)'s rule for withholding.
 
-**Cost.** None.
+**Test.** `mover/stay_test.go`, which has the first case, and `TestEachPaymentCountsOnceThoughBothEndsOfMovesAreRestored`. That is the random search with any cell restored, and held on 1,400 seeds.
 
-**Still open:** all of it. It was found too late for an attempt in code, so it is not given up. To try: a page that is given again says which stay its state is from, and a destination that
-remembers a later one keeps its own values and histories. If neither remembers the latest, a history may need the entries of both.
+**Cost.** A tenancy, a page and a task have new fields. A tenant's plain values take twice the room in any cell that it has come to twice.
+A destination that takes nothing from the pages also goes without the records that an unfinished move had given the source, so those orders come back from the logs.
+
+**Still open:** for plain values only, which the pharmacy has none of. If a third cell remembers a later stay than both ends of the last move, its values are not asked for, and the replay makes up only for
+the changes within retention. `third_cell_has_the_values_test.go`, among the known bugs, shows it. To try: copy again from whichever cell has the latest stay. Now only the home's `from` gives such pages.

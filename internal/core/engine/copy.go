@@ -55,7 +55,7 @@ func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte, parkedA
 		KeptWindowMs: e.keptWindowMS(), KeptStartMs: e.before(e.state.NowMs, e.keptWindowMS()), SecondSet: tenant.SecondSet,
 	}
 	if page.Again = again; again {
-		page.Arrived = tenant.Home.Arrived
+		page.Arrived, page.Stay, page.Received = tenant.Home.Arrived, tenant.Stay, tenant.Received
 	} else {
 		page.ParkedAfter, page.ParkedLive, page.ParkedTail = parkedAfter, queue.Live, queue.Tail
 	}
@@ -75,7 +75,7 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 	superseded := v.table.keys(supersededKey(slotKey(after)), supersededKey(slotKey(after+maxScanSlots)), -1)
 	page.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
 		switch {
-		case record.Tenant != page.Move.Tenant || slices.Contains(superseded, supersededKey(slotKey(slot))) || v.withholds(page, record):
+		case record.Tenant != page.Move.Tenant || slices.Contains(superseded, supersededKey(slotKey(slot))) || withholds(page, record):
 		case !record.Parked:
 			page.Records, bytes = append(page.Records, encoded), bytes+len(encoded)+v.addValues(page, record)
 		case page.Again:
@@ -194,13 +194,18 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	}
 	e.state.WidestWindowMs = max(e.state.WidestWindowMs, page.KeptWindowMs)
 	secondSet := e.setToCopyTo(tenant, swept)
+	outdated := page.Again && page.Stay < tenant.Stay
+	if outdated {
+		page, secondSet = emptied(page), tenant.SecondSet
+	}
 	records, programs, ok := e.decodePage(page)
 	parked, resumable := e.decodeParked(page)
-	if !ok || !resumable || page.Unplanned != "" || !soundIncidents(page) || e.wouldForgetEarly(records) || e.wouldForgetEarly(parked) || !e.adoptValues(page, secondSet) {
+	if !ok || !resumable || page.Unplanned != "" || !soundIncidents(page) || e.wouldForgetEarly(records) || e.wouldForgetEarly(parked) ||
+		!outdated && !e.adoptValues(page, secondSet) {
 		return Malformed
 	}
 	for i, record := range records {
-		e.adopt(tenant, record, programs[i])
+		e.adopt(tenant, page, record, programs[i])
 	}
 	e.adoptParked(page, parked, resumed)
 	e.expire(len(records))
@@ -232,7 +237,7 @@ func (e *Engine) decodePage(page *wire.Page) (records []*wire.Task, programs []P
 }
 
 // adopt stores another cell's record, unless this cell has it already.
-func (e *Engine) adopt(tenant *wire.Tenancy, record *wire.Task, program Program) {
+func (e *Engine) adopt(tenant *wire.Tenancy, page *wire.Page, record *wire.Task, program Program) {
 	if record.EndedMs <= e.expiredMS() {
 		// An expired record is not stored. Otherwise a tenant that kept moving would keep its
 		// records for ever.
@@ -240,7 +245,8 @@ func (e *Engine) adopt(tenant *wire.Tenancy, record *wire.Task, program Program)
 		e.pruneHistories(record.Tenant, program.Plan())
 		return
 	}
-	if key := indexKey(record.Tenant, record.Id); e.lacksResends(key, record) || e.supersede(key, record.EndedMs) {
+	caughtUp := e.markBrought(page, record, program)
+	if key := indexKey(record.Tenant, record.Id); caughtUp || e.lacksResends(key, record) || e.supersede(key, record.EndedMs) {
 		e.fileCopy(key, record, program)
 	}
 }

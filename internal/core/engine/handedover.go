@@ -1,16 +1,12 @@
 package engine
 
-import (
-	"slices"
-
-	"larchfield.example/unidose/internal/core/wire"
-)
+import "larchfield.example/unidose/internal/core/wire"
 
 // A cell that has handed a tenant over may have to give it again, to a destination that was
 // restored (see lostmove.go). The replay then runs that cell's lost tasks once more, so what it
 // is given must lack their changes. But a move back may have begun to bring those here.
 //
-//   - A tenant's plain values are in one of two sets of keys. A move back writes to the other
+//   - A tenant's plain values are in one of two sets of keys. A move writes to the other
 //     set, which takes over only with the receipt. So those that were handed over stay as they were.
 //   - The record of a lost task that claims a plain value is withheld, so that it is replayed.
 //   - Any other record is true, and is given. A lost task's entries go only with its record, and
@@ -18,13 +14,10 @@ import (
 
 // setToCopyTo reports whether a page writes to the second set. That changes only as a sweep begins.
 func (e *Engine) setToCopyTo(tenant *wire.Tenancy, swept []byte) (second bool) {
-	switch {
-	case len(swept) > 0:
+	if len(swept) > 0 {
 		return tenant.CopiesToSecondSet
-	case tenant.Home.From == e.cell:
-		return !tenant.SecondSet
 	}
-	return tenant.SecondSet
+	return !tenant.SecondSet
 }
 
 // isAfterHandOver reports whether the page is given again, and a task with that count of moves
@@ -38,10 +31,9 @@ func isLost(page *wire.Page, record *wire.Task) bool {
 	return record.Cell == page.Move.To && isAfterHandOver(page, record.Moves)
 }
 
-// withholds makes an exception for a task that failed, which has changed nothing.
-func (v *View) withholds(page *wire.Page, record *wire.Task) bool {
-	isPlain := func(claim Claim) bool { return !claim.History }
-	return isLost(page, record) && record.Result != Failed && slices.ContainsFunc(programOf(v.rules, record).Plan().Claims, isPlain)
+// withholds reports whether the values that the page gives again lack the record's changes.
+func withholds(page *wire.Page, record *wire.Task) bool {
+	return page.Again && record.BroughtBy > page.Received
 }
 
 // historyFor returns the entries that the page is to have.
@@ -60,7 +52,7 @@ func (v *View) historyFor(page *wire.Page, claim Claim) (history []byte) {
 			if err := record.UnmarshalVTUnsafe(v.Record(page.Move.Tenant, entry.ID)); err != nil {
 				v.table.fail(err)
 			}
-			if !isAfterHandOver(page, record.Moves) || v.withholds(page, record) {
+			if !isAfterHandOver(page, record.Moves) || withholds(page, record) {
 				continue
 			}
 			if entry.position = 0; isLost(page, record) {

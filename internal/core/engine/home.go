@@ -124,7 +124,9 @@ func (e *Engine) tenancyOrFounding(name string) *wire.Tenancy {
 	if known := e.tenancy(name); known != nil {
 		return known
 	}
-	return &wire.Tenancy{Home: &wire.Home{Tenant: name, Cell: e.Owner(name)}}
+	tenant := &wire.Tenancy{Home: &wire.Home{Tenant: name, Cell: e.Owner(name)}}
+	e.noteStay(tenant)
+	return tenant
 }
 
 func (e *Engine) keep(tenant *wire.Tenancy) {

@@ -167,6 +167,7 @@ func (e *Engine) endMove(tenant *wire.Tenancy, owner string) {
 func (e *Engine) rehome(tenant *wire.Tenancy, home *wire.Home) {
 	e.placeTasksOf(home.Tenant)
 	tenant.Home, tenant.SincePosition = home, e.state.LastPosition
+	e.noteStay(tenant)
 }
 
 // HomeAfter returns a tenant's home once a move has ended and left it with that owner.
@@ -211,7 +212,9 @@ func (e *Engine) takeHome(tenant *wire.Tenancy, home *wire.Home) Refusal {
 	switch {
 	case home.Cell != e.cell, stayed:
 	case tenant.Move.GetStage() == wire.Move_COPIED && tenant.Move.Version == home.Version:
-		tenant.SecondSet = tenant.CopiesToSecondSet
+		if tenant.SecondSet = tenant.CopiesToSecondSet; home.Version > tenant.Awaited.GetVersion() {
+			tenant.Received = home.Version
+		}
 		e.amendArrived(home.Tenant)
 		e.inheritParked(home)
 	case home.Arrived == 0 || home.From == "" || home.From == e.cell:

@@ -74,6 +74,7 @@ func (e *Engine) adoptParked(page *wire.Page, tasks []*wire.Task, resumed bool) 
 	for i, task := range tasks {
 		if page.Again || page.ParkedThrough-uint64(len(tasks)-i) >= queue.Copied {
 			task.Inherited, task.Copied = true, false
+			e.markBrought(page, task, programOf(e.rules, task))
 			e.supersede(indexKey(task.Tenant, task.Id), math.MaxInt64)
 			e.push(queue, task)
 		}

@@ -87,6 +87,7 @@ func (e *Engine) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 	}
 	for i, stored := range page.Values {
 		if claim := (Claim{State: stored.State, Key: string(stored.Key), History: stored.History}); claim.History {
+			values[i] = e.withOwnEntries(page, claim, values[i])
 			e.shelfOf(page.Move.Tenant, claim).replace(values[i])
 		} else {
 			e.setValue(appendStateKey(nil, page.Move.Tenant, claim, secondSet), values[i])

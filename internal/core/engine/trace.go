@@ -31,6 +31,7 @@ func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
 	if e.Owner(tenant) != e.cell || first < 0 {
 		return nil
 	}
+	e.takeBack(attempts[first])
 	held, task := e.held(tenant, id), e.named(indexKey(tenant, id))
 	lastMS, earlier := int64(0), held != nil
 	for _, attempt := range attempts {
@@ -39,7 +40,7 @@ func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
 	switch {
 	case earlier, held == nil && e.endedAndExpired(attempts[first].Call, lastMS):
 		return nil
-	case held == nil, held.Suspended:
+	case held == nil, held.Suspended, e.isAheadOfValues(held):
 		return e.restart(task, attempts, attempts[first])
 	case held.Parked:
 		task = e.unpark(held)
@@ -163,6 +164,7 @@ func (e *Engine) restart(suspended *Task, attempts []*wire.Evidence, acted *wire
 		task.calls[i].Stage = wire.Call_PLANNED
 	}
 	e.enter(task, program)
+	task.dropCopiedEntries()
 	task.joinLanes()
 	for _, attempt := range attempts {
 		if !task.takeLogged(attempt) {

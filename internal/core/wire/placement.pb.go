@@ -400,8 +400,13 @@ type Tenancy struct {
 	// See engine/handedover.go.
 	SecondSet         bool `protobuf:"varint,12,opt,name=second_set,json=secondSet,proto3" json:"second_set,omitempty"`
 	CopiesToSecondSet bool `protobuf:"varint,13,opt,name=copies_to_second_set,json=copiesToSecondSet,proto3" json:"copies_to_second_set,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Which stay this cell's state of the tenant is from: one more than its home's arrived was then.
+	// It is zero if the cell remembers none. See engine/stay.go.
+	Stay uint64 `protobuf:"varint,14,opt,name=stay,proto3" json:"stay,omitempty"`
+	// The version of the last move that brought the tenant here with pages that were not given again.
+	Received      uint64 `protobuf:"varint,15,opt,name=received,proto3" json:"received,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenancy) Reset() {
@@ -525,6 +530,20 @@ func (x *Tenancy) GetCopiesToSecondSet() bool {
 	return false
 }
 
+func (x *Tenancy) GetStay() uint64 {
+	if x != nil {
+		return x.Stay
+	}
+	return 0
+}
+
+func (x *Tenancy) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
 // Tenancies is what a cell knows of every tenant that has been part of a move.
 type Tenancies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -623,6 +642,9 @@ type Page struct {
 	Arrived uint64 `protobuf:"varint,36,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	// As in the source's Tenancy. It tells the source's view where to read.
 	SecondSet bool `protobuf:"varint,37,opt,name=second_set,json=secondSet,proto3" json:"second_set,omitempty"`
+	// With again: these two are as in the source's Tenancy.
+	Stay     uint64 `protobuf:"varint,38,opt,name=stay,proto3" json:"stay,omitempty"`
+	Received uint64 `protobuf:"varint,39,opt,name=received,proto3" json:"received,omitempty"`
 	// Unless empty, the id of a task whose entries may still count, and which the source's rules can't
 	// plan. Only its plan names its histories, so the page lacks them and must not be taken.
 	Unplanned string `protobuf:"bytes,71,opt,name=unplanned,proto3" json:"unplanned,omitempty"`
@@ -828,6 +850,20 @@ func (x *Page) GetSecondSet() bool {
 		return x.SecondSet
 	}
 	return false
+}
+
+func (x *Page) GetStay() uint64 {
+	if x != nil {
+		return x.Stay
+	}
+	return 0
+}
+
+func (x *Page) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
 }
 
 func (x *Page) GetUnplanned() string {
@@ -1223,7 +1259,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xf1\x03\n" +
+	"\x06COPIED\x10\x04\"\xa1\x04\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1242,10 +1278,12 @@ const file_placement_proto_rawDesc = "" +
 	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\x12\x1d\n" +
 	"\n" +
 	"second_set\x18\f \x01(\bR\tsecondSet\x12/\n" +
-	"\x14copies_to_second_set\x18\r \x01(\bR\x11copiesToSecondSet\"I\n" +
+	"\x14copies_to_second_set\x18\r \x01(\bR\x11copiesToSecondSet\x12\x12\n" +
+	"\x04stay\x18\x0e \x01(\x04R\x04stay\x12\x1a\n" +
+	"\breceived\x18\x0f \x01(\x04R\breceived\"I\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\xc8\x06\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\xf8\x06\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1275,7 +1313,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x05again\x18# \x01(\bR\x05again\x12\x18\n" +
 	"\aarrived\x18$ \x01(\x04R\aarrived\x12\x1d\n" +
 	"\n" +
-	"second_set\x18% \x01(\bR\tsecondSet\x12\x1c\n" +
+	"second_set\x18% \x01(\bR\tsecondSet\x12\x12\n" +
+	"\x04stay\x18& \x01(\x04R\x04stay\x12\x1a\n" +
+	"\breceived\x18' \x01(\x04R\breceived\x12\x1c\n" +
 	"\tunplanned\x18G \x01(\tR\tunplanned\x12!\n" +
 	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04seal\"e\n" +
 	"\vStoredValue\x12\x14\n" +

@@ -215,6 +215,12 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.CopiesToSecondSet != that.CopiesToSecondSet {
 		return false
 	}
+	if this.Stay != that.Stay {
+		return false
+	}
+	if this.Received != that.Received {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -351,6 +357,12 @@ func (this *Page) EqualVT(that *Page) bool {
 		return false
 	}
 	if this.SecondSet != that.SecondSet {
+		return false
+	}
+	if this.Stay != that.Stay {
+		return false
+	}
+	if this.Received != that.Received {
 		return false
 	}
 	if this.WindowStartMs != that.WindowStartMs {
@@ -940,6 +952,16 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Received != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Received))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.Stay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stay))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.CopiesToSecondSet {
 		i--
 		if m.CopiesToSecondSet {
@@ -1178,6 +1200,20 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Received != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Received))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Stay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stay))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SecondSet {
 		i--
@@ -1844,6 +1880,12 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.CopiesToSecondSet {
 		n += 2
 	}
+	if m.Stay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stay))
+	}
+	if m.Received != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Received))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1944,6 +1986,12 @@ func (m *Page) SizeVT() (n int) {
 	}
 	if m.SecondSet {
 		n += 3
+	}
+	if m.Stay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stay))
+	}
+	if m.Received != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Received))
 	}
 	if m.WindowStartMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowStartMs))
@@ -3183,6 +3231,44 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CopiesToSecondSet = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stay", wireType)
+			}
+			m.Stay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Received", wireType)
+			}
+			m.Received = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Received |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3801,6 +3887,44 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SecondSet = bool(v != 0)
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stay", wireType)
+			}
+			m.Stay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Received", wireType)
+			}
+			m.Received = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Received |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
@@ -5814,6 +5938,44 @@ func (m *Tenancy) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CopiesToSecondSet = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stay", wireType)
+			}
+			m.Stay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Received", wireType)
+			}
+			m.Received = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Received |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6424,6 +6586,44 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SecondSet = bool(v != 0)
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stay", wireType)
+			}
+			m.Stay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Received", wireType)
+			}
+			m.Received = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Received |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)

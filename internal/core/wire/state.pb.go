@@ -1262,7 +1262,9 @@ type Task struct {
 	Inherited bool    `protobuf:"varint,32,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	Waits     []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
 	// The first resend through each other door. No client is shown them. See engine/resend.go.
-	Resends       []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
+	Resends []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
+	// The version of the move that brought this copy ahead of its changes to the plain values. See engine/stay.go.
+	BroughtBy     uint64 `protobuf:"varint,190,opt,name=brought_by,json=broughtBy,proto3" json:"brought_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1533,6 +1535,13 @@ func (x *Task) GetResends() []*Sending {
 		return x.Resends
 	}
 	return nil
+}
+
+func (x *Task) GetBroughtBy() uint64 {
+	if x != nil {
+		return x.BroughtBy
+	}
+	return 0
 }
 
 // Sending is a request as it came through one door.
@@ -2745,7 +2754,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x19\n" +
-	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\xfb\a\n" +
+	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\x9b\b\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2786,7 +2795,9 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
 	"\tinherited\x18  \x01(\bR\tinherited\x12#\n" +
 	"\x05waits\x18q \x03(\v2\r.unidose.WaitR\x05waits\x12+\n" +
-	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresendsJ\x04\b\x15\x10\x16\"7\n" +
+	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresends\x12\x1e\n" +
+	"\n" +
+	"brought_by\x18\xbe\x01 \x01(\x04R\tbroughtByJ\x04\b\x15\x10\x16\"7\n" +
 	"\aSending\x12\x12\n" +
 	"\x04door\x18\x01 \x01(\tR\x04door\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xe4\x01\n" +

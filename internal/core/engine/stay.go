@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// The source of a copy that is made again may have been restored too, and then know less than its
+// destination. The replay brings back only the tasks that have no record, so the state must have
+// the changes of all that have one, and of no others.
+//
+//   - Each cell knows which of the tenant's stays its state is from. A destination whose own is
+//     the later takes nothing from the pages.
+//   - An unfinished move may have brought it records that the source has forgotten. Their entries
+//     stay. Their plain values never took over, so the tasks that claim one are replayed.
+//   - That move may have brought entries without their records. Each goes when its task is replayed.
+//   - A task that was left behind has made its changes, so it is taken back and not run from the top.
+
+func (e *Engine) noteStay(tenant *wire.Tenancy) {
+	if tenant.Home.Cell == e.cell {
+		tenant.Stay = tenant.Home.Arrived + 1
+	}
+}
+
+// emptied returns a page that only says how far the copy has come.
+func emptied(page *wire.Page) *wire.Page {
+	empty := proto.CloneOf(page)
+	empty.Records, empty.Parked, empty.Values, empty.Incidents, empty.Unplanned = nil, nil, nil, nil, ""
+	return empty
+}
+
+// withOwnEntries adds, to a history that is given again, the entries that it lacks of the tasks
+// whose records this cell has. Those of incidents are made anew with the receipt.
+func (e *Engine) withOwnEntries(page *wire.Page, claim Claim, history []byte) []byte {
+	if !page.Again {
+		return history
+	}
+	given := map[string]bool{}
+	entries, _ := appendWanted(nil, history, anyEntry) // withoutPositions has made it.
+	for _, entry := range entries {
+		given[entry.ID] = given[entry.ID] || entry.incident == ""
+	}
+	own, err := appendWanted(nil, e.shelfOf(page.Move.Tenant, claim).whole(), func(entry Entry) bool {
+		return entry.incident == "" && !given[entry.ID] && e.table.get(indexKey(page.Move.Tenant, entry.ID)) != nil
+	})
+	if err != nil {
+		e.table.fail(err)
+	}
+	for i, entry := range own {
+		entry.position, entry.rank = 0, uint64(len(entries)+i)
+		history = appendEntry(history, entry)
+	}
+	return history
+}
+
+// dropCopiedEntries is for a task that a replay runs from the top.
+func (t *Task) dropCopiedEntries() {
+	for _, claim := range t.plan.Claims {
+		if claim.History {
+			t.engine.shelfOf(t.Tenant, claim).keep(claim.Tag, func(entry Entry) bool { return entry.ID != t.Id || entry.incident != "" })
+		}
+	}
+}
+
+// takeBack resumes the task that made a logged attempt, if it was left behind here and no page
+// has brought a later state of it.
+func (e *Engine) takeBack(attempt *wire.Evidence) {
+	tenant, id, _ := ParseCall(attempt.Call)
+	key := indexKey(tenant, id)
+	if e.named(key) != nil || e.storedRecord(key) == nil || e.currentRecord(tenant, key) != nil {
+		return
+	}
+	left, _ := e.decodeRecord(slices.Clone(e.storedRecord(key)))
+	if takenMS, _ := e.Horizon(); e.precedes(attempt, left) || e.timeOf(attempt) >= left.AdmittedMs+takenMS || left.CallNames != e.callNames || e.isAheadOfValues(left) {
+		return
+	}
+	e.supersede(key, math.MaxInt64)
+	left.Inherited, left.Copied = true, false
+	e.unpark(left)
+}
+
+// isAheadOfValues reports whether only an unfinished move has brought the task, and so its changes
+// to the plain values are in the set that never took over.
+func (e *Engine) isAheadOfValues(task *wire.Task) bool {
+	return task.BroughtBy > e.tenancy(task.Tenant).GetReceived()
+}
+
+// markBrought sets BroughtBy in a page's task. It reports whether the task must replace the cell's
+// copy of it, which was ahead of the values and no longer is.
+func (e *Engine) markBrought(page *wire.Page, task *wire.Task, program Program) (caughtUp bool) {
+	task.BroughtBy = 0
+	if task.Result == Failed || !slices.ContainsFunc(program.Plan().Claims, func(claim Claim) bool { return !claim.History }) {
+		return false
+	}
+	known := false
+	if encoded := e.storedRecord(indexKey(task.Tenant, task.Id)); encoded != nil {
+		held, _ := e.decodeRecord(encoded)
+		takenMS, _ := e.Horizon()
+		caughtUp = e.isAheadOfValues(held)
+		known = !caughtUp && held.Result != Failed && task.AdmittedMs < held.AdmittedMs+takenMS
+	}
+	if !page.Again && !known {
+		task.BroughtBy = page.Move.Version
+	}
+	return caughtUp && page.Again
+}
