@@ -9,3 +9,5 @@
 **Test.** `TestAResendDoesNotFailOnceALogShowsACallThatIsNotSaidToFollowAnother`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it, and found nothing. No other case was run.

@@ -11,4 +11,8 @@ Lines that were cut out of one file, or files that were joined with one left out
 
 **Test.** `TestAMissingMiddleFileOfBillingsLogIsRefused`.
 
-**Cost.** A refusal, which is false if a bill was truly lost just where the log was rotated. `--despite billing:2` passes over it, and the simulator's operator, who rotates at a random line, always does.
+**Cost.** A refusal, which is false if a bill was truly lost just where the log was rotated, or if billing began a new file after an outage and the cell was lost before it had caught up. `--despite billing:2` passes over it, and the simulator's operator, who rotates at a random line, always does.
+
+**Reviewed.** A second engineer tried whole logs with bills pending, rotated at each line and with an empty last file, and none was refused: `TestBillsThatWerePendingAtTheLossAreNoSignWhereverTheLogWasRotated`.
+A stand-in that restarts appends to its file, so it makes no seam. The second false refusal above was added from reading: its logs are those of a missing file. The simulator's `--despite` names only this new sign, and the
+cell only records it, so no earlier check is weaker.

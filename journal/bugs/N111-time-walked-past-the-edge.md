@@ -10,3 +10,5 @@
 **Test.** `TestAStepDoesNotEndWhereAWaveringReadingWouldBeFarFromIt`.
 
 **Cost.** A typed time in those last 10 s is declined too.
+
+**Reviewed.** A second engineer read it and its test, and found nothing.

@@ -10,3 +10,5 @@ retention. And an order that was dated a week and 50 minutes ahead did move. Fro
 **Test.** `TestAnOrderThatWasDatedFarAheadMovesOnceItsDateHasCome` and `TestOnlyADateThatWrongClocksCouldExplainMayOutlastTheDestinationsRetention`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read it and its tests, and found nothing.

@@ -10,3 +10,5 @@ and the tag `HTEST` with a space before it.
 **Test.** Three more cases in pharmacy/fhir/dosage_test.go, each of which was accepted before.
 
 **Cost.** Those requests get 422.
+
+**Reviewed.** A second engineer read it and its cases, and found nothing. The extension is refused whatever its value, and only at the top of the resource.

@@ -30,3 +30,5 @@ Both are worse than the bug, which takes a wrong counter on the leader and slow 
 
 Another tried a third rule: to let the lead pass a peer's word by only as much as the round trip has grown. It passed the known test, whose leader was fast from the start, but not once the leader turns fast midway.
 The test now does that. The leader's own clock measures the round trip, so that grows with its gain.
+
+A third engineer checked the changed known test. Its bound of 500 ms and its link are as before, only the leader turns fast later, and it still fails.

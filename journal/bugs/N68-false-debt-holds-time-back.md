@@ -29,3 +29,6 @@ The check of corrections excused any gain of a machine that two ticks did not sh
 
 The proof holds. It does not cover a fast machine whose wall clock is mended before it leaves. To cut each account to what three wall clocks bear out was tried for that, and put the cell's time two hours ahead:
 they also deny a true debt once it has been paid, and the silent machines have still counted it.
+
+A third engineer checked the narrowed excuse by reading, and ran its test. With no fast machine it excuses nothing, and the check is stricter than it was while N68 was open, when any fast counter excused any length.
+It also excuses what two fast machines gain among four, since those and the silent one might be the right three.

@@ -141,6 +141,9 @@ func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *tes
 		d.want(t, tables, edit(resend, "o1", "o2"), "AE o2:unsupported")
 		d.want(t, tables, resend, "AA")
 		d.want(t, &settings.Tables{}, resend, "AA")
+		if lacking.Wards["4E"] != "" {
+			withNoDigest(t).want(t, tables, edit(resend, "|c1^", "|4E^"), "AA")
+		}
 		if d.released != 0 {
 			t.Errorf("%d more doses left", d.released)
 		}

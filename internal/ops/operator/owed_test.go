@@ -43,6 +43,27 @@ func TestAMissingMiddleFileOfBillingsLogIsRefused(t *testing.T) {
 	w.WantSent("billing", "owed")
 }
 
+func TestBillsThatWerePendingAtTheLossAreNoSignWhereverTheLogWasRotated(t *testing.T) {
+	for rotated := range 4 {
+		w := newWard(t, deferBilling)
+		backup := w.Backup()
+		for _, id := range []string{"first", "second", "third"} {
+			w.dispense(id, "patient-"+id, et.Priced)
+			w.Tick(time.Second)
+		}
+		w.takeBillingAway()
+		w.dispense("owed", "ann", et.Priced)
+		w.dispense("owed-too", "bob", et.Priced)
+		w.restore(backup)
+		bills := w.logs["billing"]
+		w.unfence(func(r *operator.Replay) {
+			r.Logs["billing"] = slices.Concat(file(bills[:rotated]...), file(bills[rotated:]...), file())
+		})
+		w.Tick(100 * time.Millisecond)
+		w.WantSent("billing", "owed", "owed-too")
+	}
+}
+
 func TestAnOwedBillThatIsOlderThanRetentionIsNotDroppedInSilence(t *testing.T) {
 	for name, c := range map[string]struct {
 		edit   func(r *operator.Replay, start time.Time)
