@@ -9,5 +9,7 @@ cabinet's call was being synced. One machine's counter ran at half speed. The do
 
 **Test.** `TestNoDoseLeavesLateOnTheWordOfOneSlowMachine` and `TestReplicasThatHaveNotVotedYetCanFindACallLate`.
 
-**Cost.** Three slow links from a shim can now have a call handed back early, though its first voter is not among them: see [N104](N104-handed-back-early.md).
+**Cost.** Three slow links from a shim can now have a call handed back early, though its first voter is not among them. That fails no order before its deadline: see [N104](N104-handed-back-early.md).
 If slow machines hold the cell's time itself back, a dose can still be late: see [H1](H1-one-wrong-clock.md).
+
+**Reviewed.** A second engineer read it, and played 1,200 runs in which a shim's counter jumped or its links were cut or slowed just before a bin's deadlines. No order was stuck or ended early, once N104 was fixed.

@@ -5,10 +5,10 @@ With five, the two that were outvoted were reported as dissenting.
 
 **Cause.** The deadline was compared along with the call's bytes.
 
-**Fix.** It is not. A deadline holds a call back only if three voters have given the same one.
+**Fix.** Format 9 shuts out the build that gives no deadline. The first fix, which left the deadline out of the comparison, is undone, since it caused [N124](N124-one-voters-deadline.md).
 
-**Test.** `TestAVoteWithNoDeadlineMatchesOneThatHasOne` and `TestOneVotersDeadlineHoldsNoCallBack`.
+**Test.** None of its own. No two builds that can join one cell differ in this.
 
 **Cost.** None.
 
-A change of format has since shut out the build that gives no deadline. The fix stays, since a later build may reckon one otherwise.
+**Reviewed.** A second engineer found N124. A vote's deadline is part of the saved state, so a later build that reckons it otherwise needs a new format in any case.

@@ -140,7 +140,7 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")
 	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
 	switch t := (ticket{vote, c.epoch.secret, number}); {
-	case c.isPast(vote, (*wire.Vote).GetDeadlineMs):
+	case c.isPast(vote.DeadlineMs):
 		c.handBack(t, true)
 	case settling && vote.Apart && s.couldStopCalls(vote.Call):
 		s.questions.add(c, vote.Call)

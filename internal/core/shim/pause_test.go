@@ -68,22 +68,23 @@ func TestReplicasThatHaveNotVotedYetCanFindACallLate(t *testing.T) {
 	r.wantForwarded()
 }
 
-// In a rolling change of build, two replicas are of each and the fifth is being restarted.
-func TestAVoteWithNoDeadlineMatchesOneThatHasOne(t *testing.T) {
-	r := newRig(t)
-	r.voteBy(time.Minute, time.Second, 1, "dose", 1, 2)
-	r.vote(1, "dose", 3, 4)
-	r.wantForwarded("dose")
-	if len(r.dissent) > 0 {
-		t.Errorf("the shim reported %v", r.dissent)
-	}
-}
-
 func TestOneVotersDeadlineHoldsNoCallBack(t *testing.T) {
 	r := newRig(t)
 	r.voteBy(time.Minute, time.Hour, 1, "in time", 1)
-	r.voteBy(2*time.Hour, time.Hour, 1, "in time", 2, 3)
+	r.voteBy(2*time.Hour, time.Hour, 1, "in time", 2, 3, 4)
 	r.wantForwarded("in time")
+}
+
+func TestOneVotersDeadlineLetsNoLateCallGo(t *testing.T) {
+	for _, wrong := range []time.Duration{0, 2 * time.Hour} {
+		r := newRig(t)
+		r.voteBy(wrong, time.Hour, 1, "late", 1)
+		r.voteBy(time.Minute, time.Hour, 1, "late", 2, 3, 4)
+		r.wantForwarded()
+		if len(r.dissent) != 1 {
+			t.Errorf("the shim reported %v, and not the one wrong voter", r.dissent)
+		}
+	}
 }
 
 func TestAStaleCallEndsItsEpochAndSoNoLaterCallPassesIt(t *testing.T) {

@@ -52,9 +52,9 @@ type epoch struct {
 // A ballot has each replica's vote for one number.
 type ballot [cellSize + 1]*wire.Vote
 
-// same leaves out the deadlines, on which builds may differ. They decide only whether a call is held back.
 func same(a, b *wire.Vote) bool {
-	return a != nil && b != nil && a.Call == b.Call && a.Apart == b.Apart && bytes.Equal(a.Request, b.Request)
+	return a != nil && b != nil && a.Call == b.Call && a.Apart == b.Apart &&
+		a.DeadlineMs == b.DeadlineMs && a.StaleMs == b.StaleMs && bytes.Equal(a.Request, b.Request)
 }
 
 func fingerprint(vote *wire.Vote) uint64 {
@@ -125,7 +125,7 @@ func (c *cell) forward() {
 			c.closeEpoch(true)
 			return
 		}
-		if c.isPast(winner, (*wire.Vote).GetStaleMs) {
+		if c.isPast(winner.StaleMs) {
 			c.closeEpoch(true)
 			return
 		}
@@ -144,12 +144,12 @@ func (c *cell) forward() {
 	}
 }
 
-// isPast reports whether three voters have set the next call that limit, and three replicas find it past.
-// Those need not have voted yet, or one slow machine among the first three would let the call go.
-func (c *cell) isPast(vote *wire.Vote, limitMS func(*wire.Vote) int64) bool {
-	e, atMS := c.epoch, limitMS(vote)
-	return atMS != 0 && c.quorumOf(func(id uint64) bool { return limitMS(e.ballots[0][id]) == atMS }) &&
-		c.quorumOf(func(id uint64) bool { return c.hears(id) && c.shim.now.Milliseconds()+e.timeLeadMS[id] >= atMS })
+// isPast reports whether a call has a limit, and three replicas find it past. Those need not have
+// voted yet, or one slow machine among the first three would let the call go.
+func (c *cell) isPast(limitMS int64) bool {
+	return limitMS != 0 && c.quorumOf(func(id uint64) bool {
+		return c.hears(id) && c.shim.now.Milliseconds()+c.epoch.timeLeadMS[id] >= limitMS
+	})
 }
 
 func (c *cell) dissent(id, number uint64) {
