@@ -10,3 +10,5 @@ as the two returned, each 13 s short by drift. A dose's day ended two hours earl
 **Test.** `TestDriftInALongAbsenceDoesNotWriteOffATrueDebt`.
 
 **Cost.** After a long absence, a false debt must be that much larger than the stop before it is seen to be false.
+
+**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.

@@ -10,3 +10,5 @@ The cell took such rises for a debt, and made it up in a step of 1.3 s, which br
 **Test.** `TestALeadThatRisesWithinItsDoubtTakesThatMuchOffTheDoubt`. The eight runs of the scenario pass, of which one had failed.
 
 **Cost.** A counter that truly gains on the leader's uses up the doubt too. The cell can pass over that much of the gain, once for each leader.
+
+**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.

@@ -9,3 +9,5 @@
 **Test.** `TestChangesOfLeaderOnSlowLinksLoseNoTime`. The scenario now loses nothing.
 
 **Cost.** None. Where fewer than three stay as sure, as with two replicas down, a change of leader can still lose up to the delay, which the slew makes up.
+
+**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.

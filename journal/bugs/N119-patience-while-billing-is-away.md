@@ -11,3 +11,5 @@ resends spend the budget. Every other hospital of that client then lost both way
 **Test.** `TestOnlyARecentOverloadEarnsPatience`, which has gained that case.
 
 **Cost.** A sender that resends such refusals with no pause can be throttled into hanging up, as it can with `lane_full`. The client's own resends keep to its budget.
+
+**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.

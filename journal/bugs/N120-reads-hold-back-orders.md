@@ -10,3 +10,5 @@ a report with thousands of reads could keep the orders behind all of them.
 **Test.** `TestATenantsOverdueReadsHoldBackNoneOfItsTasks`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.

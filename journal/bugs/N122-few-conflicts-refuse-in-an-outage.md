@@ -10,3 +10,5 @@ the line. So the whole backlog counted as unread, and each conflict in it counte
 **Test.** `TestUnderTotalOrderingAFewConflictsGetNoOrderRefusedInAnOutage`, which admitted 1,197 of 3,300 orders without the fix. The run above then met no 429, and no order failed.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.

@@ -9,3 +9,5 @@
 **Test.** `TestAConnectionThatWasGivenUpBeforeItsFirstRequestIsNotOffered` failed 20 times of 20 without the fix. The first test then passed 300 times of 300 on those two cores.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.
