@@ -224,14 +224,20 @@ func (c *call) finish(stage wire.Call_Stage) {
 }
 
 // conclude ends an attempt with a reply that its task understands, or with no body as void.
-func (e *Engine) conclude(call *call, body []byte) {
-	ahead, wasInDoubt := call.claim.ahead, call.inDoubt()
-	if len(body) == 0 {
-		call.void()
-	} else {
-		call.answer(body)
+func (e *Engine) conclude(c *call, body []byte) {
+	// The doubts that may have waited for this one are found first, since an answer takes claims out of the lane.
+	var doubts []*call
+	for ahead := c.claim.ahead; c.inDoubt() && ahead != nil; ahead = ahead.ahead {
+		if ahead.call.inDoubt() {
+			doubts = append(doubts, ahead.call)
+		}
 	}
-	for ; wasInDoubt && ahead != nil; ahead = ahead.ahead {
-		e.trySettle(ahead.call)
+	if len(body) == 0 {
+		c.void()
+	} else {
+		c.answer(body)
+	}
+	for _, doubt := range doubts {
+		e.trySettle(doubt)
 	}
 }

@@ -82,6 +82,25 @@ func TestALateCallIsNotMadeAgainBehindALaterOneOfItsBin(t *testing.T) {
 	}
 }
 
+func TestACallInDoubtIsAnsweredBehindOneThatWasHandedBack(t *testing.T) {
+	c := et.New(t)
+	ids := []string{"unanswered", "late", "slow"}
+	for _, id := range ids {
+		c.Place(c.Order(id, id, "d"), et.Free)
+	}
+	c.WantSent("cabinet", ids...)
+	handBackLate(c, "late", 2)
+	c.TimeOut()
+	c.WantSent("cabinet", "settle slow")
+	c.Reply("cabinet", "slow", et.Released)
+	c.Want("slow", "dispensed")
+	c.WantSent("cabinet", "settle unanswered")
+	c.Reply("cabinet", "unanswered", et.Released)
+	c.Tick(et.Deadline)
+	c.WantSent("cabinet")
+	c.Want("late", "failed deadline")
+}
+
 func TestCallsOfOneBinThatAreAllHandedBackEarlyAreMadeAgainInOrder(t *testing.T) {
 	ids := []string{"first", "second", "third"}
 	for _, order := range [][]int{{0, 1, 2}, {1, 0, 2}} {
