@@ -20,3 +20,5 @@ A third engineer read that run's record, and found a second cause. Every replica
 That is as far back as `Engine.Failing` counted. The orders in flight had been admitted within the last three seconds, which is too young for a holdup. So `Failing` now keeps failures for as long as an order that was admitted within
 five seconds of them waits and none has got through. `TestOrdersAreStillFailingUntilOneOfThoseThatFollowGetsThrough` plays those events, and fails without that. The starved run was not played again.
 As in a healthy cell, an order that follows no failure must still have waited for a call's time before `status` reports it.
+
+A fourth engineer read that second fix, and found no fault. Only `status` uses `Failing`, so it can change no order. An order that has waited since before the failures keeps them reported too, until one gets through.
