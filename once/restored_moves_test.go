@@ -22,6 +22,8 @@ type region struct {
 	stepsLeft      int
 	// traces has all that the bank's log has since the backups' records expired.
 	traces []*wire.Trace
+	// meanwhile, if set, is what happens while the mover waits.
+	meanwhile func()
 }
 
 func (r *region) Names() []string { return []string{"a", "b", "c"} }
@@ -54,7 +56,12 @@ func (r *region) Step(_ context.Context, cell, _ string, step *wire.MoveStep) er
 	return nil
 }
 
-func (r *region) Pause(context.Context, time.Duration) error { return nil }
+func (r *region) Pause(context.Context, time.Duration) error {
+	if r.meanwhile != nil {
+		r.meanwhile()
+	}
+	return nil
+}
 
 func (r *region) mover(steps int) mover.Mover {
 	r.stepsLeft = steps

@@ -21,3 +21,8 @@ A destination that takes nothing from the pages also goes without the records th
 
 **Still open:** for plain values only, which the pharmacy has none of. If a third cell remembers a later stay than both ends of the last move, its values are not asked for, and the replay makes up only for
 the changes within retention. `third_cell_has_the_values_test.go`, among the known bugs, shows it. To try: copy again from whichever cell has the latest stay. Now only the home's `from` gives such pages.
+
+**Reviewed.** A second engineer wrote two more random searches, and found nothing wrong. Each runs with no restore, with one cell restored, and with any. `mover/search_test.go` has the pharmacy's orders in flight
+and parked, resends, both orderings, a mover that is killed, moves that are undone, two cells restored at once, and the real `unfence`, which shows the cell only some of the lines. It held on 1,100 seeds with any cell restored,
+and on 300 for each other case. In 400 of them a task was taken back 68 times, but none kept an entry that only the destination had, so that rests on `stay_test.go` alone. `once/restored_in_flight_test.go` has payments
+with plain values in flight, and held on 300 seeds for each case. Neither search lets records expire, or has a sweep of more than one page. The test that replaced `stale_source_test.go` is the same case.
