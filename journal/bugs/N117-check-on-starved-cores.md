@@ -6,8 +6,10 @@
 **Cause.** Most likely the machine. The whole test suite began on the same cores as these runs did, the load average was over 350, and in `foreign-total` the load sent its median order 27 s late.
 Most of the orders that never ended there had got only 429 until their senders gave up. Some orders failed as `formulary_unavailable` while the formulary was only starved, which may be N93.
 
-**Fix.** None. These runs show nothing either way about those rules, and have not been repeated with that seed. The same scenarios held at 89678f9, and the first four also at fc7ab43.
+**Fix.** None. These runs show nothing either way about those rules. The same scenarios held at 89678f9, and the first four also at fc7ab43.
 
 **Test.** `outsider/run foreign foreign-bare foreign-brief foreign-total foreign-mixed foreign-unfence retention --seed 140227`, on a quiet machine.
 
 **Cost.** None.
+
+**Replayed.** At 917abaa, with that seed on a quiet machine, six of the seven held. `foreign-unfence` had one order that never ended, which is N128.
