@@ -131,7 +131,7 @@ func TestEachPaymentCountsOnceThoughBothEndsOfMovesAreRestored(t *testing.T) {
 	}
 }
 
-// playMovesAndRestores either restores any cell, or restores one and lets records expire. For both at once, see the known issues.
+// playMovesAndRestores restores any cell, or always the same one.
 func playMovesAndRestores(t *testing.T, random *rand.Rand, anyCell bool) {
 	r := &region{t: t, cells: map[string]*cell[transfer]{}, backups: map[string]*cell[transfer]{}}
 	for _, name := range r.Names() {
@@ -166,7 +166,7 @@ func playMovesAndRestores(t *testing.T, random *rand.Rand, anyCell bool) {
 		case draw < 35:
 			t.Logf("%s is backed up", name)
 			r.backups[name] = r.cells[name].clone()
-		case draw < 39, anyCell:
+		case draw < 39:
 			if anyCell {
 				unlucky = name
 			}

@@ -13,16 +13,17 @@ An unfinished move does the same with no earlier stay, if the destination's back
 - A history that is copied again keeps the entries of the records that only the destination has. A task that is replayed from the top first drops any copy of its entries.
 - Every move writes plain values to the set that is not in use, where only a move back did. A record that claims one notes the move that brought it, and until a move has been received it is
   withheld and replayed. That takes the place of [N52](N52-copied-state-is-changed-again.md)'s rule for withholding.
+- A third cell may remember a later stay than both ends of the last move. The copy is then made from that cell, since a replay brings back no plain value that is older than retention.
 
 **Test.** `mover/stay_test.go`, which has the first case, and `TestEachPaymentCountsOnceThoughBothEndsOfMovesAreRestored`. That is the random search with any cell restored, and held on 1,400 seeds.
+With the last change it lets records expire too, and held on 500. `once/third_cell_test.go` has that change's case.
 
 **Cost.** A tenancy, a page and a task have new fields. A tenant's plain values take twice the room in any cell that it has come to twice.
 A destination that takes nothing from the pages also goes without the records that an unfinished move had given the source, so those orders come back from the logs.
-
-**Still open:** for plain values only, which the pharmacy has none of. If a third cell remembers a later stay than both ends of the last move, its values are not asked for, and the replay makes up only for
-the changes within retention. `third_cell_has_the_values_test.go`, among the known bugs, shows it. To try: copy again from whichever cell has the latest stay. Now only the home's `from` gives such pages.
+If both ends have forgotten a stay, `unfence` also needs the cells that the tenant left since, and a fenced one must begin its own replay first.
 
 **Reviewed.** A second engineer wrote two more random searches, and found nothing wrong. Each runs with no restore, with one cell restored, and with any. `mover/search_test.go` has the pharmacy's orders in flight
 and parked, resends, both orderings, a mover that is killed, moves that are undone, two cells restored at once, and the real `unfence`, which shows the cell only some of the lines. It held on 1,100 seeds with any cell restored,
 and on 300 for each other case. In 400 of them a task was taken back 68 times, but none kept an entry that only the destination had, so that rests on `stay_test.go` alone. `once/restored_in_flight_test.go` has payments
 with plain values in flight, and held on 300 seeds for each case. Neither search lets records expire, or has a sweep of more than one page. The test that replaced `stale_source_test.go` is the same case.
+The copy from a third cell is that engineer's own, and nobody else has tried to break it.

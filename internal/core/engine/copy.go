@@ -35,13 +35,13 @@ func (v *View) scan(after uint64, visit func(slot uint64, record *wire.Task, enc
 
 // BlankPage begins the next page of a tenant's records for its destination, which a
 // view of this same moment must Fill. It returns nil unless this cell is the source of
-// a move of that tenant, or was the source of its last, whose destination may have lost them.
+// a move of that tenant, or has had it before its present cell, which may have lost them.
 func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte, parkedAfter uint64) *wire.Page {
 	tenant := e.tenancyOrFounding(name)
 	move, last := proto.CloneOf(tenant.Move), e.drained(name)
-	queue, again := e.queueOrEmpty(name), tenant.Home.From == e.cell
+	queue, again := e.queueOrEmpty(name), tenant.Home.From == e.cell || tenant.Stay > 0 && tenant.Home.Cell != e.cell
 	if again {
-		move, last = MoveInto(tenant.Home), queue.Head == queue.Tail
+		move, last = MoveInto(tenant.Home, e.cell), queue.Head == queue.Tail
 	}
 	if move.GetFrom() != e.cell || after > e.state.LastSlot {
 		return nil

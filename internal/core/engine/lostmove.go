@@ -14,7 +14,7 @@ import (
 //
 //   - If a tenant left in the lost time, the cell lets go of it.
 //   - If one arrived, the cell awaits it, and answers Moving until its records have been
-//     copied again from the cell that it came from. That is done only in a replay, before its
+//     copied again from a cell that had it before. That is done only in a replay, before its
 //     first page, so that the tenant's lines are replayed too.
 //
 // One that left and came back is let go of, and then awaited.
@@ -44,9 +44,9 @@ func await(tenant *wire.Tenancy, home *wire.Home) {
 	}
 }
 
-// MoveInto returns the move that copies a tenant's records to its home once more.
-func MoveInto(home *wire.Home) *wire.Move {
-	return &wire.Move{Tenant: home.Tenant, Version: home.Version, From: home.From, To: home.Cell}
+// MoveInto returns the move that copies a tenant's records to its home once more, from that cell.
+func MoveInto(home *wire.Home, from string) *wire.Move {
+	return &wire.Move{Tenant: home.Tenant, Version: home.Version, From: from, To: home.Cell}
 }
 
 // takesInReplay reports whether a fenced cell takes the step. It must own the same tenants at

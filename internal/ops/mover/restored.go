@@ -154,18 +154,14 @@ func (m Mover) copyIfAwaited(ctx context.Context, cell string) error {
 
 func (m Mover) copyAgain(ctx context.Context, destination *wire.Standing) error {
 	home := destination.Tenant.Awaited
-	// The source gives pages only for the home that it knows, and may not have heard of a later move that was undone.
-	if err := m.tell(ctx, home.From, home); err != nil {
-		return err
-	}
-	source, err := m.Cells.Standing(ctx, home.From, m.Tenant)
+	source, err := m.bestSource(ctx, destination)
 	if err != nil {
 		return err
 	}
 	if engine.TooFarAhead(destination.PlainWindowStartMs, source.WindowStartMs) {
 		return ErrTimesDiffer
 	}
-	c := m.beginCopy(engine.MoveInto(home), source, destination)
+	c := m.beginCopy(engine.MoveInto(home, source.Cell), source, destination)
 	for last := false; !last; {
 		if last, err = c.copyPage(ctx); err == nil {
 			err = m.Cells.Pause(ctx, pageGap)
@@ -175,4 +171,35 @@ func (m Mover) copyAgain(ctx context.Context, destination *wire.Standing) error 
 		}
 	}
 	return m.step(ctx, home.Cell, learn(home))
+}
+
+// bestSource returns the cell whose state is from the tenant's latest stay. That is the one it came
+// from, unless that was restored too. Only then is a cell asked that the tenant left earlier.
+func (m Mover) bestSource(ctx context.Context, destination *wire.Standing) (*wire.Standing, error) {
+	home := destination.Tenant.Awaited
+	ask := func(cell string) (*wire.Standing, error) {
+		// A cell gives pages only for the home that it knows, and may not have heard of a later move.
+		if err := m.tell(ctx, cell, home); err != nil {
+			return nil, fmt.Errorf("cell %s: %w", cell, err)
+		}
+		return m.Cells.Standing(ctx, cell, m.Tenant)
+	}
+	best, err := ask(home.From)
+	if err != nil {
+		return nil, err
+	}
+	for _, left := range slices.Backward(home.Departures) {
+		if left.Cell == home.From || left.Cell == home.Cell || !slices.Contains(m.Cells.Names(), left.Cell) ||
+			left.Version <= max(best.Tenant.Stay, destination.Tenant.Stay) {
+			continue
+		}
+		other, err := ask(left.Cell)
+		if err != nil {
+			return nil, err
+		}
+		if other.Tenant.Stay > best.Tenant.Stay {
+			best = other
+		}
+	}
+	return best, nil
 }

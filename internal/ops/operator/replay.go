@@ -141,7 +141,7 @@ func (r Replay) begin(ctx context.Context) (*wire.Fence, error) {
 		}
 		m := mover.Mover{App: r.App, Cells: r.Cells, Tenant: tenant.Home.Tenant, Say: r.Say, Copied: func(mover.Progress) {}}
 		if err := m.CopyAgain(ctx, r.Cell); err != nil && !r.RiskTwoOwners {
-			return nil, fmt.Errorf("%w. If cell %s is fenced too, run this for that cell, and then again for this one", err, tenant.Awaited.From)
+			return nil, fmt.Errorf("%w. If cell %s, or another that could not be asked, is fenced too, run this for that cell, and then again for this one", err, tenant.Awaited.From)
 		} else if err != nil {
 			r.Say("%v. It gets 503 until it has been moved here again", err)
 		}

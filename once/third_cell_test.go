@@ -1,5 +1,3 @@
-// Copy to: once
-
 package once_test
 
 import "testing"
