@@ -26,4 +26,9 @@ If both ends have forgotten a stay, `unfence` also needs the cells that the tena
 and parked, resends, both orderings, a mover that is killed, moves that are undone, two cells restored at once, and the real `unfence`, which shows the cell only some of the lines. It held on 1,100 seeds with any cell restored,
 and on 300 for each other case. In 400 of them a task was taken back 68 times, but none kept an entry that only the destination had, so that rests on `stay_test.go` alone. `once/restored_in_flight_test.go` has payments
 with plain values in flight, and held on 300 seeds for each case. Neither search lets records expire, or has a sweep of more than one page. The test that replaced `stale_source_test.go` is the same case.
-The copy from a third cell is that engineer's own, and nobody else has tried to break it.
+The copy from a third cell is that engineer's own.
+
+**Reviewed.** A third engineer read the copy from a third cell, and found no wrong answer. No cell is passed over that could remember a later stay, an ordinary move's source never gives such pages,
+and a page's seal is checked against the cell that gave it. With that change `mover/search_test.go` held on 500 seeds with any cell restored, in which a third cell was chosen some 50 times. No such copy was made between real processes.
+One cost is new. If both ends were restored and that third cell stays dead, `unfence --risk-two-owners` leaves the tenant with 503, where it used to copy from the cell that the tenant came from.
+`move` asks the same cell, so it fails too until that cell is back or is taken out of the configuration. In the second case the older values are taken without a word.

@@ -1,0 +1,15 @@
+# N128. The checker stopped sending an order once its rival had been refused
+
+**Showed.** `foreign-unfence` broke `finishes` at 917abaa, with the seed 140227: one order never ended. It was admitted just before the cell was killed, and had called only the formulary.
+The restore forgot it. None of its sendings got an answer but the last, which got 503 while the cell was fenced. It was neither sent nor read after the fence had been lifted.
+
+**Cause.** The checker's own error. Its ward ends a run by sending each order that has had no final answer until it has one, and it noted final answers by id.
+A rival with the same id and another quantity had got 422, so the order passed for ended. The cell did as the runbook says: a forgotten order that never called the cabinet is new if it is sent again.
+The ward had 22 other unfinished orders that had called the formulary and not the cabinet in the lost time, and all of them ended.
+
+**Fix.** The ward notes a final answer for the whole order that got it (`BusyWard` in outsider/storm/ward.py). No rule has changed, and every order that it was sure to read back before, it still is.
+
+**Test.** That scenario, which has not been played since. With its doors replaced by a stub, the ward left such an order out before the change, and sends it after.
+The old record is still judged broken, since it lacks that sending.
+
+**Cost.** None.
