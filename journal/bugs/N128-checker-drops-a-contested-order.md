@@ -13,3 +13,5 @@ The ward had 22 other unfinished orders that had called the formulary and not th
 The old record is still judged broken, since it lacks that sending.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the two lines. An order that now counts as ended did so before too, so no fewer orders are sent again and read back. No rule changed.

@@ -50,11 +50,16 @@ func (e *Engine) keepTime(entry *wire.Entry) {
 	if k.Gap != wire.Timekeeping_NONE {
 		nowMS += e.closeGap(nowMS)
 	} else {
-		slewMS := min(max(majorityOffsetMS(k), -maxSlewMS), maxSlewMS)
+		offsetMS, leastStepMS := majorityOffsetMS(k), minMakeUpMS*int64(1+len(k.Corrections))
+		if maxSlewMS > playMS {
+			// After a long stop the slew could pay the whole debt at once, and that would age every task.
+			offsetMS, leastStepMS = min(offsetMS, max(0, offsetMS-k.OwedMs)), playMS
+		}
+		slewMS := min(max(offsetMS, -maxSlewMS), maxSlewMS)
 		nowMS += slewMS
 		noteSlew(k, e.state.NowMs, nowMS)
 		moveAgainstClocks(k, slewMS)
-		nowMS += makeUp(k, nowMS)
+		nowMS += makeUp(k, nowMS, leastStepMS)
 		noteLeads(k, elapsedMS)
 	}
 	k.MajorityOffsetMs = majorityOffsetMS(k)

@@ -319,3 +319,16 @@ func TestChangesOfLeaderOnSlowLinksLoseNoTime(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallDebtAgesNoDoseWhenItIsPaidAfterALongStop(t *testing.T) {
+	c := withTwoDown(t)
+	c.Machines[0].Error = -900 * time.Millisecond
+	c.TickWith(2*time.Second, rightClocks)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	setDown(c, false, 3, 4)
+	c.TickWith(0, rightClocks)
+	c.TickWith(12*hour, rightClocks)
+	c.TickWith(12*hour-400*time.Millisecond, rightClocks)
+	c.Place(c.Order("too-soon", "ann", "warfarin"), et.Clashing)
+	c.Want("too-soon", "rejected interaction")
+}

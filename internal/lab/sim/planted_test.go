@@ -98,7 +98,7 @@ var plantedBugs = []plantedBug{
 	{"the leader's clock alone tells the time", "internal/core/replica/clock.go",
 		"max(1, peer.heartbeat.ClockMs+(r.now-peer.uptime.heardAt).Milliseconds())", "clocks[r.ID-1]"},
 	{"the cell's time jumps with three clocks", "internal/core/engine/clock.go",
-		"min(max(majorityOffsetMS(k), -maxSlewMS), maxSlewMS)", "max(majorityOffsetMS(k), -maxSlewMS)"},
+		"min(max(offsetMS, -maxSlewMS), maxSlewMS)", "max(offsetMS, -maxSlewMS)"},
 	{"two wrong clocks halt the cell", "internal/core/engine/clock.go",
 		"return against >= majority", "return against >= 2"},
 	{"a halt for the clock never ends by itself", "internal/core/engine/clock.go",
