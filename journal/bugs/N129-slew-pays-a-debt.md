@@ -10,3 +10,7 @@ and the cell was then off for twelve hours. So one tick paid it all, with no cor
 **Test.** `TestASmallDebtAgesNoDoseWhenItIsPaidAfterALongStop` fails without the fix, and the seed passes with it. The planted bug that patches the slew follows the new name of its variable.
 
 **Cost.** At most one more correction for each stop of over 200 s.
+
+**Reviewed.** A second engineer ran 1,500 random histories of the engine, and found no time ahead and no corrections that overlap. In 36 cases a dose's day was at most 400 ms short, which is
+the play that readings are allowed, where it had been 1,150. Only retention bounds the number of these corrections. If the debt was false and three wall clocks lead by as much,
+that lead now becomes a correction too, so doses count for that much longer.
