@@ -8,6 +8,7 @@ one core for 8 simulated seconds.
     unidose-lab sim --seeds 100000          # prints what the runs reached, and each seed that fails
     unidose-lab sim --seed 4711 --trace
     go test ./internal/lab/sim -plant       # the planted bugs too; -story traces the scenarios
+    go test ./internal/lab/sim -scenario-seeds=120 -timeout=0
 
 The simulator knows no application. The pharmacy's orders and audit are its workload, in `internal/lab/pharmacysim`: see [test-kit](test-kit.md).
 

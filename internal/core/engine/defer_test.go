@@ -155,6 +155,7 @@ func behindABadGateway(t *testing.T, abilities et.Abilities) (c *et.Cell, probes
 }
 
 func TestLostProbesBackOffAndHoldUpNeitherDosesNorOtherCalls(t *testing.T) {
+	t.Parallel()
 	c, probes := behindABadGateway(t, et.Neither)
 	if want := []int{0, 10, 30, 70, 150}; !slices.Equal(probes, want) {
 		t.Fatalf("billing was probed at ticks %v, want %v", probes, want)

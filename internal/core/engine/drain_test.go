@@ -80,6 +80,7 @@ func (q *queuedBilling) unbilled() int { return q.Parked() + q.InFlight() }
 
 // Billing that takes 40 calls a second keeps up with the hospitals' mean, which is 23.
 func TestABacklogDrainsNoFasterThanBillingCanTakeIt(t *testing.T) {
+	t.Parallel()
 	for _, settle := range []bool{false, true} {
 		q := owing(t, 6000, settle)
 		longestQueue, mostDoubts := 0, 0
@@ -95,6 +96,7 @@ func TestABacklogDrainsNoFasterThanBillingCanTakeIt(t *testing.T) {
 }
 
 func TestABacklogDrainsAtFullSpeedIntoAQuickBilling(t *testing.T) {
+	t.Parallel()
 	q := owing(t, 6000, true)
 	for range 40 {
 		q.work(1000)
@@ -105,6 +107,7 @@ func TestABacklogDrainsAtFullSpeedIntoAQuickBilling(t *testing.T) {
 }
 
 func TestADrainSlowsDownWhenBillingSuddenlyDoes(t *testing.T) {
+	t.Parallel()
 	for _, callsPerTick := range []int{1, 4} {
 		q := owing(t, 6000, true)
 		for range 10 {
@@ -239,6 +242,7 @@ func TestOrdersThatFaultWhenResumedHoldUpNoOtherBills(t *testing.T) {
 
 // Each fault is an incident, and too many of those would stop every dose.
 func TestABacklogThatAllFaultsDoesNotHaltTheCell(t *testing.T) {
+	t.Parallel()
 	if q := drainUnder(t, flawedRules{pharmacytest.Rules, ""}, 3000); q.Halt() != "" {
 		t.Errorf("the cell is halted for %s", q.Halt())
 	}

@@ -82,6 +82,7 @@ var bottlenecks = map[string]func(*testing.T) *rush{
 }
 
 func TestAFirstFloodFailsNoOrderThoughAnOutageFollows(t *testing.T) {
+	t.Parallel()
 	for name, newCell := range bottlenecks {
 		for _, hospitals := range []int{1, 140} {
 			t.Run(fmt.Sprint(name, "/", hospitals), func(t *testing.T) {
@@ -105,6 +106,7 @@ func TestAFirstFloodLeavesRoomForAnotherHospital(t *testing.T) {
 
 // Twenty hospitals share the queue, so it grows to nearly all that is allowed.
 func TestAQueueAtASystemThatFewOrdersNeedOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
 	r := newRush(t, false, map[string]uint32{"register": 2})
 	r.listing = func(order int) string {
 		if order%7 == 0 {
@@ -183,6 +185,7 @@ func TestABurstThatANarrowCabinetServesInNineSecondsIsNotRefused(t *testing.T) {
 }
 
 func TestThePeakIsNotRefusedFromAColdStart(t *testing.T) {
+	t.Parallel()
 	for total, sockets := range map[bool]uint32{false: 700, true: 0} {
 		r := newRush(t, total, map[string]uint32{"formulary": sockets, "cabinet": sockets, "register": sockets / 10})
 		r.drugs = []string{"a", "b", "c", "d"}

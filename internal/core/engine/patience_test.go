@@ -34,6 +34,7 @@ func ticksUntilDoubt(c *et.Cell) (ticks int) {
 }
 
 func TestACallIsSettledOnceItsReplyIsLaterThanThatSystemsEverAre(t *testing.T) {
+	t.Parallel()
 	for _, example := range []struct {
 		name      string
 		abilities et.Abilities

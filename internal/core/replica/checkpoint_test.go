@@ -29,6 +29,7 @@ func TestOnlyADigestFromTheSameStretchShowsDivergence(t *testing.T) {
 }
 
 func TestAReplicaWhoseCheckpointsAreStuckGoesOnForMinutesButNotForEver(t *testing.T) {
+	t.Parallel()
 	const stuck, healthy = 2, 3
 	c := newCell(t)
 	c.noCheckpoints[stuck] = true

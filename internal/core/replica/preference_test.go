@@ -10,6 +10,7 @@ import (
 func (c *cell) leaderID() uint64 { return c.replicas[1].Status().Leader }
 
 func TestThePreferredReplicaWinsATieAndKeepsTheLead(t *testing.T) {
+	t.Parallel()
 	for preferred := uint64(1); preferred <= replica.Size; preferred++ {
 		c := newCellPreferring(t, preferred)
 		c.run(5 * time.Second)
@@ -32,6 +33,7 @@ func (c *cell) slowly(id uint64, d time.Duration, while func() bool) {
 }
 
 func TestAPreferredReplicaThatIsSlowOnlyWhileItLeadsMustWaitForAnotherTurn(t *testing.T) {
+	t.Parallel()
 	const preferred = 3
 	c := newCellPreferring(t, preferred)
 	leads := func() bool { return c.leaderID() == preferred }
@@ -52,6 +54,7 @@ func TestAPreferredReplicaThatIsSlowOnlyWhileItLeadsMustWaitForAnotherTurn(t *te
 }
 
 func TestASlowReplicaIsNotPreferred(t *testing.T) {
+	t.Parallel()
 	preferred := newCell(t).leaderID()%replica.Size + 1
 	c := newCellPreferring(t, preferred)
 	term := c.replicas[1].Status().Term

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAReplicaWhoseDiskCrawlsSendsClientsElsewhereUntilItRecovers(t *testing.T) {
+	t.Parallel()
 	for id := uint64(1); id <= replica.Size; id++ {
 		c := newCell(t)
 		c.stuck[id] = true
@@ -24,6 +25,7 @@ func TestAReplicaWhoseDiskCrawlsSendsClientsElsewhereUntilItRecovers(t *testing.
 }
 
 func TestAStallOfEveryDiskSendsNobodyAway(t *testing.T) {
+	t.Parallel()
 	c := newCell(t)
 	c.stuck = [...]bool{1: true, true, true, true, true}
 	c.run(700 * time.Millisecond)
@@ -35,6 +37,7 @@ func TestAStallOfEveryDiskSendsNobodyAway(t *testing.T) {
 }
 
 func TestDisksThatAreAllSlowForLongSendNobodyAway(t *testing.T) {
+	t.Parallel()
 	for _, sync := range []time.Duration{450 * time.Millisecond, 600 * time.Millisecond, time.Second} {
 		c := newCell(t)
 		for range 20 {
@@ -52,6 +55,7 @@ func TestDisksThatAreAllSlowForLongSendNobodyAway(t *testing.T) {
 }
 
 func TestSlownessThatGoesRoundLeavesThreeReplicasServing(t *testing.T) {
+	t.Parallel()
 	c := newCell(t)
 	for turn := range uint64(20) {
 		c.stuck = [replica.Size + 1]bool{}

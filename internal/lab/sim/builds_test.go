@@ -68,6 +68,7 @@ func TestACellThatCrashedWaitsForItsBuildAndRewritesNoOrder(t *testing.T) {
 }
 
 func TestACellThatIsStoppedCleanlyStartsOnOtherRules(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(scene){
 		"all at once": scene.stopAll,
 		"one by one": func(s scene) {

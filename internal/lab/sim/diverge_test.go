@@ -85,6 +85,7 @@ func (s scene) keepOneDisk() {
 }
 
 func TestACellHaltsWhenNoThreeCanAgreeAndGoesOnFromOneDisk(t *testing.T) {
+	t.Parallel()
 	for _, readings := range [][]int{{1, 2, 3, 4, 5}, {1, 1, 2, 2, 3}, {1, 2, 3, 4}} {
 		t.Run(fmt.Sprint(readings), func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {
@@ -112,6 +113,7 @@ func TestACellHaltsWhenNoThreeCanAgreeAndGoesOnFromOneDisk(t *testing.T) {
 }
 
 func TestAMissingDigestIsAwaitedAndThenThreeThatDifferHaltTheCell(t *testing.T) {
+	t.Parallel()
 	for _, readings := range [][]int{{1, 2, 3}, {1, 1, 2}, {1, 1, 2, 3}} {
 		t.Run(fmt.Sprint(readings), func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {
@@ -174,6 +176,7 @@ func TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem(t *testing.T) {
 }
 
 func TestAnOutvotedReplicaSendsNoSnapshotWhileThoseWhoOutvotedItAreSilent(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("it restarts: ", restarts), func(t *testing.T) {
 			play(t, shortLogSetup(), func(s scene) {
@@ -275,6 +278,7 @@ func TestAnOutvotedReplicaThatRestartsBeforeItsNextCheckpointIsStillOutvoted(t *
 
 // Its log would have another hash from there on, and pass for a history that the cell has forgotten.
 func TestAnEntryThatIsSpoiledInOneReplicasMemoryFencesNothing(t *testing.T) {
+	t.Parallel()
 	for name, rank := range map[string]int{"the leader's": 0, "a follower's": 1} {
 		t.Run(name, func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {
@@ -300,6 +304,7 @@ func TestAnEntryThatIsSpoiledInOneReplicasMemoryFencesNothing(t *testing.T) {
 
 // The point that it tells its peers and the shims would be in no history, so they would take it for a forgotten one.
 func TestAPointThatIsSpoiledInOneReplicasMemoryFencesNothing(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*wire.Lineage){
 		"the running hash": func(l *wire.Lineage) { l.Chain ^= 1 << 40 },
 		"the latest hash":  func(l *wire.Lineage) { l.Hashes[len(l.Hashes)-1] ^= 1 },

@@ -57,6 +57,7 @@ func (s scene) awaitSuccessor(former *replicaNode, limit time.Duration) {
 }
 
 func TestTheLeadAndTheClientsLeaveASlowReplica(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		drag drag
 		disk slowness
@@ -110,6 +111,7 @@ func TestAFollowerThatStallsDuringItsSyncsDoesNotBlameItsDisk(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffIsSoonReplaced(t *testing.T) {
+	t.Parallel()
 	for name, cutOff := range map[string]func(s scene, p *process){
 		"silent": func(s scene, p *process) { s.isolate(p) },
 		"mute":   func(s scene, p *process) { s.cut([]*process{p}, s.allBut(p)) },
@@ -250,6 +252,7 @@ func TestARunOfSlowishSyncsMovesTheLeadOnlyIfNoneIsQuick(t *testing.T) {
 
 // The simulator's own check of the cell's time judges this, as the links mend.
 func TestNoTaskAgesWhenLinksMendThatWereSlowSinceAPowerCut(t *testing.T) {
+	t.Parallel()
 	const delay = 900 * ms
 	for name, crashes := range map[string]bool{"under one leader": false, "between two": true} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,8 @@ var quarry = flag.String("hunt", "", "in place of the tests, run seeds until one
 const (
 	// plantedSeeds is how many seeds the simulator gets to catch a bug.
 	plantedSeeds = 10_000
-	huntingCores = 4
+	// A hunt starts on huntingCores. A long one would be left to run alone, so it takes one more for each runsPerCore runs.
+	huntingCores, runsPerCore = 4, 25
 )
 
 // habitats say, of the bugs that only a rare kind of run can reach, which kind that is. The
@@ -84,18 +86,23 @@ func hunt(bug string) {
 	var taken, played atomic.Uint64
 	var caught atomic.Bool
 	var hunters sync.WaitGroup
-	for range huntingCores {
-		hunters.Go(func() {
-			for seed := taken.Add(1); seed <= plantedSeeds && !caught.Load(); seed = taken.Add(1) {
-				if livesIn := habitats[bug]; livesIn != nil && !livesIn(drawSetup(pharmacysim.Workload, seed)) {
-					continue
-				}
-				runs := played.Add(1)
-				if err := Run(pharmacysim.Workload, seed, nil).Err; err != nil && !caught.Swap(true) {
-					fmt.Printf("in run %d, seed %d failed %v\n", runs, seed, err)
-				}
+	var hunter func()
+	hunter = func() {
+		for seed := taken.Add(1); seed <= plantedSeeds && !caught.Load(); seed = taken.Add(1) {
+			if livesIn := habitats[bug]; livesIn != nil && !livesIn(drawSetup(pharmacysim.Workload, seed)) {
+				continue
 			}
-		})
+			runs := int(played.Add(1))
+			if runs%runsPerCore == 0 && huntingCores+runs/runsPerCore <= runtime.GOMAXPROCS(0) {
+				hunters.Go(hunter)
+			}
+			if err := Run(pharmacysim.Workload, seed, nil).Err; err != nil && !caught.Swap(true) {
+				fmt.Printf("in run %d, seed %d failed %v\n", runs, seed, err)
+			}
+		}
+	}
+	for range huntingCores {
+		hunters.Go(hunter)
 	}
 	hunters.Wait()
 }

@@ -107,6 +107,7 @@ func TestACellThatThreeClocksSlewedAstrayWhileItWasOffTakesTheOperatorsWord(t *t
 
 // The simulator's own check of corrections judges these. It excuses only what the fast machine hid by leaving.
 func TestAFastCounterAmongTheOnlyThreeDoesNotHoldTheTimeBackWhenOthersReturn(t *testing.T) {
+	t.Parallel()
 	for name, leaves := range map[string]int{"it stays": 2, "it leaves": 1} {
 		t.Run(name, func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {

@@ -89,6 +89,7 @@ func (m *market) send(o *order, due time.Duration) {
 }
 
 func TestAnOverloadedCellServesItsCapacityAndIsSoonNormal(t *testing.T) {
+	t.Parallel()
 	const perByte, capacity = 800 * time.Nanosecond, 3000
 	for _, factor := range []int{2, 10} {
 		t.Run(fmt.Sprint(factor, " times"), func(t *testing.T) {
@@ -105,6 +106,7 @@ func TestAnOverloadedCellServesItsCapacityAndIsSoonNormal(t *testing.T) {
 }
 
 func TestAPauseAtThePeakRefusesNoOrder(t *testing.T) {
+	t.Parallel()
 	for name, strike := range map[string]func(*market){
 		"the leader dies":    func(m *market) { m.cell.leader().crash() },
 		"the disks are slow": func(m *market) { slowDown(m.cell.replicas, slowness{slowSync, slowSync}) },

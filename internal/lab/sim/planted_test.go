@@ -68,7 +68,7 @@ var plantedBugs = []plantedBug{
 	{"a stretch's last entry passes for lost", "internal/core/engine/lineage.go",
 		"return index <= e.getIndex(stretchKey(stretch))", "return index < e.getIndex(stretchKey(stretch))"},
 	{"a lifted fence brings no forgotten order back", "internal/core/engine/trace.go",
-		"case earlier, held == nil &&", "case earlier, held == nil ||"},
+		"held == nil && e.endedAndExpired(attempts[first].Call, lastMS):", "held == nil:"},
 	{"a lifted fence takes no homes from the other cells", "internal/core/engine/replay.go",
 		"e.recallHome(home)", "_ = home"},
 	{"a copy resumes from a slot of a lost history", "internal/core/engine/copy.go",
@@ -274,6 +274,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("it builds the product once for each bug: ask for it with -plant")
 	}
+	t.Parallel()
 	// Much of a bug's time goes to building it, which keeps few cores busy.
 	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/huntingCores))
 	for _, bug := range plantedBugs {

@@ -6,6 +6,7 @@ import (
 )
 
 func TestAPreferredLeaderThatIsSlowLosesTheLeadAndDoesNotTakeItBack(t *testing.T) {
+	t.Parallel()
 	setup := defaultSetup()
 	setup.preferred = 3
 	for name, slowing := range map[string]drag{"late packets": {late: 20 * ms}, "slow processor": {stall: 40 * ms}} {

@@ -15,6 +15,7 @@ func (s scene) awaitRejoined(r *replicaNode) {
 }
 
 func TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined(t *testing.T) {
+	t.Parallel()
 	// Those that the old machine meets may have only their disks' word for its replacement,
 	// and one of them may have missed that altogether.
 	for name, missed := range map[string]int{"both heard of it": 0, "one missed it": 1} {
@@ -25,6 +26,7 @@ func TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined(t *test
 }
 
 func TestAMachineWhoseDiskWasCopiedAndVouchedForCountsForNothingWhenItComesBack(t *testing.T) {
+	t.Parallel()
 	for name, startVouched := range waysToVouch {
 		t.Run(name, func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {

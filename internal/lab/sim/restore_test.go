@@ -155,6 +155,7 @@ var waysToVouch = map[string]func(*replicaNode){
 }
 
 func TestRestoredDisksThatAreVouchedForWinNoTermOfTheLostHistory(t *testing.T) {
+	t.Parallel()
 	for name, startVouched := range waysToVouch {
 		t.Run(name, func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) { s.restoreBesideUnappliedEntries(startVouched) })

@@ -24,7 +24,10 @@ const (
 
 func defaultSetup() setup { return calmSetup(pharmacysim.Workload) }
 
-var trace = flag.Bool("story", false, "print all that happens in each scenario")
+var (
+	trace      = flag.Bool("story", false, "print all that happens in each scenario")
+	sceneSeeds = flag.Uint64("scenario-seeds", seedsPerScenario, "how many seeds each scenario is played under")
+)
 
 // A scene is a world that a test scripts. All its times are simulated.
 type scene struct {
@@ -37,7 +40,7 @@ type scene struct {
 // any other: it is healed, must make progress and is audited.
 func play(t *testing.T, setup setup, script func(scene)) {
 	t.Parallel()
-	for seed := range uint64(seedsPerScenario) {
+	for seed := range *sceneSeeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			var story io.Writer
 			if *trace {

@@ -26,6 +26,7 @@ func (s scene) expectOrdersServed(count int) {
 }
 
 func TestOrdersAreServedWhileEveryLinkIsSlow(t *testing.T) {
+	t.Parallel()
 	setup := defaultSetup()
 	setup.patientClients = true
 	for _, late := range []time.Duration{250 * ms, 1200 * ms} {
@@ -75,6 +76,7 @@ func TestOrdersAreServedOnOneSlowDiskWhileTwoReplicasAreDeaf(t *testing.T) {
 }
 
 func TestOrdersAreServedWhileMostProcessorsAreSlow(t *testing.T) {
+	t.Parallel()
 	setup := defaultSetup()
 	setup.patientClients = true
 	for _, test := range []struct {
@@ -118,6 +120,7 @@ func TestAClientThatWaitsIsAnsweredWhileMostDisksAreVerySlow(t *testing.T) {
 }
 
 func TestARollCallOnSlowDisksWaitsForALiveShimAndNotForADeadOne(t *testing.T) {
+	t.Parallel()
 	for _, sync := range []time.Duration{500 * ms, slowSync} {
 		t.Run(sync.String(), func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {

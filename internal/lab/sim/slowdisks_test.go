@@ -140,6 +140,7 @@ func TestCheckpointsThatWereMergedLoseNothing(t *testing.T) {
 
 // A successor must sync the end of the log and then its own vote, which takes longer than Raft waits for it.
 func TestALeaderWhoseZoneIsHalfCutOffGivesWayOnSlowDisks(t *testing.T) {
+	t.Parallel()
 	const sync = 600 * ms
 	for name, strike := range map[string]func(s scene, zone, others []*replicaNode){
 		"from the shims and a third voter": func(s scene, zone, others []*replicaNode) {

@@ -42,6 +42,7 @@ func (s scene) putOnProbation(name string) {
 }
 
 func TestOthersAreServedWhileASystemDropsEveryCallAboutOneDrug(t *testing.T) {
+	t.Parallel()
 	for system, orders := range map[string]int{"formulary": 20, "cabinet": 3, "billing": 3, "register": 1} {
 		t.Run(system, func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {
@@ -58,6 +59,7 @@ func TestOthersAreServedWhileASystemDropsEveryCallAboutOneDrug(t *testing.T) {
 }
 
 func TestOthersAreServedWhileTheRegistersProbeIsStuckAtTheCabinet(t *testing.T) {
+	t.Parallel()
 	for _, settle := range []bool{false, true} {
 		t.Run(fmt.Sprint("settle ", settle), func(t *testing.T) {
 			setup := defaultSetup()

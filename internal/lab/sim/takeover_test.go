@@ -42,6 +42,7 @@ func (s scene) crashWithAnEntryThatNobodyApplied() {
 }
 
 func TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed(t *testing.T) {
+	t.Parallel()
 	for name, forget := range map[string]func(*replicaNode){
 		"it lost power":       (*replicaNode).losePower,
 		"its disk is blank":   func(r *replicaNode) { r.swapDisk(blankDisk()) },
@@ -112,6 +113,7 @@ func TestAReplicaThatMissedAnUpgradeWaitsForItsSnapshotAndNotForTheOldBuild(t *t
 }
 
 func TestAMendedBuildTakesOverAfterARebootOnceTheDisksThatWereStuckAreVouchedFor(t *testing.T) {
+	t.Parallel()
 	for name, startVouched := range waysToVouch {
 		for _, rebooted := range []int{1, replica.Size} {
 			t.Run(fmt.Sprint(rebooted, " ", name), func(t *testing.T) {
