@@ -32,3 +32,5 @@ Another tried a third rule: to let the lead pass a peer's word by only as much a
 The test now does that. The leader's own clock measures the round trip, so that grows with its gain.
 
 A third engineer checked the changed known test. Its bound of 500 ms and its link are as before, only the leader turns fast later, and it still fails.
+
+A fourth saw that the case of a leader that is fast from the start had thereby been dropped. The known test now plays both.

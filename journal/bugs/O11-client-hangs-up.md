@@ -39,3 +39,6 @@ A dead replica was left within 0.2 s, and so was a frozen one, unless the cell w
 A partition looks the same to the client as that freeze. [N119](N119-patience-while-billing-is-away.md) came of this.
 The player's change only sends more, and its older tests are unchanged. The failing script had been deleted with nothing as strict in its place, so it is back, unchanged.
 What is left to try is a test on a quiet machine that holds the storm to 90% of what `overload` serves on the same cores, with no order unserved.
+
+**Tests checked.** A third engineer compared them with their text at 89678f9. `load/player_test.go` only shares its setup. The two tests that left `patience_test.go` drove a counter that is gone.
+What they stood for is still demanded: the least patience by default, 16 times that at most, and the least again after a calm. That a frozen replica earns none is given up, which is the cost above.

@@ -13,3 +13,23 @@
 
 **Reviewed.** A second engineer compared the first two tests with their text before those commits, and they are the same. The switch that turns `Verify` off has
 come back for D6's new tests of a hung leader alone, which take 8 s with it and over 100 s without.
+
+**Checked again.** An engineer who wrote none of them read every test and checker that lost a line between 89678f9 and 275780e. Two had become weaker, and are restored.
+
+- The planted bug "a lifted fence brings no forgotten order back" had grown while it followed the code that it patches (a3825ed). It also passed over expired orders that the cell still held,
+  so the simulator could have caught it for that. It again drops only forgotten orders, and the first run of its hunt catches it.
+- The known bug's test for [N63](N63-fast-leader-speaks-for-a-peer.md) had changed its case, where it should have added one.
+
+No other has an easier limit, timing, workload or seed. Those that changed in substance have a note, in [T5](T5-skipped-sync-tests.md), [C13](C13-woken-shim.md), [O11](O11-client-hangs-up.md),
+[N57](N57-guess-that-passed-for-the-log.md), [N69](N69-checker-resends-another-date.md) and [N89](N89-history-steps-back.md). Of the rest:
+
+| What lost lines | Why it is as strict |
+| --- | --- |
+| `engine/window_test.go` (O1, O12, N91) | Only its rig changed, and that has its old drug, replies and windows unless a test sets others. |
+| `sim/hunt_test.go`, and the four other planted bugs that were edited | One scenario was added, for a new bug. The 10,000 seeds and the habitats are the same, and each edit makes the same mistake. |
+| The known bugs' tests for C13, N58 and O12 (`first_flood_test.go`) | They are ordinary tests now, word for word. |
+| Those for N15, N16, N52, N56, N59, N60, and C2's 50 dropped bills | An ordinary test has each one's case, and asks as much or more. |
+| That for N51 | It gives `--whole-since`. Without that the replay is refused, which N109's test demands. |
+| That for N68, and `sim/corrections.go` | It looked only for a count that is gone. What was counted now fails the run, but for the time that no cell could tell from a debt. |
+| `sim/probation.go`, `replay.go` and `tasks.go` (N85, N95, N125) | Each excuses one more case, which its entry shows to be right. No limit moved. |
+| `pharmacychaos/audit.go` and `traffic.go` (T1) | Without `--overload`, an unfinished order still fails the run. |
