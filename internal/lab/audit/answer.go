@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -158,6 +159,6 @@ func sameOrder(a, b history.Request) bool {
 
 // parseTime gives the zero time for text that is not RFC 3339.
 func parseTime(text string) time.Time {
-	t, _ := time.Parse(time.RFC3339, text)
+	t, _ := time.Parse(time.RFC3339, strings.ToUpper(text)) // That allows t and z, and package time does not.
 	return t
 }

@@ -3,6 +3,7 @@ package audit_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +22,10 @@ func TestCorrectRunsPass(t *testing.T) {
 			other := r.first("first").Request
 			other.Quantity++
 			r.attempt("order", other, 422, nil)
+		},
+		"a date in lower case": func(r *run) {
+			sent := &r.first("first").Request
+			sent.OrderedAt = strings.ToLower(sent.OrderedAt)
 		},
 		"a day passes": func(r *run) { r.wait(25 * time.Hour); r.place("next", "bob", "sedative", 8); r.read("bob") },
 		"records expire": func(r *run) {
