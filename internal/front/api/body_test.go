@@ -51,3 +51,13 @@ func TestALateBodyIsToBeSentAgainOnEveryRouteThatTakesOne(t *testing.T) {
 		}
 	}
 }
+
+// RFC 9110 lets any number of spaces follow the scheme, and a 401 is final.
+func TestAGoodTokenIsTakenHoweverManySpacesComeBeforeIt(t *testing.T) {
+	door, token := newDoor(t)
+	request, answer := httptest.NewRequest(http.MethodPut, "/v1/hospitals/h1/orders/o1", strings.NewReader("{}")), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer  "+token)
+	if door.ServeHTTP(answer, request); !strings.Contains(answer.Body.String(), "patient is required") {
+		t.Errorf("got %d: %s", answer.Code, answer.Body)
+	}
+}

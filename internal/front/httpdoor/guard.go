@@ -47,7 +47,7 @@ func (g Guard) Check(r *http.Request) (access.Grant, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		token = ""
 	}
-	grant, err := g.Keeper.Check(token)
+	grant, err := g.Keeper.Check(strings.TrimLeft(token, " "))
 	grant.Door, grant.Address = g.Door, r.RemoteAddr
 	return grant, err
 }

@@ -1,0 +1,11 @@
+# N135. A good token got 401 if two spaces came before it
+
+**Showed.** At a real cell, an order with two spaces after `Bearer` got 401, which is final. RFC 9110 and RFC 6750 allow one or more.
+
+**Cause.** The second space was taken for a part of the token.
+
+**Fix.** The spaces are passed over, at every HTTP door.
+
+**Test.** `TestAGoodTokenIsTakenHoweverManySpacesComeBeforeIt`.
+
+**Cost.** None.
