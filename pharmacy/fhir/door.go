@@ -58,9 +58,13 @@ func inJSON(handle once.Handler) once.Handler {
 // about tells the trail which hospital, patient and order a refused request named.
 func (d *door) about(r *http.Request) once.About {
 	query := r.URL.Query()
-	about := once.About{Tenant: r.PathValue("hospital"), ID: cmp.Or(r.PathValue("id"), query.Get("identifier"))}
-	if d.vocabularies.Of(about.Tenant).OwnsPatientIDs() {
-		about.Subject = strings.TrimPrefix(cmp.Or(query.Get("patient"), query.Get("subject")), "Patient/")
+	about := once.About{Tenant: r.PathValue("hospital"), ID: orderID(r.PathValue("id"))}
+	for _, by := range dispenses.searchBy { // These include a request's.
+		if named := by.id(query.Get(by.name)); !by.ofPatient {
+			about.ID = cmp.Or(about.ID, named)
+		} else if d.vocabularies.Of(about.Tenant).OwnsPatientIDs() {
+			about.Subject = cmp.Or(about.Subject, named)
+		}
 	}
 	return about
 }

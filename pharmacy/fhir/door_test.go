@@ -68,3 +68,26 @@ func TestRefusalsTellTheClientWhatToDoNext(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalNamesToTheTrailWhatItsRequestWouldHaveRead(t *testing.T) {
+	order, patient := once.About{Tenant: "h1", ID: "o_1"}, once.About{Tenant: "h1", Subject: "p1"}
+	for _, c := range []struct {
+		id, query string
+		want      once.About
+	}{
+		{"o.-1", "", order},
+		{"", "_id=o.-1", order},
+		{"", "identifier=o_1", order},
+		{"", "identifier=urn:ehr%7Co_1", order},
+		{"", "prescription=MedicationRequest/o.-1", order},
+		{"", "patient=p1", patient},
+		{"", "subject=Patient/p1", patient},
+	} {
+		request := httptest.NewRequest(http.MethodGet, "/?"+c.query, nil)
+		request.SetPathValue("hospital", "h1")
+		request.SetPathValue("id", c.id)
+		if got := new(door).about(request); got != c.want {
+			t.Errorf("%q %q is about %+v", c.id, c.query, got)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+# N134. A refused FHIR read was missing from its patient's trail
+
+**Showed.** Found by reading, and then in a test of what the door tells the trail. A search by `_id`, by `prescription` or by `identifier=SYSTEM|VALUE` that got 401 or 403 named no order.
+A read of `MedicationRequest/o.-1` named the order `o.-1`, though it asks for `o_1`. So neither was in the trail of that order's patient.
+
+**Cause.** The door read a refused URL in one way, and an allowed one in another.
+
+**Fix.** Both go by the same table of search parameters, and turn a resource's id into an order's.
+
+**Test.** `TestARefusalNamesToTheTrailWhatItsRequestWouldHaveRead`.
+
+**Cost.** None.
