@@ -66,3 +66,23 @@ func TestTheBannerOfAHaltedCellBlamesTheHaltAndNotTheNetwork(t *testing.T) {
 		t.Errorf("with no halt it says: %s", banner)
 	}
 }
+
+func TestTheBannerBlamesTheNetworkOnlyIfTheReplicaHearsNoMajority(t *testing.T) {
+	for want, c := range map[string]struct {
+		roles  string
+		report health.Report
+	}{
+		"far slower":      {"follower leader follower follower follower", health.Report{Crawling: true}},
+		"disks are stuck": {"leader follower follower follower follower", health.Report{Stuck: true}},
+		"A lost majority": {"follower follower recovering recovering recovering", health.Report{}},
+		"hears most":      {"follower follower follower silent silent", health.Report{}},
+		"cut off":         {"follower follower silent silent silent", health.Report{}},
+	} {
+		for role := range strings.FieldsSeq(c.roles) {
+			c.report.Replicas = append(c.report.Replicas, health.Replica{Role: role})
+		}
+		if banner := bannerFor(t, &c.report); !strings.Contains(banner, want) || want != "cut off" && strings.Contains(banner, "cut off") {
+			t.Errorf("in place of %q it says: %s", want, banner)
+		}
+	}
+}

@@ -35,6 +35,8 @@ type Report struct {
 	WorstCostUS int64 `json:"worst_cost_us"`
 	// Crawling says that it is not serving because its disk is far slower than its peers'.
 	Crawling bool `json:"crawling"`
+	// Stuck says that it is not serving because most of the cell's disks are stuck.
+	Stuck bool `json:"stuck"`
 	// Total says that every task waits for all those before it.
 	Total bool `json:"total"`
 	// Position is the highest that a task has taken, and so counts the cell's tasks.
@@ -96,7 +98,7 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Re
 	status, contacts, engine := core.Status(), core.Contacts(), core.Engine()
 	v := &Report{
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
-		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status.Fence), Crawling: status.Crawling,
+		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status.Fence), Crawling: status.Crawling, Stuck: status.Stuck,
 		Slow: status.Slow, BestCostUS: core.Cost().Best.Microseconds(), WorstCostUS: core.Cost().Worst.Microseconds(),
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),

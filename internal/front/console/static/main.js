@@ -80,6 +80,16 @@ const haltCauses = {
   roll_call: 'it has just started, and waits a moment for its witnesses',
 };
 
+const mostAre = (report, matches) => 2 * report.replicas.filter(matches).length > report.replicas.length;
+
+// troubleOf says why a replica does not serve, when the rest of its cell may.
+function troubleOf(report) {
+  if (report.crawling) return `The disk of ${report.name} is far slower than those of its peers.`;
+  if (report.role === 'recovering') return `${report.name} is still recovering.`;
+  if (mostAre(report, (r) => r.role !== 'silent')) return `${report.name} hears most of its cell, but is not in step with a leader.`;
+  return `${report.name} is cut off from a majority of its cell.`;
+}
+
 // A replica that is cut off can't tell whether it or the rest of the cell is at fault.
 function warning(answered) {
   const last = cell.readings.at(-1);
@@ -93,9 +103,14 @@ function warning(answered) {
     return h('p', null, h('strong', null, `The whole of cell ${last.cell} is halted: ${haltCauses[last.halt] ?? last.halt}.`),
       ` No replica serves ${names.task}s meanwhile. The runbook says what ends a halt for "${last.halt}".`);
   }
-  const trouble = !answered ? `${last.name} has not answered since ${moment(last.at_ms)}.`
-    : last.role === 'recovering' ? `${last.name} is still recovering.`
-      : `${last.name} is cut off from a majority of its cell.`;
+  if (answered && last.stuck) {
+    return h('p', null, h('strong', null, `Most of cell ${last.cell}'s disks are stuck.`), ` Its ${names.task}s wait for them, at every replica.`);
+  }
+  if (answered && mostAre(last, (r) => r.role === 'recovering')) {
+    return h('p', null, h('strong', null, `Most of cell ${last.cell}'s replicas are recovering.`),
+      ` No replica serves ${names.task}s meanwhile. If that lasts, see "A lost majority" in the runbook.`);
+  }
+  const trouble = answered ? troubleOf(last) : `${last.name} has not answered since ${moment(last.at_ms)}.`;
   return h('p', null, h('strong', null, trouble),
     ' What you see may be out of date, and nothing can be resolved here. The cell may be working without it. Try ',
     last.replicas.filter((r) => r.name !== last.name).map((r, i) => [i > 0 && ', ', h('a', { href: `${r.url}/console/` }, r.name)]), '.');
