@@ -91,9 +91,10 @@ func (s *Server[R]) ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, er
 
 // Prepay is for a door that is about to spend unusual processor time on one message. It waits
 // until the client of ctx has had its turn for that much, so that a flood of those is read slowly.
+// keptBytes is the memory that the message takes meanwhile, which counts against the client.
 // It returns [ErrUnavailable] if the connection ends first, and the door must then drop the message.
-func Prepay(ctx context.Context, work time.Duration) error {
-	if !gate.From(ctx).Prepay(work) {
+func Prepay(ctx context.Context, work time.Duration, keptBytes int) error {
+	if !gate.From(ctx).Prepay(work, keptBytes) {
 		return ErrUnavailable
 	}
 	return nil

@@ -142,6 +142,15 @@ func TestABodyOfVeryManyPartsIsDroppedIfItsSenderHangsUpBeforeItHasPaid(t *testi
 	})
 }
 
+func TestABodyThatWaitsToPayCountsAgainstItsSender(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a small allowance
+	synctest.Test(t, func(t *testing.T) {
+		c := &cell{Cell: et.New(t), t: t, conn: gatetest.MemberWithRoom(t, 1<<20)}
+		time.AfterFunc(time.Millisecond, func() { gate.From(c.conn).Hold(1<<20 - 32<<10) }) // That leaves no room for the body.
+		c.wantCreate(adding(active, `"note":[`+strings.Repeat("{},", 21_000)+"{}]").body(), http.StatusServiceUnavailable, "send it again")
+	})
+}
+
 // The first resend through a door is kept, so one that was taken for it would also get the true one refused.
 func TestAnOrderForAWardThatTheTablesLackDoesNotPassForTheOneAtAnotherCabinet(t *testing.T) {
 	c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{Wards: map[string]string{"4E": "c1"}}}

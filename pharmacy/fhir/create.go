@@ -78,7 +78,7 @@ func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translat
 	if err != nil {
 		return order, err
 	}
-	if err := once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{"))); err != nil {
+	if err := once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{")), cap(body)); err != nil {
 		return order, err
 	}
 	request, err := decode(body)

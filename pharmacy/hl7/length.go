@@ -64,3 +64,15 @@ func extraWork(message er7.Message, scopes []er7.Message) time.Duration {
 	}
 	return intake.ExtraWork(parts)
 }
+
+// segmentBytes is about what a segment takes, beside its text, in each list that has it.
+const segmentBytes = 128
+
+// keptBytes counts a message's segments twice, since split copies them, and those of its scopes.
+func keptBytes(message er7.Message, scopes []er7.Message) int {
+	count := 2 * len(message)
+	for _, scope := range scopes {
+		count += len(scope)
+	}
+	return count * segmentBytes
+}

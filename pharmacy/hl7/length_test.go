@@ -82,6 +82,22 @@ func TestAMessageOfVeryManyPartsIsDroppedIfItsConnectionEndsBeforeItHasPaid(t *t
 	}
 }
 
+// Each of these segments has four bytes, and takes fifty times that once it is parsed.
+func TestAMessageThatWaitsToPayCountsAsTheMemoryThatItsSegmentsTake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := newFixture(t), gatetest.MemberWithRoom(t, 4<<20)
+		for range 10 {
+			f.open(ctx, f.keeper.Check, f.complete(message("d1")+strings.Repeat("ZZZ\r", 3000)), false)
+		}
+		if ctx.Err() != nil {
+			t.Fatal("messages that fit one at a time closed their connection")
+		}
+		if f.open(ctx, f.keeper.Check, f.complete(message("d1")+strings.Repeat("ZZZ\r", 30_000)), false); ctx.Err() == nil {
+			t.Error("6 MB of segments waited at a gate that has room for 4")
+		}
+	})
+}
+
 func TestAStrangersMessageIsInNoPatientsTrailUnlessItsNumberIsTheHospitals(t *testing.T) {
 	f := newConfiguredFixture(t, vocabulary(intake.Tables{PatientIDAuthorities: []string{"STMARY"}}))
 	if about := f.firstOrder(parsed(t, message("d1"))); about.Patient != "" {

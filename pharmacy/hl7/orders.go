@@ -30,7 +30,7 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 	if toRead == nil {
 		refusal, toRead = errTooWordy, scopes(head, groups, s.namesOrder)
 	}
-	if err := once.Prepay(ctx, extraWork(message, toRead)); err != nil {
+	if err := once.Prepay(ctx, extraWork(message, toRead), keptBytes(message, toRead)); err != nil {
 		return nil, explainError(err)
 	}
 	if toRead == nil {

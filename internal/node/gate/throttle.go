@@ -42,10 +42,13 @@ func (c *Conn) Charge(cost time.Duration) {
 
 // Prepay waits until the connection has paid for work that is about to be done. A debt would be
 // lost when its connection closed, so it can't stand for much. If it closes first, the work must not be done.
-func (c *Conn) Prepay(cost time.Duration) (paid bool) {
+// The wait can be long, so the connection meanwhile holds the bytes that are kept for that work.
+func (c *Conn) Prepay(cost time.Duration, bytes int) (paid bool) {
 	if c == nil || cost <= 0 {
 		return true
 	}
+	c.Hold(bytes)
+	defer c.Release(bytes)
 	c.owed.Add(int64(cost))
 	c.Pay()
 	return c.at() != gone

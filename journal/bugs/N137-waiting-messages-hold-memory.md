@@ -1,0 +1,13 @@
+# N137. HL7 messages that waited to pay took a replica above 1 GiB
+
+**Showed.** At a real cell, one hospital's token sent 100 messages at once, each with 65,000 segments of four bytes. The replica's peak was 1,354 MiB.
+
+**Cause.** Since [N14](N14-many-parts-unpaid.md), such a message waits at the throttle after it has been split into segments, and before they are read. It then takes about 13 MB, and the gate counted half a megabyte.
+A FHIR body waited in the same way, and was not counted at all.
+
+**Fix.** `Prepay` is told what the door keeps meanwhile, and the connection holds that for as long as it waits. The same flood then peaked at 688 MiB, which is about the collector's soft limit, and the gate closed 83 of its connections.
+1,200 FHIR bodies of 64 KB peaked at 669 MiB before, and 643 MiB after.
+
+**Test.** `TestAMessageThatWaitsToPayCountsAsTheMemoryThatItsSegmentsTake` and `TestABodyThatWaitsToPayCountsAgainstItsSender`.
+
+**Cost.** `once.Prepay` has one more argument. A token that has several messages of tens of thousands of segments waiting at one replica loses connections, and must send again.
