@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -64,6 +67,8 @@ type fork struct {
 	proven bool
 	// point is the peer's latest, or nil.
 	point *wire.Point
+	// joined says that it is part of a cell that is running.
+	joined bool
 }
 
 // showsFork looks at where the sender of a message has got to.
@@ -83,7 +88,7 @@ func (r *Replica) hasForked(peer *peer, message *wire.PeerMessage) bool {
 	peer.heartbeat, peer.decided = nil, nil
 	peer.fork.heardAt, peer.fork.proven = r.now, r.engine.Contradicts(message.Stretch, message.Index, message.Hash)
 	if point := message.Heartbeat.GetPoint(); point != nil {
-		peer.fork.point = point
+		peer.fork.point, peer.fork.joined = point, message.Heartbeat.Joined
 	}
 	return true
 }
@@ -104,8 +109,21 @@ func (r *Replica) watchForks() {
 		if r.now-fork.since > forkPatience {
 			lasting++
 		}
+		if r.givesWay(id, fork) {
+			r.fail(fmt.Errorf("%w: its disk is from a history that was lost, and that of replica %d is from a later one", ErrDiverged, id))
+		}
 	}
 	if lasting >= quorum {
 		r.fail(fmt.Errorf("%w, up to entry %d and position %d", ErrOutlived, r.applier.index, r.engine.LastPosition()))
 	}
+}
+
+// givesWay is for a cell that starts on disks from both before and after an earlier restore. A suspect
+// needs all four peers, so the two sides would wait for each other for ever. The one whose time is the
+// earlier stops, once any that three peers have forked from is gone.
+func (r *Replica) givesWay(id uint64, fork *fork) bool {
+	if r.trust.trusted || r.status.Lead != raft.None || fork.joined || fork.point == nil || r.now-fork.since <= 2*forkPatience {
+		return false
+	}
+	return cmp.Or(cmp.Compare(r.engine.Point().AtMs, fork.point.AtMs), cmp.Compare(r.ID, id)) < 0
 }
