@@ -11,13 +11,24 @@ A later correction is shortened to that, and to whatever of the cell's time thre
 `TestLostTimeOfUnderAnHourAgesADoseAsFarAsThreeClocksBearItOut` is for a short step.
 
 **Cost.** A step of a replay has one more field. Doses from before the backup now rest on the systems' clocks too, as replayed ones do: they would stop counting early if all of those had been
-as far behind as the cell. Doses still count for too long if the cell remembers no call, or if one of those last calls came long after its admission, as a deferred bill does.
+as far behind as the cell. The format is 10, for the engine's part below.
 
-**Still open:** those two cases, in which doses count for longer than their day by up to the lost time. `no_remembered_call_test.go` shows the first. In each, the logs can't show that the step was
-time that passed: a late call looks like one that left while the cell was behind, and a log with no such line may not reach back to it. To age doses by it could end one early. Another case is fixed: see [N88](N88-nothing-to-replay.md).
+**Two more cases** were fixed later.
+
+- *A deferred bill was made late in the lost time*, and looked like a call that left while the cell was behind. The command now passes over a call that follows its task's first act, since
+  that act has a line of its own. If that line is missing the logs are refused, so with `--despite` every line is used as before. See `TestTheLostTimeAgesADoseThoughABillWasMadeLateInIt`, and
+  `TestABillShowsThatADoseLeftWhileTheCellsTimeWasBehindIfTheCabinetsLogLacksIt` for the trap.
+- *The snapshot had no order*, so no line was of a call that it knew. A correction shelters only what was dated before it. A cell that holds no task, record or incident when its replay
+  begins therefore cuts its corrections to what three clocks don't bear out. See `TestTheLostTimeAgesADoseThoughTheSnapshotHadNoOrder`.
+
+Another is [N88](N88-nothing-to-replay.md).
+
+**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases. One is a late bill together with `--despite`: in logs with a gap it can't be told from a dose that left while the cell was behind.
+The other is a snapshot that has orders, none of which had made a call from that cell. They had failed before any lookup, or had just come with a move. `no_remembered_call_test.go` shows it.
+A moved dose was dated by another cell, which may have been as far behind, and its latest line hides that if it was put right in between. To be safe the cell would need the time of every line. That was left out, for a state that ends with the cell's first lookup.
 
 **Reviewed.** A second engineer read it against a second page, a second replay, several corrections and calls made between the restore and the fence. One of the last
 ended a dose's day early: see [N65](N65-unheard-dose-ends-its-day-early.md), which is fixed. No test was replaced.
 
-Another fixed the step of under an hour, which had been left alone because it may have gone too far: three clocks can say how far. To pass over the lines of deferred bills was weighed and not coded.
-Where the cabinet's log has a gap, a bill is the only sign of a dose that left while the cell was behind.
+Another fixed the step of under an hour, which had been left alone because it may have gone too far: three clocks can say how far.
+A third made the two later fixes, and saw the first and the last of their three tests fail without them.

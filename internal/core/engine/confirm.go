@@ -88,8 +88,6 @@ func (e *Engine) correct(byMS int64) {
 // shortenCorrections is for a replay. Machines that are restored with their memory go on from the
 // snapshot's time, so all the lost time is taken for an error, and ages nothing. But the lines of
 // the cell's latest calls show how far behind it was at most when it made them. The rest has passed.
-//
-// A step may have gone too far, on an operator's word. So it also keeps what three clocks don't bear out.
 func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 	var lagMS, admittedMS int64
 	for _, line := range latest {
@@ -98,13 +96,21 @@ func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 			lagMS, admittedMS = max(lagMS, e.timeOf(line)-task.AdmittedMs), max(admittedMS, task.AdmittedMs)
 		}
 	}
+	if admittedMS != 0 {
+		e.cutCorrections(admittedMS, lagMS)
+	}
+}
+
+// cutCorrections shortens those since sinceMS to lagMS. A step may have gone too far, on an
+// operator's word. So each also keeps what three clocks don't bear out.
+func (e *Engine) cutCorrections(sinceMS, lagMS int64) {
 	offsets := heardOffsetsMS(e.state.Timekeeping)
-	if admittedMS == 0 || len(offsets) < majority {
+	if len(offsets) < majority {
 		return
 	}
 	aheadMS := max(0, -offsets[len(offsets)-majority])
 	for _, c := range e.state.Timekeeping.Corrections {
-		if !c.Slewed && admittedMS <= c.FromMs {
+		if !c.Slewed && sinceMS <= c.FromMs {
 			c.ToMs = min(c.ToMs, c.FromMs+lagMS+aheadMS)
 		}
 	}

@@ -92,6 +92,9 @@ func (e *Engine) beginReplay(step *wire.ReplayStep) error {
 	}
 	e.state.Replay = &wire.Replay{Run: run}
 	e.fileAct(&wire.Act{By: step.By, Why: "began to show the cell the action logs", Kind: &wire.Act_Replay{Replay: &wire.ReplayStep{Homes: step.Homes}}})
+	if e.InFlight()+e.Parked()+len(e.state.Incidents) == 0 && e.state.ExpiredSlot == e.state.LastSlot {
+		e.cutCorrections(0, 0) // The cell holds nothing that it dated by a wrong time.
+	}
 	for _, home := range step.Homes {
 		e.recallHome(home)
 	}

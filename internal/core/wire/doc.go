@@ -6,7 +6,10 @@ package wire
 
 // Version numbers the formats in this package. A node refuses a peer or a disk
 // with any other.
-const Version = 9
+const Version = 10
+
+// OtherFormatAdvice ends the refusal of a disk. A cell that was started on empty ones instead would repeat its calls.
+const OtherFormatAdvice = `keep that folder, and see "Disks of an earlier format" in the runbook`
 
 // Marshal encodes a message. Equal messages give equal bytes, which digests and
 // votes rely on, because none of ours has a map field.

@@ -21,7 +21,7 @@ func TestAJournalOfAnotherFormatIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	newer := fmt.Sprintf("format %d", wire.Version+1)
-	if _, _, err := openJournal(dir, "d"); err == nil || !strings.Contains(err.Error(), newer) {
-		t.Errorf("opening it gave %v, want an error that names %s", err, newer)
+	if _, _, err := openJournal(dir, "d"); err == nil || !strings.Contains(err.Error(), newer) || !strings.Contains(err.Error(), "runbook") {
+		t.Errorf("opening it gave %v, want an error that names %s and the way on", err, newer)
 	}
 }

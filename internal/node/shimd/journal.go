@@ -51,9 +51,11 @@ func (j *journal) read() ([]*wire.Journal_Cell, error) {
 		slog.Warn("the journal is damaged, and is left unread", "path", j.path, "error", err)
 		return nil, nil
 	}
-	if saved.Version != wire.Version || saved.Deployment != j.deployment {
-		return nil, fmt.Errorf("%s is in format %d and of deployment %s, but this is format %d and deployment %s",
-			j.path, saved.Version, saved.Deployment, wire.Version, j.deployment)
+	if saved.Version != wire.Version {
+		return nil, fmt.Errorf("%s is in format %d, but this is format %d: %s", j.path, saved.Version, wire.Version, wire.OtherFormatAdvice)
+	}
+	if saved.Deployment != j.deployment {
+		return nil, fmt.Errorf("%s is of deployment %s, but this is deployment %s", j.path, saved.Deployment, j.deployment)
 	}
 	return saved.Cells, nil
 }

@@ -22,7 +22,8 @@ func labelText(label string) string {
 
 // checkLabel refuses the disk of another replica, deployment or format version.
 func (s *Store) checkLabel() error {
-	want := fmt.Sprintf("format %d, deployment %s, replica %s", wire.Version, s.Deployment, s.Name)
+	format := fmt.Sprintf("format %d, ", wire.Version)
+	want := fmt.Sprintf("%sdeployment %s, replica %s", format, s.Deployment, s.Name)
 	text, err := os.ReadFile(s.path(labelFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(s.path(logFolder)); err == nil {
@@ -36,6 +37,8 @@ func (s *Store) checkLabel() error {
 	switch found, _, _ := strings.Cut(string(text), "\n"); {
 	case string(text) != labelText(found):
 		return fmt.Errorf("%w: its label can't be read", replica.ErrDamaged)
+	case !strings.HasPrefix(found, format):
+		return fmt.Errorf("%s is labelled %q, but this is %q: %s", s.Dir, found, want, wire.OtherFormatAdvice)
 	case found != want:
 		return fmt.Errorf("%s is labelled %q, but this is %q", s.Dir, found, want)
 	}

@@ -17,8 +17,8 @@ func TestADiskOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	if err := os.WriteFile(path, []byte(label), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := Open(options); err == nil || !strings.Contains(err.Error(), newer) {
-		t.Errorf("opening it gave %v, want an error that names %s", err, newer)
+	if _, _, err := Open(options); err == nil || !strings.Contains(err.Error(), newer) || !strings.Contains(err.Error(), "runbook") {
+		t.Errorf("opening it gave %v, want an error that names %s and the way on", err, newer)
 	}
 	if after, _ := os.ReadFile(path); string(after) != label {
 		t.Errorf("its label became %q", after)

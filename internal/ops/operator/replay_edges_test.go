@@ -75,11 +75,11 @@ func (w *ward) resume(snapshot *et.Cell) {
 }
 
 // confirmAndUnfence has the clocks halt the cell and a witness fence it. The operator comes half an hour later.
-func (w *ward) confirmAndUnfence() {
+func (w *ward) confirmAndUnfence(edits ...func(*operator.Replay)) {
 	w.restore(w.Cell)
 	w.TickWith(30*time.Minute, make(et.Clocks, 5))
 	w.confirm(w.Now)
-	w.unfence()
+	w.unfence(edits...)
 }
 
 func (w *ward) confirm(stated time.Time) {
@@ -180,4 +180,48 @@ func TestLostTimeOfUnderAnHourAgesADoseAsFarAsThreeClocksBearItOut(t *testing.T)
 			w.wantCounted("bob", 0, 0)
 		})
 	}
+}
+
+func TestTheLostTimeAgesADoseThoughABillWasMadeLateInIt(t *testing.T) {
+	w := newWard(t, deferBilling)
+	w.takeBillingAway()
+	w.dispense("owed", "bob", et.Priced)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.Open("billing", et.Ordered|et.Settle)
+	w.Tick(100 * time.Millisecond)
+	w.answer("billing", billed)
+	w.resume(snapshot)
+	w.confirmAndUnfence()
+	w.Tick(13*time.Hour + 29*time.Minute)
+	w.wantCounted("bob", 1, 0)
+	w.Tick(2 * time.Minute)
+	w.wantCounted("bob", 0, 0)
+}
+
+func TestABillShowsThatADoseLeftWhileTheCellsTimeWasBehindIfTheCabinetsLogLacksIt(t *testing.T) {
+	w := newWard(t)
+	w.Offer(w.Order("waiting", "bob", "saline"))
+	w.answer("formulary", et.Priced)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.finish()
+	w.confirmAndUnfence(withoutTheCabinetsLines, func(r *operator.Replay) { r.Despite = []string{"a:1:h1:waiting:cabinet:1"} })
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+}
+
+func TestTheLostTimeAgesADoseThoughTheSnapshotHadNoOrder(t *testing.T) {
+	w := newWard(t)
+	snapshot := w.Backup()
+	w.Tick(time.Minute)
+	w.dispense("lost", "ann", et.Free)
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.confirmAndUnfence()
+	w.Tick(13*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("ann", 1, 0)
+	w.Tick(2 * time.Second)
+	w.wantCounted("ann", 0, 0)
 }

@@ -217,7 +217,7 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 			}
 		}
 		// A line with no time may be later than any before it.
-		if (known || s.unfinished[taskOf(action.Call)]) && cell == s.Cell && (action.AtUS >= latest.AtUS || timeOf(action) == 0) {
+		if (known || s.unfinished[taskOf(action.Call)]) && cell == s.Cell && s.showsLag(action.Call) && (action.AtUS >= latest.AtUS || timeOf(action) == 0) {
 			latest.Call, latest.AtUS = strings.Clone(action.Call), action.AtUS
 		}
 		// Somebody may have changed a count by hand long ago. Only a gap where a forgotten call would be matters.
@@ -236,6 +236,15 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 		s.latest = append(s.latest, &wire.Evidence{Call: latest.Call, AtUs: s.cellTimeOf(&latest)})
 	}
 	return err
+}
+
+// showsLag reports whether a call's line is needed to show how far the cell's time was behind. One
+// that follows its task's first act is not, and may have been deferred for any length of time. But in
+// logs that did not look whole it may be the only sign of that act.
+func (s *search) showsLag(call string) bool {
+	index, _ := engine.FindCall(s.App.Rules, engine.CallName(call))
+	before, follows := engine.FindCall(s.App.Rules, s.App.Rules.Calls()[index].Follows)
+	return !follows || s.App.Rules.Calls()[before].Harmless || len(s.Despite) > 0
 }
 
 // followCounts returns what reports whether a lane's count skips just before a line. In a log that

@@ -9,10 +9,14 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 )
 
-// No line of the logs is of a call that the snapshot knows, so none shows how far behind the cell was.
+// The snapshot has a record, but no line of the logs is of a call that it knows, so none shows how far behind the cell was.
 func TestLostTimeAgesADoseThoughTheCellRemembersNoCall(t *testing.T) {
 	w := newWard(t)
+	w.Close("formulary")
+	w.Offer(w.Order("failed", "bob", "saline"))
+	w.Tick(et.Deadline + time.Second)
 	snapshot := w.Backup()
+	w.Open("formulary", et.Ordered|et.Settle)
 	w.Tick(time.Minute)
 	w.dispense("lost", "ann", et.Free)
 	w.Tick(10 * time.Hour)
