@@ -23,7 +23,8 @@ type Recovery struct {
 	Follows map[string]string
 	// Owes reports whether a task that has had these replies, by the names of their calls, is sure
 	// to make the named call. With it, unfence refuses logs that may have lost such a call, and says
-	// when one is too old to be made.
+	// when one is too old to be made. Given the replies of all the calls that Follows puts before
+	// that one, it must report false only if the task will not make it.
 	Owes func(call string, replies map[string]json.RawMessage) bool
 
 	// Counts has, by the name of an outside system, a count that its replies carry.

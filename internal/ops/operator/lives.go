@@ -166,7 +166,7 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
 	for _, spec := range s.App.Rules.Calls() {
 		system := engine.SystemOf(spec.Name)
-		if firstUS, dated := s.firstUS[system]; !spec.Harmless && !hasCall(lines, spec.Name) && (!dated || firstUS+s.slowUS[system] > acted.AtUS) {
+		if firstUS, dated := s.firstUS[system]; !spec.Harmless && s.mayOwe(lines, spec) && (!dated || firstUS+s.slowUS[system] > acted.AtUS) {
 			s.suspectOnce(system, "its log begins after %.300s, so it may lack a call that followed that one", acted.Call)
 		}
 	}

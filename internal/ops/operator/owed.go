@@ -41,6 +41,30 @@ func (s *search) systemsOwed(lines []outside.Action) (systems []string) {
 	return systems
 }
 
+// mayOwe reports whether the call may follow a life's lines, and is not among them. The application
+// can rule that out only from one plain reply to each call before it.
+func (s *search) mayOwe(lines []outside.Action, spec engine.CallSpec) bool {
+	if hasCall(lines, spec.Name) {
+		return false
+	}
+	replies := map[string]json.RawMessage{}
+	for _, line := range lines {
+		name := engine.CallName(line.Call)
+		if replies[name] != nil || usableReply(s.App, line.Call, line.Reply) == nil {
+			return true
+		}
+		replies[name] = line.Reply
+	}
+	for before := spec.Follows; before != ""; {
+		if replies[before] == nil {
+			return true
+		}
+		index, _ := engine.FindCall(s.App.Rules, before)
+		before = s.App.Rules.Calls()[index].Follows
+	}
+	return spec.Follows == "" || s.App.Recovery.Owes == nil || s.App.Recovery.Owes(spec.Name, replies)
+}
+
 // checkSeams looks for an owed call that fell due between two files of its log. A file that was
 // left out there would have it.
 func (s *search) checkSeams(lines []outside.Action, acted outside.Action) {

@@ -58,3 +58,27 @@ func TestAnOldOrderIsNotBilledAgainBecauseItsBillWasRotatedAway(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOldOrderThatWasBilledLateNeedsNoLogOfACallThatItNeverOwed(t *testing.T) {
+	for name, refused := range map[string]bool{"its replies say so": false, "the cabinet's reply can't be read": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t, deferBilling)
+			backup := w.Backup()
+			w.takeBillingAway()
+			w.dispense("old", "ann", et.Priced)
+			w.Tick(et.Retention + time.Hour)
+			w.Open("billing", et.Ordered|et.Settle)
+			w.Tick(100 * time.Millisecond)
+			w.answer("billing", billed)
+			w.restore(backup)
+			if refused {
+				w.logs["cabinet"][0] = strings.Replace(w.logs["cabinet"][0], `"released":true`, `"released":"yes"`, 1)
+				w.wantSign("register: its log begins after", func(*operator.Replay) {})
+				return
+			}
+			w.unfence()
+			w.Want("old", "dispensed")
+			w.WantSent("billing")
+		})
+	}
+}
