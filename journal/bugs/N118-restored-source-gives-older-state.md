@@ -31,4 +31,9 @@ The copy from a third cell is that engineer's own.
 **Reviewed.** A third engineer read the copy from a third cell, and found no wrong answer. No cell is passed over that could remember a later stay, an ordinary move's source never gives such pages,
 and a page's seal is checked against the cell that gave it. With that change `mover/search_test.go` held on 500 seeds with any cell restored, in which a third cell was chosen some 50 times. No such copy was made between real processes.
 One cost is new. If both ends were restored and that third cell stays dead, `unfence --risk-two-owners` leaves the tenant with 503, where it used to copy from the cell that the tenant came from.
-`move` asks the same cell, so it fails too until that cell is back or is taken out of the configuration. In the second case the older values are taken without a word.
+`move` asks the same cell, so it fails too until that cell is back or is taken out of the configuration. In the second case the older values are taken, and the command [says so](N145-move-blames-a-timeout.md).
+
+**Reviewed.** A fourth engineer played that on three cells of real processes: a hospital went from a to c to b to a, and b and a were restored with c dead. It got 503, and was served with all four of its doses
+once c was back, and also once c had been taken out of the configuration. No call was made twice. The runbook now has those steps. A pharmacy loses nothing that counts by them, since it has no plain values and retention outlasts the window.
+Another application's plain values from before retention are then only on the dead cell's disks, so no fix is possible. A further random search, which was not kept, had two hospitals, calls and replies that were cut off,
+replays that died between traces, backups and restores in the middle of a replay, and jumps of time past the window and past retention. It held each `daily_total`, record and bill against the logs on 900 seeds.

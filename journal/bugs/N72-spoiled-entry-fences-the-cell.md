@@ -17,3 +17,6 @@ A replica whose two copies differ stops, and keeps its disk.
 **Reviewed.** A second engineer flipped each bit of an entry, and 9 of the tag's 16 passed for sound. A flip in the running hash, the latest hash, the stretch or the index
 still fenced the cell. Both are mended above, and the last two tests failed before that. A leader whose entries are spoiled is replaced, and no follower's disk is set aside:
 `TestALeaderWhoseEntriesAreSpoiledHasNoFollowersDiskSetAside`.
+
+**Reviewed.** Another engineer read the removal of the allowances for format 8. The label is checked before any entry is read, so no entry without a checksum reaches the decoder, and the two tests that were deleted were of those allowances alone.
+Real replicas, shims and `vouch` refused the disks of 4d6f7d2 and of 89678f9 and changed no file, and the old build then served from them again. A shim that had never written a journal ran instead, with its memory, which has the same form in every format. See [N132](N132-refusal-names-no-way-on.md) for the error's words.

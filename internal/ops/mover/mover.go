@@ -144,7 +144,7 @@ func (m Mover) follow(ctx context.Context, cell string) (*wire.Standing, error) 
 		switch home := standing.GetTenant().GetHome(); {
 		case standing.Tenant.GetAwaited() != nil:
 			err := m.copyIfAwaited(ctx, cell)
-			if errors.Is(err, ErrOutOfStep) && m.isFenced(ctx, cell) {
+			if err != nil && m.isFenced(ctx, cell) { // A cell that the page has fenced may only answer 503.
 				err = fmt.Errorf("cell %s has lost the records of %s: %w", cell, m.Tenant, ErrNeedsReplay)
 			}
 			if err != nil {

@@ -189,8 +189,11 @@ func (m Mover) bestSource(ctx context.Context, destination *wire.Standing) (*wir
 		return nil, err
 	}
 	for _, left := range slices.Backward(home.Departures) {
-		if left.Cell == home.From || left.Cell == home.Cell || !slices.Contains(m.Cells.Names(), left.Cell) ||
-			left.Version <= max(best.Tenant.Stay, destination.Tenant.Stay) {
+		if left.Cell == home.From || left.Cell == home.Cell || left.Version <= max(best.Tenant.Stay, destination.Tenant.Stay) {
+			continue
+		}
+		if !slices.Contains(m.Cells.Names(), left.Cell) {
+			m.Say("the configuration lacks cell %s, which had %s later than the others remember: only what the action logs have of that stay comes back", left.Cell, m.Tenant)
 			continue
 		}
 		other, err := ask(left.Cell)
