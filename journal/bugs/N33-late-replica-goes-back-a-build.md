@@ -13,3 +13,6 @@ broken off, and the replica went back to the old executable and stayed on it.
 **Cost.** None.
 
 **Reviewed.** A second engineer read the fix against a cell with no leader, and a peer that restarts, and found nothing. A leader that is itself behind the one peer which has applied the entry was not settled by reading. A third engineer played that case, and the cell goes on with the new build: `TestALeaderThatIsBehindTheOnePeerWithADigestCatchesUp`.
+
+**Tests replaced.** That scenario failed on 12 of 120 seeds before it had built its state. A heartbeat with the digest was still on its way when the four restarted, so they rightly waited for nothing.
+They now stay down for one hop, 1 ms, and it passes on all 120. It demands what it did.

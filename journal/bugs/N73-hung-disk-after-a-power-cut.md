@@ -24,3 +24,6 @@ outside Raft, which risks more than the wait does and was not tried. `hung_disk_
 the fourth's word is bound to the claimant's incarnation and stamp, its first marker follows a sync that has the life, and if it forgets, each peer that it rejoins from sends its list.
 `spec/rejoin.pml` has no lives, and needs no change, since the poll still has all four answers. `spec/lives.pml` lets only one replica forget. A variant in which two may, and each syncs when it likes,
 broke nothing in 23 million states, but that search was not complete.
+
+**Tests replaced.** `TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs` drew its hung disk blindly, so a change of timing could have made it play the case of the longest log, which has a test of its own.
+It now takes another disk then, and demands what it did. It passed on 120 seeds both before and after.

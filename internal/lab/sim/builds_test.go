@@ -256,6 +256,7 @@ func TestALeaderThatIsBehindTheOnePeerWithADigestCatchesUp(t *testing.T) {
 			r.crash()
 			r.build, r.acted = next, nil
 		}
+		s.wait(s.setup.hop) // A heartbeat that is still on its way would bring them the digest.
 		for _, r := range replicas[:4] {
 			r.start()
 		}

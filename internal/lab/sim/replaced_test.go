@@ -162,10 +162,16 @@ func TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSec
 
 func TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
-		hung := oneOf(s.random, s.cell.replicas...)
-		hung.slowness.log = time.Hour
-		for _, r := range s.cell.replicas {
+		replicas := shuffled(s.random, s.cell.replicas)
+		for _, r := range replicas {
 			r.losePower()
+		}
+		hung := replicas[0]
+		if s.cell.count(func(r *replicaNode) bool { return r.disk.head.LastIndex >= hung.disk.head.LastIndex }) == 1 {
+			hung = replicas[1] // That its log alone is the longest is a case of its own (N73).
+		}
+		hung.slowness.log = time.Hour
+		for _, r := range replicas {
 			r.start()
 		}
 		s.awaitDispensed(s.placed(plainDrug))
