@@ -46,20 +46,20 @@ func (e *Engine) keepTime(entry *wire.Entry) {
 	maxSlewMS := (k.MeasuredMs+elapsedMS)/1000 - k.MeasuredMs/1000
 	k.MeasuredMs += elapsedMS
 	nowMS := e.state.NowMs + elapsedMS
-	readClocks(k, entry.ClocksMs, nowMS)
+	readClocks(k, entry, nowMS)
 	if k.Gap != wire.Timekeeping_NONE {
 		nowMS += e.closeGap(nowMS)
 	} else {
-		offsetMS, leastStepMS := majorityOffsetMS(k), minMakeUpMS*int64(1+len(k.Corrections))
-		if maxSlewMS > playMS {
-			// After a long stop the slew could pay the whole debt at once, and that would age every task.
-			offsetMS, leastStepMS = min(offsetMS, max(0, offsetMS-k.OwedMs)), playMS
+		offsetMS := majorityOffsetMS(k)
+		if elapsedMS > toleranceMS {
+			// After a long stop the slew could make up a whole lag at once, and that would age every task.
+			offsetMS = min(offsetMS, max(0, offsetMS-k.OwedMs-smallLagMS(k)))
 		}
 		slewMS := min(max(offsetMS, -maxSlewMS), maxSlewMS)
 		nowMS += slewMS
 		noteSlew(k, e.state.NowMs, nowMS)
 		moveAgainstClocks(k, slewMS)
-		nowMS += makeUp(k, nowMS, leastStepMS)
+		nowMS += makeUp(k, nowMS)
 		noteLeads(k, elapsedMS)
 	}
 	k.MajorityOffsetMs = majorityOffsetMS(k)
@@ -75,6 +75,20 @@ func (e *Engine) keepTime(entry *wire.Entry) {
 	e.dropOldCorrections()
 }
 
+// smallLagMS is how far most clocks may have led the cell before this tick, if that is too little for noteSlew.
+// It is no drift of this tick's. Late readings leave such a lag, at the founding or after any stop.
+func smallLagMS(k *wire.Timekeeping) int64 {
+	var leads []int64
+	for _, clock := range k.Clocks {
+		leads = append(leads, clock.OffsetBeforeGapMs)
+	}
+	slices.Sort(leads)
+	if len(leads) == 0 || leads[len(leads)/2] > toleranceMS {
+		return 0
+	}
+	return max(0, leads[len(leads)/2])
+}
+
 // noteSlew records a slew toward clocks that lead by more than drift can explain. Say the
 // machines were frozen for 15 minutes. The cell's time then runs fast for ten days, and
 // without a correction each day's entries would stop counting 86 seconds early.
@@ -87,13 +101,22 @@ func noteSlew(k *wire.Timekeeping, fromMS, toMS int64) {
 	}
 }
 
-func readClocks(k *wire.Timekeeping, clocksMS []int64, nowMS int64) {
+func readClocks(k *wire.Timekeeping, entry *wire.Entry, nowMS int64) {
 	for i, clock := range k.Clocks {
-		if clock.Heard = i < len(clocksMS) && clocksMS[i] > 0; clock.Heard {
-			clock.OffsetMs = min(clocksMS[i], maxClockMS) - nowMS
+		if clock.Heard = i < len(entry.ClocksMs) && entry.ClocksMs[i] > 0; clock.Heard {
+			clock.OffsetMs, clock.DoubtMs = min(entry.ClocksMs[i], maxClockMS)-nowMS, clockDoubtMS(entry, i)
 			clock.Overruled = clock.Overruled && far(clock.OffsetMs)
 		}
 	}
+}
+
+// clockDoubtMS is the longest that a reading of a wall clock may have waited. The leader dates it by when
+// it came, and not by the lead of the uptime, or a leader whose counter gains would put three clocks ahead.
+func clockDoubtMS(entry *wire.Entry, i int) int64 {
+	if i >= len(entry.Uptimes) {
+		return 0
+	}
+	return min(max(entry.Uptimes[i].GetUnvouchedMs()+entry.Uptimes[i].GetDoubtMs(), 0), toleranceMS)
 }
 
 // moveAgainstClocks notes that the cell's time has moved and the clocks have not.

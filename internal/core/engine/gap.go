@@ -48,14 +48,15 @@ func noteUnseenLag(k *wire.Timekeeping) {
 
 // noteLeads keeps each clock's lead over the cell, by which the next gap will be measured.
 // A reading that was delayed on its way is too low, and would make that gap seem longer
-// than it was. So a lead falls only slowly, unless the clock has plainly been set back.
+// than it was. So a lead is the most that the reading allows, and falls only slowly,
+// unless the clock has plainly been set back.
 func noteLeads(k *wire.Timekeeping, elapsedMS int64) {
 	for _, clock := range k.Clocks {
 		clock.Guessed = clock.Guessed && !clock.Heard
-		switch fallMS := clock.OffsetBeforeGapMs - clock.OffsetMs; {
+		switch fallMS := clock.OffsetBeforeGapMs - clock.OffsetMs - clock.DoubtMs; {
 		case !clock.Heard:
 		case fallMS > toleranceMS:
-			clock.OffsetBeforeGapMs = clock.OffsetMs
+			clock.OffsetBeforeGapMs -= fallMS
 		default:
 			clock.OffsetBeforeGapMs -= min(fallMS, elapsedMS/4)
 		}

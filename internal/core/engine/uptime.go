@@ -190,7 +190,7 @@ func (e *Engine) jumped(elapsedMS int64, clocksMS []int64) bool {
 
 // makeUp returns the step, from nowMS, that pays as much of the cell's debt as three wall clocks
 // bear out. It is a correction, because the tasks that were admitted meanwhile were dated too early.
-func makeUp(k *wire.Timekeeping, nowMS, leastMS int64) (stepMS int64) {
+func makeUp(k *wire.Timekeeping, nowMS int64) (stepMS int64) {
 	if k.OwedMs == 0 {
 		return 0
 	}
@@ -200,7 +200,7 @@ func makeUp(k *wire.Timekeeping, nowMS, leastMS int64) (stepMS int64) {
 	}
 	k.OwedMs = min(k.OwedMs, max(0, offsets[majority-1])) // Three deny any more.
 	stepMS = min(k.OwedMs, offsets[len(offsets)-majority])
-	if stepMS < leastMS {
+	if stepMS < minMakeUpMS*int64(1+len(k.Corrections)) {
 		return 0
 	}
 	k.OwedMs -= stepMS

@@ -27,6 +27,8 @@ type uptime struct {
 	after time.Duration
 	// heardAt is when that reading came. doubtedAt is when one left the lead in doubt, or zero.
 	heardAt, doubtedAt time.Duration
+	// saidMS and clockMS are what that reading said of the peer's two clocks.
+	saidMS, clockMS int64
 	// answeredMS is what it was when the peer first answered the stamp that after comes from.
 	answeredMS int64
 	// unvouched says that the lead puts it well ahead of the last reading, and no round trip is under way to check that.
@@ -52,6 +54,13 @@ func (r *Replica) noteUptimes() {
 // another's only within one round trip.
 func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 	after := min(max(0, time.Duration(heartbeat.AfterStampUs)*time.Microsecond), r.now)
+	if u := p.uptime; u != nil && u.boot == heartbeat.Boot {
+		if heartbeat.UptimeMs >= u.saidMS {
+			after = max(after, u.after)
+		} else if r.now-u.heardAt <= r.timeout() {
+			return // A later heartbeat has overtaken it.
+		}
+	}
 	leastMS, mostMS := heartbeat.UptimeMs-r.uptimeMS(r.now), heartbeat.UptimeMs-r.uptimeMS(after)
 	if p.uptime == nil || p.uptime.boot != heartbeat.Boot {
 		p.uptime = &uptime{boot: heartbeat.Boot, leadMS: leastMS, doubtMS: mostMS - leastMS}
@@ -63,7 +72,7 @@ func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 	}
 	utmostMS := min(u.leadMS+u.doubtMS, mostMS)
 	u.leadMS, u.after, u.heardAt = min(max(u.leadMS, leastMS), mostMS), after, r.now
-	u.doubtMS = max(0, utmostMS-u.leadMS)
+	u.doubtMS, u.saidMS, u.clockMS = max(0, utmostMS-u.leadMS), heartbeat.UptimeMs, heartbeat.ClockMs
 	// A peer that has gone deaf says so only after its timeout, but its answers show it sooner.
 	deaf := heartbeat.UptimeMs-u.answeredMS > max(maxUnvouchedMS, 2*p.gaps.Longest().Milliseconds())
 	u.unvouched = deaf && u.leadMS-leastMS > maxUnvouchedMS
@@ -92,9 +101,10 @@ func (r *Replica) addTick(entry *wire.Entry) bool {
 	clocks[r.ID-1], uptimes[r.ID-1].Boot = max(1, r.clockUS/1000), r.Boot
 	for id, peer := range r.heard() {
 		if r.toldTheTime(peer) {
-			clocks[id-1] = max(1, peer.heartbeat.ClockMs+(r.now-peer.uptime.heardAt).Milliseconds())
+			clocks[id-1] = max(1, peer.uptime.clockMS+(r.now-peer.uptime.heardAt).Milliseconds())
 			uptimes[id-1].Boot, uptimes[id-1].LeadMs = peer.uptime.boot, peer.uptime.leadMS
 			uptimes[id-1].DoubtMs = peer.uptime.doubtMS
+			uptimes[id-1].UnvouchedMs = r.uptimeMS(peer.uptime.heardAt) + peer.uptime.leadMS - peer.uptime.saidMS
 			heard++
 		}
 	}

@@ -72,3 +72,37 @@ func TestALeadThatRisesWithinItsDoubtTakesThatMuchOffTheDoubt(t *testing.T) {
 		t.Errorf("the lead has risen from -900 to %d ms, and its doubt has gone from 1800 to %d ms", u.leadMS, u.doubtMS)
 	}
 }
+
+// Either the heartbeats have waited, or this replica's counter has gained.
+func TestATickSaysHowLongAWallClockMayHaveWaitedAndDoesNotAddThat(t *testing.T) {
+	const ms = time.Millisecond
+	r := &Replica{Config: Config{ID: 1, Election: 400 * ms}}
+	hearAll(r, 1000*ms, 1000*ms, 1000*ms)
+	hearAll(r, 1350*ms, 1050*ms, 1025*ms)
+	r.now += 10 * ms
+	var tick wire.Entry
+	if !r.addTick(&tick) || tick.ClocksMs[1] != 6060 || tick.Uptimes[1].UnvouchedMs != 300 {
+		t.Errorf("the tick is %v", &tick)
+	}
+}
+
+func TestAHeartbeatThatWasOvertakenTellsNoTime(t *testing.T) {
+	const ms = time.Millisecond
+	r := &Replica{Config: Config{ID: 1, Election: 400 * ms}}
+	hearAll(r, 3000*ms, 3000*ms, 2990*ms)
+	hearAll(r, 3010*ms, 1200*ms, 1190*ms)
+	var tick wire.Entry
+	if !r.addTick(&tick) || tick.ClocksMs[1] != 8010 {
+		t.Errorf("the tick is %v", &tick)
+	}
+}
+
+// hearAll has every peer's heartbeat come at one time. Their wall clocks are 5 s ahead of their uptimes.
+func hearAll(r *Replica, at, sent, after time.Duration) {
+	r.now = at
+	for _, p := range r.others() {
+		p.heartbeat = &wire.Heartbeat{ClockMs: 5000 + sent.Milliseconds(), UptimeMs: sent.Milliseconds(), AfterStampUs: after.Microseconds(), HearsYou: true}
+		p.knowsUs, p.heartbeatAt = true, at
+		r.noteUptime(p, p.heartbeat)
+	}
+}

@@ -198,7 +198,10 @@ type Uptime struct {
 	// How far it is ahead of the leader's, which is the entry's tick_ms.
 	LeadMs int64 `protobuf:"zigzag64,2,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
 	// How much further ahead it may be, since the leader can't know how long its heartbeats take.
-	DoubtMs       int64 `protobuf:"varint,3,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
+	DoubtMs int64 `protobuf:"varint,3,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
+	// How far the lead puts it ahead of what its last heartbeat said, which is how long that seems to have waited.
+	// The reading of its wall clock leaves this out.
+	UnvouchedMs   int64 `protobuf:"varint,4,opt,name=unvouched_ms,json=unvouchedMs,proto3" json:"unvouched_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +253,13 @@ func (x *Uptime) GetLeadMs() int64 {
 func (x *Uptime) GetDoubtMs() int64 {
 	if x != nil {
 		return x.DoubtMs
+	}
+	return 0
+}
+
+func (x *Uptime) GetUnvouchedMs() int64 {
+	if x != nil {
+		return x.UnvouchedMs
 	}
 	return 0
 }
@@ -350,14 +360,16 @@ type WallClock struct {
 	Heard bool `protobuf:"varint,1,opt,name=heard,proto3" json:"heard,omitempty"`
 	// How far it is ahead of the cell's time, as last heard.
 	OffsetMs int64 `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
-	// Its offset outside a gap, with delayed readings smoothed over. It stands still during one.
+	// The most that its offset was outside a gap, by its readings and their doubt. It stands still during one.
 	OffsetBeforeGapMs int64 `protobuf:"zigzag64,3,opt,name=offset_before_gap_ms,json=offsetBeforeGapMs,proto3" json:"offset_before_gap_ms,omitempty"`
 	// An operator has confirmed the time against it, and it is still over an hour off.
 	Overruled bool `protobuf:"varint,4,opt,name=overruled,proto3" json:"overruled,omitempty"`
 	// It has not been heard since the last gap, so its offsets are a guess.
 	Guessed bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// If it was silent when the last gap opened, the most by which the cell then lagged.
-	UnseenLagMs   int64 `protobuf:"varint,6,opt,name=unseen_lag_ms,json=unseenLagMs,proto3" json:"unseen_lag_ms,omitempty"`
+	UnseenLagMs int64 `protobuf:"varint,6,opt,name=unseen_lag_ms,json=unseenLagMs,proto3" json:"unseen_lag_ms,omitempty"`
+	// How much further ahead than offset_ms it may be, since its reading may have waited.
+	DoubtMs       int64 `protobuf:"varint,7,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +442,13 @@ func (x *WallClock) GetGuessed() bool {
 func (x *WallClock) GetUnseenLagMs() int64 {
 	if x != nil {
 		return x.UnseenLagMs
+	}
+	return 0
+}
+
+func (x *WallClock) GetDoubtMs() int64 {
+	if x != nil {
+		return x.DoubtMs
 	}
 	return 0
 }
@@ -561,25 +580,27 @@ const file_clock_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06OUTAGE\x10\x01\x12\f\n" +
-	"\bFOUNDING\x10\x02\"P\n" +
+	"\bFOUNDING\x10\x02\"s\n" +
 	"\x06Uptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\x12\x19\n" +
-	"\bdoubt_ms\x18\x03 \x01(\x03R\adoubtMs\"\xa3\x01\n" +
+	"\bdoubt_ms\x18\x03 \x01(\x03R\adoubtMs\x12!\n" +
+	"\funvouched_ms\x18\x04 \x01(\x03R\vunvouchedMs\"\xa3\x01\n" +
 	"\x0eExpectedUptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02ms\x12\x18\n" +
 	"\aunknown\x18\x03 \x01(\bR\aunknown\x12\x19\n" +
 	"\bheard_ms\x18\x04 \x01(\x03R\aheardMs\x12\x17\n" +
 	"\aowed_ms\x18\x06 \x03(\x03R\x06owedMs\x12\x19\n" +
-	"\bdoubt_ms\x18\a \x01(\x03R\adoubtMsJ\x04\b\x05\x10\x06\"\xcb\x01\n" +
+	"\bdoubt_ms\x18\a \x01(\x03R\adoubtMsJ\x04\b\x05\x10\x06\"\xe6\x01\n" +
 	"\tWallClock\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\bR\x05heard\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12/\n" +
 	"\x14offset_before_gap_ms\x18\x03 \x01(\x12R\x11offsetBeforeGapMs\x12\x1c\n" +
 	"\toverruled\x18\x04 \x01(\bR\toverruled\x12\x18\n" +
 	"\aguessed\x18\x05 \x01(\bR\aguessed\x12\"\n" +
-	"\runseen_lag_ms\x18\x06 \x01(\x03R\vunseenLagMs\"R\n" +
+	"\runseen_lag_ms\x18\x06 \x01(\x03R\vunseenLagMs\x12\x19\n" +
+	"\bdoubt_ms\x18\a \x01(\x03R\adoubtMs\"R\n" +
 	"\n" +
 	"Correction\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +

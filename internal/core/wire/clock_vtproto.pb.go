@@ -120,6 +120,9 @@ func (this *Uptime) EqualVT(that *Uptime) bool {
 	if this.DoubtMs != that.DoubtMs {
 		return false
 	}
+	if this.UnvouchedMs != that.UnvouchedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -192,6 +195,9 @@ func (this *WallClock) EqualVT(that *WallClock) bool {
 		return false
 	}
 	if this.UnseenLagMs != that.UnseenLagMs {
+		return false
+	}
+	if this.DoubtMs != that.DoubtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -377,6 +383,11 @@ func (m *Uptime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnvouchedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnvouchedMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.DoubtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtMs))
 		i--
@@ -510,6 +521,11 @@ func (m *WallClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.UnseenLagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnseenLagMs))
@@ -713,6 +729,9 @@ func (m *Uptime) SizeVT() (n int) {
 	if m.DoubtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtMs))
 	}
+	if m.UnvouchedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnvouchedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -772,6 +791,9 @@ func (m *WallClock) SizeVT() (n int) {
 	}
 	if m.UnseenLagMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnseenLagMs))
+	}
+	if m.DoubtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1153,6 +1175,25 @@ func (m *Uptime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnvouchedMs", wireType)
+			}
+			m.UnvouchedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnvouchedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1541,6 +1582,25 @@ func (m *WallClock) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnseenLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtMs", wireType)
+			}
+			m.DoubtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2094,6 +2154,25 @@ func (m *Uptime) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnvouchedMs", wireType)
+			}
+			m.UnvouchedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnvouchedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2478,6 +2557,25 @@ func (m *WallClock) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnseenLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtMs", wireType)
+			}
+			m.DoubtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -96,7 +96,7 @@ var plantedBugs = []plantedBug{
 	{"a badly placed leader holds on", "internal/core/replica/handover.go",
 		"peer.heartbeat.Reach > reach", "peer.heartbeat.Reach > reach && false"},
 	{"the leader's clock alone tells the time", "internal/core/replica/clock.go",
-		"max(1, peer.heartbeat.ClockMs+(r.now-peer.uptime.heardAt).Milliseconds())", "clocks[r.ID-1]"},
+		"max(1, peer.uptime.clockMS+(r.now-peer.uptime.heardAt).Milliseconds())", "clocks[r.ID-1]"},
 	{"the cell's time jumps with three clocks", "internal/core/engine/clock.go",
 		"min(max(offsetMS, -maxSlewMS), maxSlewMS)", "max(offsetMS, -maxSlewMS)"},
 	{"two wrong clocks halt the cell", "internal/core/engine/clock.go",

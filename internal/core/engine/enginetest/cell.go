@@ -75,6 +75,8 @@ type Machine struct {
 	Down  bool
 	// Delay is how long its link to the leader takes each way. Its uptime is read that much too low.
 	Delay time.Duration
+	// Waited is how long its last heartbeat took beyond that. Its wall clock is read that much too low.
+	Waited time.Duration
 }
 
 // New returns a cell in which each system has an open epoch, with both abilities.
@@ -140,11 +142,12 @@ func (c *Cell) TickWith(by time.Duration, clocks Clocks) {
 	for i, machine := range c.Machines {
 		entry.Uptimes = append(entry.Uptimes, &wire.Uptime{
 			Boot: machine.Boot, LeadMs: (machine.Error - machine.Delay).Milliseconds(), DoubtMs: 2 * machine.Delay.Milliseconds(),
+			UnvouchedMs: machine.Waited.Milliseconds(),
 		})
 		if i < len(clocks) && machine.Down {
 			entry.ClocksMs = append(entry.ClocksMs, 0)
 		} else if i < len(clocks) {
-			entry.ClocksMs = append(entry.ClocksMs, c.Now.Add(clocks[i]+machine.Error).UnixMilli())
+			entry.ClocksMs = append(entry.ClocksMs, c.Now.Add(clocks[i]+machine.Error-machine.Waited).UnixMilli())
 		}
 	}
 	c.commit(entry)

@@ -1,0 +1,12 @@
+# N140. N129's fix made corrections in a cell whose clocks were all right
+
+**Showed.** In the search that found [N139](N139-long-stop-makes-up-a-lag.md), with links of up to 0.9 s: corrections of 245 to 454 ms in 3 of 1,000 histories. Doses then counted for that much over 24 hours from `admitted_at`,
+and the simulator fails such a run.
+
+**Cause.** A late reading among the only three leaves a debt, as a slow machine does. After a long stop, [N129](N129-slew-pays-a-debt.md)'s fix paid any debt of 200 ms as a correction. Only retention bounded their number.
+
+**Fix.** That part is undone. A correction again takes a second of debt, and a second more for each that is kept.
+
+**Test.** `TestALateReadingAfterAStopLeadsToNoCorrectionAfterTheNext`.
+
+**Cost.** A debt of under a second is left to the slew after a long stop too.
