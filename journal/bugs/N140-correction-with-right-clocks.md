@@ -9,4 +9,5 @@ and the simulator fails such a run.
 
 **Test.** `TestALateReadingAfterAStopLeadsToNoCorrectionAfterTheNext`.
 
-**Cost.** A debt of under a second is left to the slew after a long stop too.
+**Cost.** A debt of under a second is left to the slew after a long stop too. A reading among the only three that is over a second late still leads to a correction, as it did before N129,
+in 2 of 3,000 such histories. The cell then did lag by that much, and the correction keeps a true day for the doses that it dated meanwhile.

@@ -34,3 +34,14 @@ The test now does that. The leader's own clock measures the round trip, so that 
 A third engineer checked the changed known test. Its bound of 500 ms and its link are as before, only the leader turns fast later, and it still fails.
 
 A fourth saw that the case of a leader that is fast from the start had thereby been dropped. The known test now plays both.
+
+**Two more attempts.** Both failed, and neither is in the code.
+
+- To hold each deadline back by how long the third promptest reading may have waited. In the engine, an order whose leader had gained 1.8 s then reached the cabinet in its last second, as it should. But with right clocks and
+  heartbeats that waited 1.8 s, an order called the cabinet a second after its deadline. The two ticks differ in nothing that a rule could use, and a late release with no wrong clock is worse than an early failure with one.
+  To hold back only the failure, and not the call, would fail the same orders, and say so later. Ageing can't be held back at all, since a dose's day is defined by `admitted_at`.
+- To believe only a peer's word for 10 s once a round trip has refuted the lead, which right clocks never do. In 3,000 random histories of two wrong counters and links of up to 0.3 s, a task aged by over 0.5 s in 8, where it had in 15.
+  The worst was no better, at 0.8 s. It does nothing for a leader that turns fast on a link that is already slow, and the cell fell a second behind more often.
+
+**How far it goes.** That search played the real readings and the real engine under a made-up Raft, with counters that went wrong several times a second. A tick that is too far ahead takes a round trip to commit, which hides much of the error.
+What is left adds to a lag that a slow counter has caused and that is then regained. So the two together can pass half a second on links of only 0.3 s, which the simulator draws. With links of 0.9 s the worst was 1.4 s.
