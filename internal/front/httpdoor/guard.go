@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/gate"
@@ -30,6 +31,9 @@ func (g Guard) Serve(w http.ResponseWriter, r *http.Request, handle Handler) err
 	if err == nil {
 		gate.From(r.Context()).Admit(grant.Name)
 		err = handle(w, r, grant)
+	} else {
+		// A false JWT is parsed anew each time, and HTTP/2 can send the same one again in a byte.
+		gate.From(r.Context()).Charge(time.Duration(len(r.Header.Get("Authorization"))) * gate.ByteCost)
 	}
 	if err == nil {
 		return nil

@@ -5,17 +5,17 @@ import "time"
 // A door that speaks its own protocol refuses some messages by itself, and the gate can't see that. So each
 // message is charged as it arrives, and is refunded if it leads to a task.
 const (
-	// byteCost is about what the most wasteful message takes to parse.
-	byteCost = time.Microsecond
+	// ByteCost is about what the most wasteful message takes to parse.
+	ByteCost = time.Microsecond
 	// maxRefund keeps one good message from paying for any amount of rubbish before it.
-	maxRefund = RequestCost + 64<<10*byteCost
+	maxRefund = RequestCost + 64<<10*ByteCost
 )
 
 // DepositBytes charges for part of a message. A stranger's bytes are paced instead, so that an honest
 // sender's first message does not wait to pay behind a flood.
 func (c *Conn) DepositBytes(bytes int) {
 	if c != nil && c.at() == member {
-		c.deposit(time.Duration(bytes) * byteCost)
+		c.deposit(time.Duration(bytes) * ByteCost)
 	}
 }
 

@@ -1,0 +1,12 @@
+# N146. A stranger's false JWTs took the processor unpaid
+
+**Showed.** In another case of [A3](A3-unpaid-http2-requests.md) and [S6](S6-nested-brackets.md), at a real cell that has an issuer. Sixty HTTP/2 connections with no good token kept sending one JWT of 2.7 KB, whose header was nested
+brackets. On a busy machine the replica refused 483 a second, and spent 1.3 cores on them. Its throttle allows 0.6.
+
+**Cause.** Such a token takes about a microsecond for each byte to parse, and a refusal was not charged. A stranger's bytes are paced, but HTTP/2 sends a header that it has sent before in one byte.
+
+**Fix.** A token that is not accepted is charged to its connection by its length. The same flood was then held to 247 a second and 0.7 cores, and to 274 a second on connections that had first shown a good token.
+
+**Test.** `TestALongFalseTokenIsChargedToItsConnection`.
+
+**Cost.** A sender that keeps sending a JWT which gets 401 or 503 is read more slowly: with one of 1 KB, about 100 requests a second for each core, up to six.
