@@ -15,7 +15,7 @@ func (e *Engine) trySettle(call *call) {
 		return
 	}
 	early := call.mayAskEarly()
-	if !early && binding.SettleEpoch == system.Number && !e.timeIsUp(binding.SettleTick) {
+	if !early && binding.SettleEpoch == system.Number && !call.questionIsOverdue() {
 		return
 	}
 	if !early && binding.BadReplies > 0 && !call.mayAskAgain() {
@@ -28,11 +28,18 @@ func (e *Engine) trySettle(call *call) {
 		return
 	}
 	e.vote(call, nil)
-	binding.SettleEpoch, binding.SettleTick = system.Number, e.state.Ticks
+	binding.SettleEpoch, binding.SettleTick, binding.SettleMs = system.Number, e.state.Ticks, e.state.NowMs
 	system.Health.AskedTick = e.state.Ticks
 	if !slices.Contains(binding.Settlers, system.Shim) {
 		binding.Settlers = append(binding.Settlers, system.Shim)
 	}
+}
+
+// questionIsOverdue goes by the cell's time as well, since most of a busy cell's ticks lag. But only the
+// second tick that counts shows that the question has left, so a cell that stalls piles up no copies of it.
+func (c *call) questionIsOverdue() bool {
+	e, b := c.task.engine, c.Binding
+	return e.timeIsUp(b.SettleTick) || e.state.Ticks >= b.SettleTick+minQuietTicks && e.state.NowMs >= b.SettleMs+e.callMS()
 }
 
 // From backedOffVoids on, a call's attempts are made at their slowest pace.

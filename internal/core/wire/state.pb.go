@@ -2153,9 +2153,10 @@ type Binding struct {
 	RequestBytes uint32 `protobuf:"varint,131,opt,name=request_bytes,json=requestBytes,proto3" json:"request_bytes,omitempty"`
 	InDoubt      bool   `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	DoubtTick    uint64 `protobuf:"varint,5,opt,name=doubt_tick,json=doubtTick,proto3" json:"doubt_tick,omitempty"`
-	// The epoch in which, and the tick at which, settle was last asked.
+	// The epoch in which, and the tick and the cell's time at which, settle was last asked.
 	SettleEpoch uint64 `protobuf:"varint,6,opt,name=settle_epoch,json=settleEpoch,proto3" json:"settle_epoch,omitempty"`
 	SettleTick  uint64 `protobuf:"varint,7,opt,name=settle_tick,json=settleTick,proto3" json:"settle_tick,omitempty"`
+	SettleMs    int64  `protobuf:"varint,14,opt,name=settle_ms,json=settleMs,proto3" json:"settle_ms,omitempty"`
 	// The attempt was made while its system was on probation.
 	OnProbation bool `protobuf:"varint,70,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
 	// How many bad replies it has had, and what any of them showed: see BadReply.
@@ -2270,6 +2271,13 @@ func (x *Binding) GetSettleEpoch() uint64 {
 func (x *Binding) GetSettleTick() uint64 {
 	if x != nil {
 		return x.SettleTick
+	}
+	return 0
+}
+
+func (x *Binding) GetSettleMs() int64 {
+	if x != nil {
+		return x.SettleMs
 	}
 	return 0
 }
@@ -2862,7 +2870,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\x06NEEDED\x10\x02\x12\t\n" +
 	"\x05BOUND\x10\x03\x12\f\n" +
-	"\bANSWERED\x10\x04\"\x82\x04\n" +
+	"\bANSWERED\x10\x04\"\x9f\x04\n" +
 	"\aBinding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2875,7 +2883,8 @@ const file_state_proto_rawDesc = "" +
 	"doubt_tick\x18\x05 \x01(\x04R\tdoubtTick\x12!\n" +
 	"\fsettle_epoch\x18\x06 \x01(\x04R\vsettleEpoch\x12\x1f\n" +
 	"\vsettle_tick\x18\a \x01(\x04R\n" +
-	"settleTick\x12!\n" +
+	"settleTick\x12\x1b\n" +
+	"\tsettle_ms\x18\x0e \x01(\x03R\bsettleMs\x12!\n" +
 	"\fon_probation\x18F \x01(\bR\vonProbation\x12\x1f\n" +
 	"\vbad_replies\x18G \x01(\rR\n" +
 	"badReplies\x12\x1c\n" +

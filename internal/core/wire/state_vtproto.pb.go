@@ -1010,6 +1010,9 @@ func (this *Binding) EqualVT(that *Binding) bool {
 	if string(this.Heard) != string(that.Heard) {
 		return false
 	}
+	if this.SettleMs != that.SettleMs {
+		return false
+	}
 	if len(this.Settlers) != len(that.Settlers) {
 		return false
 	}
@@ -3105,6 +3108,11 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.SettleMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettleMs))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.Heard) > 0 {
 		i -= len(m.Heard)
 		copy(dAtA[i:], m.Heard)
@@ -4229,6 +4237,9 @@ func (m *Binding) SizeVT() (n int) {
 	l = len(m.Heard)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SettleMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettleMs))
 	}
 	if len(m.Settlers) > 0 {
 		for _, s := range m.Settlers {
@@ -9554,6 +9565,25 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 				m.Heard = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettleMs", wireType)
+			}
+			m.SettleMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettleMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settlers", wireType)
@@ -15703,6 +15733,25 @@ func (m *Binding) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Heard = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettleMs", wireType)
+			}
+			m.SettleMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettleMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settlers", wireType)
