@@ -27,9 +27,10 @@ const (
 	// written. That is what stops a client which does not read.
 	maxUnanswered = 8192
 	// The gate is told that a stream holds streamBytes, and each unanswered line lineBytes
-	// beside its request.
+	// beside its request. A refused line that may be a resend also has a goroutine, for its read.
 	streamBytes = 2*maxLineBytes + 16<<10
 	lineBytes   = 4 << 10
+	readBytes   = 12 << 10
 	// lastAnswers is how long a stream that has lost its client waits, so that its tasks are still counted.
 	lastAnswers = time.Second
 )
@@ -111,9 +112,13 @@ func (s *stream) hold(bytes int) {
 	}
 }
 
+// weigh notes each line's weight, since its error may have changed by the time that it is answered.
 func weigh(batch []*service.Submission) (bytes int) {
 	for _, task := range batch {
-		bytes += lineBytes + len(task.Request)
+		if task.Weight = lineBytes + len(task.Request); task.MayBeResent() {
+			task.Weight += readBytes
+		}
+		bytes += task.Weight
 	}
 	return bytes
 }
@@ -196,12 +201,13 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, read <-chan s
 		if text = text[:0]; cap(text) > maxLineBytes {
 			text = nil
 		}
+		weight := 0
 		for _, task := range batch {
-			text = s.appendAnswer(text, task)
+			text, weight = s.appendAnswer(text, task), weight+task.Weight
 		}
 		_, _ = w.Write(text) // A client that has gone will ask again.
 		_ = http.NewResponseController(w).Flush()
-		s.hold(-weigh(batch))
+		s.hold(-weight)
 		for range batch {
 			<-s.unanswered
 		}

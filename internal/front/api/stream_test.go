@@ -49,14 +49,20 @@ func (r *refuser) NowMS() int64 { return 0 }
 
 const aLine = `{"hospital":"h1","order_id":"o1","body":{}}` + "\n"
 
-func refusingDoor(t *testing.T, node *refuser) (door http.Handler, token string) {
-	definition, dir := new(*pharmacy.Definition), t.TempDir()
-	definition.Parse = func(_, _ string, body []byte) ([]byte, error) { return body, nil }
-	token, err := access.Issue(definition, dir, "ward", []string{"*"}, []access.Role{access.Submitting})
+func wardsToken(t *testing.T) (keeper *access.Keeper, token string) {
+	dir := t.TempDir()
+	token, err := access.Issue(pharmacy.Definition, dir, "ward", []string{"*"}, []access.Role{access.Submitting})
 	if err != nil {
 		t.Error(err)
 	}
-	keeper, _ := access.Load(definition, dir)
+	keeper, _ = access.Load(pharmacy.Definition, dir)
+	return keeper, token
+}
+
+func refusingDoor(t *testing.T, node *refuser) (door http.Handler, token string) {
+	definition := new(*pharmacy.Definition)
+	definition.Parse = func(_, _ string, body []byte) ([]byte, error) { return body, nil }
+	keeper, token := wardsToken(t)
 	return New("a", node, &host.Host{Service: service.New(definition, node), Node: node, Keeper: keeper}), token
 }
 
@@ -171,6 +177,41 @@ func TestLongNamesAreNotKeptWhileTheirAnswersWait(t *testing.T) {
 			t.Errorf("got %.200s", text)
 		}
 	})
+}
+
+// A mute replica answers no read.
+type mute struct{ refuser }
+
+func (*mute) Do(ctx context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	<-ctx.Done()
+	return replica.Answer{Request: request, Refusal: engine.Overloaded}
+}
+
+func TestARefusedLineThatWaitsForItsReadIsCountedWithItsGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		node, batch := &mute{}, make([]*service.Submission, 2000)
+		keeper, token := wardsToken(t)
+		grant, _ := keeper.Check(token)
+		before := liveBytes() + stackBytes()
+		for i := range batch {
+			batch[i] = &service.Submission{Grant: grant, Tenant: "h1", ID: "o1", Request: []byte("{}"), Err: io.EOF}
+		}
+		counted := weigh(batch)
+		pipeline := service.New(pharmacy.Definition, node).NewPipeline(ctx, node, time.Minute)
+		pipeline.Add(batch...)
+		synctest.Wait()
+		if held := liveBytes() + stackBytes() - before; held > int64(counted) || len(pipeline.Collect()) > 0 {
+			t.Errorf("the lines must wait, and they hold %d KiB where %d are counted", held>>10, counted>>10)
+		}
+	})
+}
+
+func stackBytes() int64 {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.StackInuse)
 }
 
 func liveBytes() int64 {

@@ -12,8 +12,9 @@ import (
 
 // A Submission has the arguments of one Submit, and once it has been collected its results.
 type Submission struct {
-	// Number is for the door's own use.
+	// Number and Weight are for the door's own use.
 	Number     int
+	Weight     int
 	Grant      access.Grant
 	Tenant, ID string
 	Request    []byte
@@ -26,6 +27,9 @@ type Submission struct {
 	began  time.Time
 	answer replica.Answer
 }
+
+// MayBeResent reports whether a refusal must wait for a read, which shows if the id is free.
+func (s *Submission) MayBeResent() bool { return s.Err != nil && s.Request != nil }
 
 // A Batcher is a replica that takes requests without being waited for.
 type Batcher interface {
@@ -66,7 +70,7 @@ func (p *Pipeline) Add(batch ...*Submission) {
 func (p *Pipeline) ask(batch []*Submission, wait time.Duration) {
 	asked, requests := make([]*Submission, 0, len(batch)), make([]*replica.Request, 0, len(batch))
 	for _, s := range batch {
-		if s.Err != nil && s.Request != nil {
+		if s.MayBeResent() {
 			go p.askIfResent(s, wait)
 			continue
 		}
