@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -137,5 +138,21 @@ func TestASystemThatIsOnlySlowWithABurstIsNotBlamedForADeadline(t *testing.T) {
 		tick(c, ticks)
 		c.Tick(et.Deadline)
 		c.Want("waiting", want)
+	}
+}
+
+// The oldest order that waits is the next probe, so in a long hang most become one just before their deadline.
+func TestAnOrderThatProbesAHungFormularyJustBeforeItsDeadlineFailsInItsName(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.CallTicks, s.DeadlineMs = longCallTicks, 5000 })
+	c.Open("formulary", et.Neither)
+	var ids []string
+	for i := range 20 {
+		ids = append(ids, fmt.Sprint("o", i))
+		c.Offer(c.Order(ids[i], ids[i], "aspirin"))
+		tick(c, 5)
+	}
+	tick(c, 50)
+	for _, id := range ids {
+		c.Want(id, "failed formulary_unavailable")
 	}
 }

@@ -1,6 +1,10 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // tick moves the cell's time on, and does what is then due. A lagging tick brings
 // deadlines nearer, and no timeout: the calls that are bound may not even have left yet.
@@ -124,6 +128,12 @@ func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome 
 		return task.waitsForSystem.unavailable()
 	case task.waitsInLane != nil && blocked.has(task.waitsInLane.lane):
 		return Outcome{Failed, "blocked"}
+	}
+	for i := range task.calls {
+		// The oldest task that waits is the next to probe, so its call is often too young to be in doubt.
+		if call := &task.calls[i]; call.Stage == wire.Call_BOUND && e.toBlame(call.system) {
+			return call.system.unavailable()
+		}
 	}
 	return Outcome{Failed, "deadline"}
 }
