@@ -3,7 +3,7 @@ package shimd
 import (
 	"encoding/binary"
 	"errors"
-	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -23,31 +23,30 @@ const memorySyncInterval = 5 * time.Second
 // written over in place, in the background. An old or damaged one only makes the shim
 // a poorer witness: it can never fence a cell that has lost nothing.
 type memory struct {
-	file       *os.File
-	deployment string
+	path, deployment string
+	// file is nil until it has been opened for a write.
+	file     *os.File
+	syncedAt time.Time
 	// latest holds the newest contents that are not yet being written.
 	latest chan []*wire.Testimony
 	done   chan struct{}
 }
 
-func openMemory(dir, deployment string) (*memory, []*wire.Testimony, error) {
-	file, err := os.OpenFile(filepath.Join(dir, "memory"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, nil, err
+// openMemory asks nothing of the disk but a read, since a shim must start on one that is full or has failed.
+func openMemory(dir, deployment string) (*memory, []*wire.Testimony) {
+	m := &memory{
+		path: filepath.Join(dir, "memory"), deployment: deployment,
+		latest: make(chan []*wire.Testimony, 1), done: make(chan struct{}),
 	}
-	if err := durable.SyncFolder(dir); err != nil {
-		return nil, nil, errors.Join(err, file.Close())
-	}
-	m := &memory{file: file, deployment: deployment, latest: make(chan []*wire.Testimony, 1), done: make(chan struct{})}
 	saved := m.read()
 	go m.write()
-	return m, saved, nil
+	return m, saved
 }
 
 // The file holds a checksum, a length and a wire.Memory. A longer one's end may follow.
 func (m *memory) read() []*wire.Testimony {
-	contents, err := io.ReadAll(m.file)
-	if err == nil && len(contents) == 0 {
+	contents, err := os.ReadFile(m.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(contents) == 0 {
 		return nil
 	}
 	const headerBytes = checksumBytes + 4
@@ -59,7 +58,7 @@ func (m *memory) read() []*wire.Testimony {
 			return saved.Cells
 		}
 	}
-	slog.Warn("the shim's memory of its cells is damaged or another deployment's, and is left unread", "path", m.file.Name(), "error", err)
+	slog.Warn("the shim's memory of its cells is damaged or another deployment's, and is left unread", "path", m.path, "error", err)
 	return nil
 }
 
@@ -73,15 +72,9 @@ func (m *memory) replace(cells []*wire.Testimony) {
 
 func (m *memory) write() {
 	defer close(m.done)
-	var syncedAt time.Time
 	failing := false
 	for cells := range m.latest {
-		encoded := wire.Marshal(&wire.Memory{Deployment: m.deployment, Cells: cells})
-		header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(encoded)), uint32(len(encoded)))
-		_, err := m.file.WriteAt(append(header, encoded...), 0)
-		if err == nil && time.Since(syncedAt) > memorySyncInterval {
-			err, syncedAt = m.file.Sync(), time.Now()
-		}
+		err := m.save(cells)
 		if err != nil && !failing {
 			slog.Error("could not save the shim's memory of its cells", "error", err)
 		}
@@ -89,8 +82,28 @@ func (m *memory) write() {
 	}
 }
 
+func (m *memory) save(cells []*wire.Testimony) (err error) {
+	if m.file == nil {
+		if m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+	}
+	encoded := wire.Marshal(&wire.Memory{Deployment: m.deployment, Cells: cells})
+	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(encoded)), uint32(len(encoded)))
+	if _, err := m.file.WriteAt(append(header, encoded...), 0); err != nil || time.Since(m.syncedAt) <= memorySyncInterval {
+		return err
+	}
+	if m.syncedAt.IsZero() {
+		err = durable.SyncFolder(filepath.Dir(m.path))
+	}
+	m.syncedAt = time.Now()
+	return errors.Join(err, m.file.Sync())
+}
+
 func (m *memory) close() error {
 	close(m.latest)
-	<-m.done
+	if <-m.done; m.file == nil {
+		return nil
+	}
 	return errors.Join(m.file.Sync(), m.file.Close())
 }

@@ -12,10 +12,7 @@ import (
 func remember(t *testing.T, dir, deployment string, memories ...[]*wire.Testimony) (found []*wire.Testimony) {
 	t.Helper()
 	for _, cells := range append(memories, nil) {
-		m, saved, err := openMemory(dir, deployment)
-		if err != nil {
-			t.Fatal(err)
-		}
+		m, saved := openMemory(dir, deployment)
 		if found = saved; cells != nil {
 			m.replace(cells)
 		}

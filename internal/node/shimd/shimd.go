@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"larchfield.example/unidose/internal/core/shim"
@@ -66,20 +67,20 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err != nil {
 		return err
 	}
-	lock, err := durable.Lock(member.Data)
-	if err != nil {
+	switch lock, err := durable.Lock(member.Data); {
+	case err == nil:
+		defer lock.Close()
+	case errors.Is(err, syscall.EWOULDBLOCK):
 		return err
+	default: // No promise rests on a shim's disk, and every task would wait for it to be mended.
+		slog.Error("the shim's folder can't be used, so it goes on without a disk", "error", err)
 	}
-	defer lock.Close()
 	journal, saved, err := openJournal(member.Data, deployment.ID)
 	if err != nil {
 		return err
 	}
 	defer journal.close()
-	memory, remembered, err := openMemory(member.Data, deployment.ID)
-	if err != nil {
-		return err
-	}
+	memory, remembered := openMemory(member.Data, deployment.ID)
 	defer memory.close()
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
