@@ -3,13 +3,13 @@
 **Showed.** In the recorded check's `bad-table` at 917abaa, with the seed 363853 and `keep_log_bytes` at 64 KiB. Two replicas installed one snapshot after another for 45 s, and 407 orders had not ended
 when their sender gave up. None was lost or doubled. The machine was overfilled, since scenarios of an aborted run were still going, and each snapshot took 2 s. That may be why those orders waited.
 
-**Cause.** While a peer takes a snapshot, the leader keeps only eight times `keep_log_bytes` (`catchUpFactor`). If more than that is written before the peer asks for what follows, it needs another.
-The default of 24 MiB leaves 192.
+**Cause.** While a peer took a snapshot, the leader kept only eight times `keep_log_bytes`. If more than that was written before the peer asked for what follows, it needed another.
+The default of 24 MiB left 192.
 
-**Fix.** None has been tried yet. The leader could keep the entries that such a peer still needs, up to a bound that does not shrink with the setting.
+**Fix.** The leader keeps the entries that each such peer still needs (`tendFeeds` in internal/core/replica/snapshot.go), up to eight times the setting or 192 MiB, whichever is more. It stops
+once the peer has reached the leader's checkpoint, the transfer has failed, or 30 s have passed since it ended. So a peer that has caught up holds nothing back, where the log used to stay long
+for those 30 s. What a checkpoint has left for a peer does not count toward a full log, or the leader would stop taking entries, as in [D9](D9-smaller-kept-log.md).
 
-**Test.** `snapshot_after_snapshot_test.go`, among the known bugs, sees 17 to 20 snapshots in 20 s. With 128 KiB of log in place of 1 it passes.
+**Test.** `TestAReplicaThatIsSlowToTakeASnapshotCatchesUpFromAShortLog` saw 7 to 9 snapshots in 10 s under the old bound, and demands one. `TestTheLogThatIsKeptForAPeerIsBoundedAndNeverStopsTheCell` holds the bound.
 
-**Cost.** None.
-
-**Still open:** all of it.
+**Cost.** Under a small setting, a leader may hold up to 192 MiB of log during a snapshot, in memory and on disk, as it does by default. A snapshot during which more than that is written still needs another.

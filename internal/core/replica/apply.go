@@ -42,11 +42,8 @@ type applier struct {
 	// outvotedBy has the peers whose digest was commoner than its own, last at the entry outvotedAt.
 	outvotedBy replicaSet
 	outvotedAt uint64
-	// keepLogUntil is when peers should have caught up from their snapshots.
-	keepLogUntil time.Duration
-	snapshotsOut int
-	// snapshotsBegun counts those for each peer.
-	snapshotsBegun [Size + 1]uint64
+	// feeds is by the peer's id.
+	feeds [Size + 1]feed
 }
 
 func (r *Replica) apply() {

@@ -29,6 +29,8 @@ type cell struct {
 	noCheckpoints [replica.Size + 1]bool
 	// snapshots has those that were asked for. None is ever sent.
 	snapshots []replica.SnapshotSend
+	// heads has the head of each replica's last write of its log.
+	heads [replica.Size + 1]*wire.LogHead
 	// unverified leaves out Verify, which recounts the log at each new entry.
 	unverified bool
 	// dequeued counts the requests that any replica has dequeued.
@@ -92,6 +94,9 @@ func (c *cell) step(id uint64) []replica.Answer {
 		r.Verify()
 	}
 	c.snapshots = append(c.snapshots, effects.Snapshots...)
+	if effects.Log != nil {
+		c.heads[id] = effects.Log.Head
+	}
 	c.dequeued += len(effects.Dequeued)
 	for _, out := range effects.Shims {
 		c.committedReports = append(c.committedReports, out.Message.Committed...)

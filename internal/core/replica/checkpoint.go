@@ -73,13 +73,12 @@ func (r *Replica) CheckpointWritten() {
 		r.engine.Saved()
 	}
 
-	keepBytes := r.KeepLogBytes
-	if a.snapshotsOut > 0 || r.now < a.keepLogUntil {
-		keepBytes *= catchUpFactor
-	}
 	// Raft still reads the entries that it hasn't counted as applied.
-	r.log.compact(min(r.log.saved.index, r.node.BasicStatus().Applied), keepBytes)
-	r.log.foundBytes = min(r.log.foundBytes, r.log.bytes)
+	done := min(r.log.saved.index, r.node.BasicStatus().Applied)
+	mostBytes := max(catchUpFactor*r.KeepLogBytes, minCatchUpBytes)
+	r.log.compact(min(done, r.tendFeeds()), r.KeepLogBytes)
+	r.log.compact(done, mostBytes)
+	r.log.keptBytes = min(r.log.bytes, max(r.log.keptBytes, mostBytes))
 }
 
 // restore puts the engine at a checkpoint that is on the disk, or nil for none.

@@ -17,9 +17,11 @@ import (
 const (
 	// entryOverheadBytes is roughly what an entry takes in memory beyond its data.
 	entryOverheadBytes = 160
-	// catchUpFactor is how much more log is kept while a peer takes a snapshot,
-	// which it can only use if the log still reaches back to it.
-	catchUpFactor = 8
+	// catchUpFactor is how much more log may be kept while a peer takes a snapshot, which it can
+	// only use if the log still reaches back to it. A snapshot is no quicker under a small setting,
+	// so there is always room for minCatchUpBytes, which is about a minute of the peak.
+	catchUpFactor   = 8
+	minCatchUpBytes = 192 << 20
 	// maxUnsavedBytes is how far the log may grow beyond that larger size before the replica
 	// takes no more entries.
 	maxUnsavedBytes = 64 << 20
@@ -35,8 +37,8 @@ type log struct {
 	term, vote uint64
 	bytes      int
 	recount    recount
-	// foundBytes is the least that it has had since the start.
-	foundBytes int
+	// keptBytes is how much it has with good reason: what it started with, or the last checkpoint left for a peer.
+	keptBytes int
 	// takeovers has those that it has held since it restarted, oldest first, unless they were overwritten.
 	takeovers []takeover
 	// saved is the newest checkpoint on the disk.
@@ -89,7 +91,7 @@ func openLog(saved Saved) (*log, error) {
 	if term, err := l.Term(l.saved.index); err != nil || term != l.saved.term {
 		l.restart(l.saved)
 	}
-	l.foundBytes = l.bytes
+	l.keptBytes = l.bytes
 	if l.term < l.saved.term {
 		l.term, l.vote, l.dirty = l.saved.term, raft.None, true
 	}
@@ -184,10 +186,10 @@ func sizeOf(entries []*raftpb.Entry) (bytes int) {
 // while its disk is stuck.
 //
 // Only a checkpoint shortens the log, and that needs a new entry to be committed. So a replica
-// always starts with room, even if its log was kept under a larger setting.
+// always has room after a start or a checkpoint, even if its log was kept under a larger setting or for a peer.
 func (r *Replica) logIsFull() bool {
 	const maxHeld = 1 << 14
-	return r.log.bytes > max(catchUpFactor*r.KeepLogBytes, r.log.foundBytes)+maxUnsavedBytes || len(r.log.held) > maxHeld
+	return r.log.bytes > max(catchUpFactor*r.KeepLogBytes, r.log.keptBytes)+maxUnsavedBytes || len(r.log.held) > maxHeld
 }
 
 // writeLog starts a write of all that has gathered during the last one.

@@ -19,16 +19,39 @@ const (
 // A snapshot is just a checkpoint and the stored state under it. Tasks in flight
 // are part of a checkpoint, so it carries their agreed replies too.
 
+// A feed is what a replica knows of the snapshots that it has sent to one peer.
+type feed struct {
+	// begun counts them, and sending says that the latest has not ended.
+	begun   uint64
+	sending bool
+	// after is the oldest checkpoint that the latest can have. The peer needs the entries that follow.
+	after uint64
+	// until is when it should have read them.
+	until time.Duration
+}
+
+// tendFeeds ends the feeds of peers that have caught up. It returns the last entry that none of the rest needs.
+func (r *Replica) tendFeeds() (unneeded uint64) {
+	unneeded = r.log.saved.index
+	for id, match := range r.node.Matches() {
+		if f := &r.applier.feeds[id]; match >= r.log.saved.index {
+			f.until = 0
+		} else if f.sending || r.now < f.until {
+			unneeded = min(unneeded, max(f.after, match))
+		}
+	}
+	return unneeded
+}
+
 func (r *Replica) sendSnapshot(to uint64) {
 	if r.outvoted() {
 		r.node.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
-	a := &r.applier
-	a.snapshotsOut++
-	a.snapshotsBegun[to]++
+	f := &r.applier.feeds[to]
+	*f = feed{begun: f.begun + 1, sending: true, after: r.log.saved.index}
 	r.effects.Snapshots = append(r.effects.Snapshots, SnapshotSend{
-		To: to, Offer: &wire.SnapshotOffer{Term: r.status.GetTerm()}, Pause: digestHeartbeats * r.heartbeatInterval(), number: a.snapshotsBegun[to],
+		To: to, Offer: &wire.SnapshotOffer{Term: r.status.GetTerm()}, Pause: digestHeartbeats * r.heartbeatInterval(), number: f.begun,
 	})
 }
 
@@ -41,17 +64,15 @@ func (r *Replica) StandsBySnapshot() bool {
 
 // SnapshotSent ends a SnapshotSend. Delivered says that the peer has dealt with it.
 func (r *Replica) SnapshotSent(send SnapshotSend, delivered bool) {
-	r.applier.snapshotsOut--
-	if delivered {
-		r.applier.keepLogUntil = r.now + catchUpTime
-	}
-	switch {
-	case send.number != r.applier.snapshotsBegun[send.To]:
+	switch f := &r.applier.feeds[send.To]; {
+	case send.number != f.begun:
 		// Raft waits for a later one, which has broken this one off. It would take this for the
 		// end of that one, and start yet another.
 	case delivered:
+		f.sending, f.until = false, r.now+catchUpTime
 		r.node.ReportSnapshot(send.To, raft.SnapshotFinish)
 	default:
+		f.sending = false
 		r.node.ReportSnapshot(send.To, raft.SnapshotFailure)
 	}
 }

@@ -80,3 +80,26 @@ func TestALeaderThatIsOutvotedDuringASnapshotDoesNotStandByIt(t *testing.T) {
 		t.Errorf("it must go on, and not stand by its state: %v", c.stopped[leader])
 	}
 }
+
+func TestTheLogThatIsKeptForAPeerIsBoundedAndNeverStopsTheCell(t *testing.T) {
+	c, leader := newCellSendingASnapshot(t)
+	c.unverified = true
+	needed := c.replicas[leader].Status().Applied
+	expectKept := func(want bool) {
+		t.Helper()
+		c.run(2 * time.Second)
+		if status, base := c.replicas[leader].Status(), c.heads[leader].BaseIndex; base <= needed != want || !status.Serving || status.Leader != leader {
+			t.Fatalf("its log follows entry %d, the snapshot is of %d at the latest, and it has %+v", base, needed, status)
+		}
+	}
+	c.growLog(leader, 180<<20)
+	expectKept(true)
+	c.growLog(leader, 20<<20)
+	expectKept(false)
+
+	c.replicas[leader].SnapshotSent(c.snapshots[0], false)
+	c.run(2 * time.Second)
+	if head := c.heads[leader]; head.LastIndex-head.BaseIndex > 100 {
+		t.Errorf("it keeps entries that the next snapshot will cover: %v", head)
+	}
+}

@@ -1,11 +1,6 @@
-// Copy to: internal/lab/sim
-
 package sim
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
 // A slow disk stands for a slow transfer: either way the leader's log moves on before the peer asks for what follows its snapshot.
 func TestAReplicaThatIsSlowToTakeASnapshotCatchesUpFromAShortLog(t *testing.T) {
@@ -14,18 +9,17 @@ func TestAReplicaThatIsSlowToTakeASnapshotCatchesUpFromAShortLog(t *testing.T) {
 	play(t, setup, func(s scene) {
 		r := s.cell.leaderFirst()[4]
 		r.crash()
-		for range 200 {
+		for range 15 {
 			s.placed(plainDrug)
-			s.wait(20 * ms)
+			s.wait(200 * ms)
 		}
 		r.start()
 		r.slowness.log = 1500 * ms
-		for range 1000 {
+		for range 50 {
 			s.placed(plainDrug)
-			s.wait(20 * ms)
+			s.wait(200 * ms)
 		}
-		s.expect(r.installs <= 2, "it has installed %d snapshots in 20 s", r.installs)
+		s.expect(r.installs == 1, "it has installed %d snapshots in 10 s", r.installs)
 		r.slowness.log = 0
-		s.wait(5 * time.Second)
 	})
 }
