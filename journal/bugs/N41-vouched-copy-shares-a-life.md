@@ -24,3 +24,21 @@ cut off, and then they must serve. A shim has seen the lost history, so the cell
 **Still open:** in that case the cell does forget an acknowledged order, and waits for a person to replay the logs. Every vouch was true and only one disk went back, so it is within the
 faults that the cell is meant to survive. A fourth engineer played it again, and agrees that no rule can tell it from a partition: to refuse it, either a vouch would have to wait for
 three peers, which is what it exists to avoid, or three trusted replicas could not serve. `copied_machine_comes_back_test.go` shows it.
+
+**Why no fix is possible.** Call the copy's machine 3', and its two peers 1 and 2. Machine 3 comes back to 4 and 5. If the shims are cut off or have lost their disks, which is always allowed:
+
+- 1, 2 and 3' hold and hear what they would if 3's disk had been moved, and 3, 4 and 5 were gone for good. That is what a vouch is for, so they must serve.
+- 3, 4 and 5 hold and hear what they would if 3 had only crashed, and 1 and 2 were gone for good. They are three trusted replicas, so they must serve.
+
+No message passes between the two sides, so one of those promises has to yield. A fifth engineer weighed each way to make one yield, by reading, and wrote none of them into the product:
+
+| Way | Why it is worse |
+| --- | --- |
+| `vouch` refuses a disk that has changed machines, unless three peers can learn of it. | With three peers there, no vouch is needed. So this refuses every volume that is attached to a new machine while two others are gone, though a moved disk is safe, and the cell stays down. It would not even find the copies: a cloned machine has the same `machine-id` and name, and a container may have new ones at each start. |
+| A marker expires, and a vouch waits that long. | Three replicas that had only crashed, with the other two gone, would then wait for a person. That is a far commoner fault. |
+| The shims pass on the latest lives. | They must be heard before the election, since the first entry that 4 and 5 apply makes the fork. So every election with two replicas away would wait for the shims, and the case would remain whenever those are cut off or wiped. A shim would also turn the vouched disks of a restored cell into `rolled_back` ones, so that it could be neither fenced nor replayed until all five were there. |
+| 3, 4 and 5 give way by themselves when 1 and 2 return. | Three replicas would throw away their disks on the word of two. If they have served, that loses their orders instead. |
+
+When 1 and 2 returned in the simulator, with the order in their checkpoints, nothing of theirs was overwritten. Nor did they stop, as the two sides had no majority that was sure of the fork. The cell
+answered 503 until the other three were started on empty disks, as the runbook now says. The order then came back whole, with no replay:
+`TestWhatACopiedMachineMadeItsCellForgetIsKeptByTheOtherTwoAndComesBackWhole`.

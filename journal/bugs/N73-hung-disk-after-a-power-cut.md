@@ -27,3 +27,15 @@ broke nothing in 23 million states, but that search was not complete.
 
 **Tests replaced.** `TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs` drew its hung disk blindly, so a change of timing could have made it play the case of the longest log, which has a test of its own.
 It now takes another disk then, and demands what it did. It passed on 120 seeds both before and after.
+
+**Why each way is worse than the wait.** A third engineer looked for a small fix by reading, and wrote none. After a power cut nobody has a marker, so the four can't tell a last entry that only the hung
+replica ever had from one that was acknowledged, and whose two other copies were rolled back. They must either get that entry or be told that no disk is old.
+
+| Way | Why it is worse |
+| --- | --- |
+| The four leave the hung replica out of their floor. | That is a guess. It loses an acknowledged order when two disks were rolled back, which must be survived. |
+| The hung replica leads without a sync. | Its term and its vote are then not on its disk. After a crash it could lead the same term again with other entries, and Raft would splice the two logs, as in [D11](D11-vouch-reuses-a-term.md). A random term avoids that, but its life must be synced too, and its entries would be sent while it can't say that they are on a disk. Three rules of safety would each get an exception. |
+| A peer copies the missing entries from it. | That writes a log behind Raft's back. The peer may have to drop entries of its own, which it has already reported to the others' polls, and may be so far behind that it needs a snapshot, which the hung disk can't freeze. `spec/rejoin.pml` covers none of it, and a mistake loses orders at every power cut, and not only beside a hung disk. |
+| The shims say whether the entry was committed. | A shim's disk may always be old, so its silence proves nothing. |
+
+None of these helps a disk that hangs before it has been read. The wait guesses nothing, and one `vouch` ends it. So does starting that replica on an empty disk, which makes it one of the two that may be lost.

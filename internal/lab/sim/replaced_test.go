@@ -128,8 +128,10 @@ func TestPowerCutsInTheMidstOfAClaimLeaveADiskThatCanBeVouchedFor(t *testing.T) 
 	})
 }
 
-// Those three see just what they would if the other two were merely cut off. Only a shim knows better.
-func TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSecondDose(t *testing.T) {
+// forgetByACopiedMachine has the first two replicas and a vouched copy of the third dispense an order, and run for that
+// long. The third's own machine then meets the last two. They see just what they would if the first two were merely
+// cut off. Only a shim knows better.
+func forgetByACopiedMachine(t *testing.T, running time.Duration) (scene, *order) {
 	t.Parallel()
 	w := newWorld(1, defaultSetup(), nil)
 	s := scene{w, t, w.cells[0]}
@@ -145,6 +147,7 @@ func TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSec
 	r.vouch()
 	o := s.placed(plainDrug)
 	s.awaitDispensed(o)
+	s.wait(running)
 
 	knowing[0].crash()
 	knowing[1].crash()
@@ -156,7 +159,39 @@ func TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSec
 		s.expectNoService()
 		return r.status().Fence != nil
 	})
-	s.expectAnswer(o, r, http.StatusServiceUnavailable)
+	return s, o
+}
+
+func TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSecondDose(t *testing.T) {
+	s, o := forgetByACopiedMachine(t, 0)
+	s.expectAnswer(o, s.cell.replicas[2], http.StatusServiceUnavailable)
+	s.expectReleases(o, 1)
+}
+
+func TestWhatACopiedMachineMadeItsCellForgetIsKeptByTheOtherTwoAndComesBackWhole(t *testing.T) {
+	s, o := forgetByACopiedMachine(t, 3*time.Second)
+	knowing := s.cell.replicas[:2]
+	for _, r := range knowing {
+		r.outlived = true
+		r.start()
+	}
+	s.wait(7 * time.Second)
+	s.expectNoService()
+
+	for _, r := range s.cell.replicas {
+		r.crash()
+	}
+	for _, r := range s.cell.replicas[2:] {
+		r.disk, r.diskLost, r.passedAsCurrent = blankDisk(), true, false
+	}
+	s.cell.forget()
+	s.loseEveryShimsMemory()
+	for _, r := range s.cell.replicas {
+		r.outlived = false
+		r.start()
+	}
+	s.await("the cell serves", func() bool { return knowing[0].status().Role != replica.Recovering && knowing[0].status().Serving })
+	s.expectAnswer(o, knowing[0], http.StatusOK)
 	s.expectReleases(o, 1)
 }
 
