@@ -11,5 +11,7 @@ once the peer has reached the leader's checkpoint, the transfer has failed, or 3
 for those 30 s. What a checkpoint has left for a peer does not count toward a full log, or the leader would stop taking entries, as in [D9](D9-smaller-kept-log.md).
 
 **Test.** `TestAReplicaThatIsSlowToTakeASnapshotCatchesUpFromAShortLog` saw 7 to 9 snapshots in 10 s under the old bound, and demands one. `TestTheLogThatIsKeptForAPeerIsBoundedAndNeverStopsTheCell` holds the bound.
+When `bad-table` was played again with that seed, each snapshot took 2 to 3 s, and the two replicas installed one and two, from different leaders, and then served. That machine was overfilled too, so the run
+still broke the rules that go by time. The snapshots were therefore not the only reason why orders waited.
 
 **Cost.** Under a small setting, a leader may hold up to 192 MiB of log during a snapshot, in memory and on disk, as it does by default. A snapshot during which more than that is written still needs another.
