@@ -225,3 +225,17 @@ func TestTheLostTimeAgesADoseThoughTheSnapshotHadNoOrder(t *testing.T) {
 	w.Tick(2 * time.Second)
 	w.wantCounted("ann", 0, 0)
 }
+
+func TestACallThatARestoredCellRepeatedDaysLaterIsNoSignOfASlowClock(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	w.dispense("o", "ann", et.Free)
+	w.Tick(48 * time.Hour)
+	backup.Tick(48 * time.Hour)
+	w.Cell = backup
+	w.dispense("o", "ann", et.Free) // No witness has spoken yet, and its calls get the same ids.
+	w.restore(w.Cell)
+	if w.unfence(); w.OpenIncidents() != 1 {
+		t.Errorf("the incidents are %v", w.Incidents())
+	}
+}

@@ -211,10 +211,7 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 			return
 		}
 		if sent := s.cell.newest; action.Call == sent.Call && timeOf(action) != 0 {
-			if s.slowUS[system] = max(0, sent.SentUS-action.AtUS); s.slowUS[system] > maxClockLag.Microseconds() {
-				s.slowUS[system] = 0 // Whoever goes on despite this knows that the one line is wrong.
-				s.suspect(action.Call, "its line is dated over a day before it was sent, so what is recent would be passed over: correct the times in your copy")
-			}
+			s.slowUS[system] = max(0, sent.SentUS-action.AtUS) // An earlier line with that id is the lost history's.
 		}
 		// A line with no time may be later than any before it.
 		if (known || s.unfinished[taskOf(action.Call)]) && cell == s.Cell && s.showsLag(action.Call) && (action.AtUS >= latest.AtUS || timeOf(action) == 0) {
@@ -232,6 +229,10 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 			}
 		}
 	})
+	if s.slowUS[system] > maxClockLag.Microseconds() {
+		s.slowUS[system] = 0 // Whoever goes on despite this knows that the one line is wrong.
+		s.suspect(s.cell.newest.Call, "its line is dated over a day before it was sent, so what is recent would be passed over: correct the times in your copy")
+	}
 	if latest.Call != "" {
 		s.latest = append(s.latest, &wire.Evidence{Call: latest.Call, AtUs: s.cellTimeOf(&latest)})
 	}

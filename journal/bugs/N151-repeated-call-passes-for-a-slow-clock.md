@@ -1,0 +1,12 @@
+# N151. A call that a restored cell had repeated passed for a slow clock
+
+**Showed.** In a random search in which a restored cell serves before any witness has spoken. Its calls then get ids that the lost history had used. If over a day had been lost,
+`unfence` refused whole logs, and told the operator to correct their times.
+
+**Cause.** Every line with the id of the cell's newest call was held against the time at which the cell sent it. The first of the two lines was the lost history's.
+
+**Fix.** Only the last such line is.
+
+**Test.** `TestACallThatARestoredCellRepeatedDaysLaterIsNoSignOfASlowClock`.
+
+**Cost.** None.
