@@ -245,6 +245,6 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 		e.raise(broken)
 	}
 	for i, reply := range slices.Delete(slices.Clone(evidence.Replies), own, own+1) {
-		e.raiseRepeat(a, i+1, reply, from)
+		e.raiseRepeat(a, i+1, reply, evidence.LastAtUs, from)
 	}
 }

@@ -91,7 +91,7 @@ func (e *Engine) forgetHeard(record *wire.Task) {
 func (e *Engine) weighRepeat(a attempt, first, reply []byte, from informant) {
 	repeats := e.repeatsOf(a)
 	if !a.samePerformance(first, reply) && !a.isAmong(repeats, reply) && !a.spec.Harmless && len(repeats) < MaxEvidenceReplies {
-		e.raiseRepeat(a, len(repeats)+1, reply, from)
+		e.raiseRepeat(a, len(repeats)+1, reply, 0, from)
 	}
 }
 
@@ -137,9 +137,11 @@ func refOf(reply []byte) string {
 	return gjson.GetBytes(reply, "logged_ref").String()
 }
 
-// raiseRepeat numbers the repeats, so that each counts once however it comes to light.
-func (e *Engine) raiseRepeat(a attempt, number int, reply []byte, from informant) {
+// raiseRepeat numbers the repeats, so that each counts once however it comes to light. Unless atUS is zero,
+// it counts from then: a restored cell may have given the id to a resend, long after the task's admission.
+func (e *Engine) raiseRepeat(a attempt, number int, reply []byte, atUS int64, from informant) {
 	repeat := a.incident(PerformedTwice, reply, from)
+	repeat.AdmittedMs = max(repeat.AdmittedMs, min(atUS/1000, e.state.NowMs))
 	repeat.Id += "/" + strconv.Itoa(number)
 	e.raise(repeat)
 }

@@ -89,6 +89,7 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 		}
 		if i > 0 {
 			incident.Id, incident.Kind = evidence.Call+"/"+PerformedTwice+"/"+strconv.Itoa(i), PerformedTwice
+			incident.AdmittedMs = max(incident.AdmittedMs, min(evidence.LastAtUs/1000, e.state.NowMs))
 		}
 		e.raise(incident)
 	}

@@ -260,8 +260,10 @@ type Evidence struct {
 	Void bool   `protobuf:"varint,3,opt,name=void,proto3" json:"void,omitempty"`
 	By   string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
 	// The request and the time of its first performance, if the log has them.
-	Request       []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
-	AtUs          int64  `protobuf:"varint,6,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
+	Request []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	AtUs    int64  `protobuf:"varint,6,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
+	// In a replay, the time of its last performance.
+	LastAtUs      int64 `protobuf:"varint,7,opt,name=last_at_us,json=lastAtUs,proto3" json:"last_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *Evidence) GetRequest() []byte {
 func (x *Evidence) GetAtUs() int64 {
 	if x != nil {
 		return x.AtUs
+	}
+	return 0
+}
+
+func (x *Evidence) GetLastAtUs() int64 {
+	if x != nil {
+		return x.LastAtUs
 	}
 	return 0
 }
@@ -425,14 +434,16 @@ const file_incident_proto_rawDesc = "" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +
-	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\x8b\x01\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\xa9\x01\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\areplies\x18\x02 \x03(\fR\areplies\x12\x12\n" +
 	"\x04void\x18\x03 \x01(\bR\x04void\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\fR\arequest\x12\x13\n" +
-	"\x05at_us\x18\x06 \x01(\x03R\x04atUs\"?\n" +
+	"\x05at_us\x18\x06 \x01(\x03R\x04atUs\x12\x1c\n" +
+	"\n" +
+	"last_at_us\x18\a \x01(\x03R\blastAtUs\"?\n" +
 	"\aClosure\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +

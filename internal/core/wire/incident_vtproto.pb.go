@@ -136,6 +136,9 @@ func (this *Evidence) EqualVT(that *Evidence) bool {
 	if this.AtUs != that.AtUs {
 		return false
 	}
+	if this.LastAtUs != that.LastAtUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -399,6 +402,11 @@ func (m *Evidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastAtUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.AtUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AtUs))
 		i--
@@ -617,6 +625,9 @@ func (m *Evidence) SizeVT() (n int) {
 	}
 	if m.AtUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AtUs))
+	}
+	if m.LastAtUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastAtUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1467,6 +1478,25 @@ func (m *Evidence) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastAtUs", wireType)
+			}
+			m.LastAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastAtUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2490,6 +2520,25 @@ func (m *Evidence) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastAtUs", wireType)
+			}
+			m.LastAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastAtUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

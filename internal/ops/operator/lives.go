@@ -209,16 +209,20 @@ func ownLine(lines []outside.Action, spec engine.CallSpec, acted outside.Action)
 
 // attemptsOf joins the lines of each attempt, and takes one that is there twice only once.
 func (s *search) attemptsOf(lines []outside.Action) (attempts []*wire.Evidence) {
-	found, seen := findings{}, map[uint64]bool{}
+	found, seen, lastUS := findings{}, map[uint64]bool{}, map[string]int64{}
 	for _, line := range lines {
 		if found[line.Call] == nil {
 			attempts = append(attempts, &wire.Evidence{Call: line.Call})
 		}
+		lastUS[line.Call] = max(lastUS[line.Call], line.AtUS)
 		_ = found.add(&line, seen) // It refuses only a line that was not performed.
 	}
 	for _, attempt := range attempts {
 		logged := found[attempt.Call]
 		attempt.Request, attempt.AtUs = logged.Request, logged.AtUS
+		if len(logged.Replies) > 1 {
+			attempt.LastAtUs = lastUS[attempt.Call]
+		}
 		for i, reply := range logged.Replies {
 			attempt.Replies = append(attempt.Replies, s.fit(attempt.Call, reply, i == 0 && attempt == attempts[0]))
 		}

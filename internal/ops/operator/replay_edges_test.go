@@ -239,3 +239,20 @@ func TestACallThatARestoredCellRepeatedDaysLaterIsNoSignOfASlowClock(t *testing.
 		t.Errorf("the incidents are %v", w.Incidents())
 	}
 }
+
+func TestASecondReleaseUnderTheSameIDCountsForItsOwnDayAfterAnotherRestore(t *testing.T) {
+	w := newWard(t)
+	blank := w.Backup()
+	w.dispense("o", "ann", et.Free)
+	w.Tick(19 * time.Hour)
+	first := w.Backup()
+	blank.Tick(19 * time.Hour)
+	w.Cell = blank
+	w.dispense("o", "ann", et.Free) // No witness has spoken yet, and its calls get the same ids.
+	w.restore(first)
+	w.unfence()
+	w.Tick(24*time.Hour - time.Second)
+	w.wantCounted("ann", 1, 1)
+	w.Tick(2 * time.Second)
+	w.wantCounted("ann", 0, 1)
+}
