@@ -9,6 +9,7 @@ from driver.faults import SYSTEMS, Faults
 from driver.record import now_us
 
 from ..senders import Senders
+from .barrage import Barrage
 from .clocks import ClockFaults
 from .disks import DiskFaults
 from .edges import Edges
@@ -19,11 +20,13 @@ from .people import People
 from .restores import Restores
 from .returns import Returns
 from .slowness import SlowFaults
+from .spares import Spares
 from .systems import SystemFaults
 from .vocabularies import Vocabularies
 
 
-class Storm(LinkFaults, DiskFaults, SlowFaults, SystemFaults, ClockFaults, Operations, MoveFaults, People, Restores, Returns, Vocabularies, Edges, Senders, Faults):
+class Storm(Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults, ClockFaults, Operations, MoveFaults, People, Restores, Returns, Spares,
+            Vocabularies, Edges, Senders, Faults):
     def __init__(self, machine, network, relays, folder, seed):
         super().__init__(machine, folder, seed)
         self._network, self._relays, self._folder = network, relays, folder

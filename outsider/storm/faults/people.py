@@ -65,6 +65,28 @@ class People:
             self._found("neighbour", f"with cell b down, reconcile left the {before} doubts of cell a: {said[:200]}")
         self._machine.start(*sick)
 
+    def void_alone(self):
+        """Hospitals that have calls of cell a move to cell b, which dies. A person must be able to void the absent calls of the others."""
+        for cell in "ab":
+            time.sleep(2)
+            for hospital in HOSPITALS:
+                self._deployment.command("move", hospital, cell)
+        self._line["excuses"] = ["cabinet", "majority"]
+        self._machine.kill(*self._members("b"))
+        self._relays.harm("cabinet", lose_request=0.1)
+        time.sleep(2)
+        self._relays.harm("cabinet")
+        time.sleep(4)
+        listing, asking = self._deployment.folder / "doubts.json", ["doubts", "--system", "cabinet", "--json", "--patience", "2s"]
+        listing.write_text(self._run_for(30, *asking))
+        self._machine.kill("standin-cabinet")
+        self._machine.start("standin-cabinet")
+        said = self._try("reconcile", "--system", "cabinet", "--log", self._log("cabinet"), "--void-absent", listing, "--patience", "5s")
+        before, after = ({doubt["call"] for doubt in json.loads(text)} for text in (listing.read_text(), self._run_for(30, *asking)))
+        if not before or before & after:
+            self._found("neighbour", f"with cell b down, reconcile left {len(before & after)} of the {len(before)} doubts of cell a: {said[:200]}")
+        self._machine.start(*self._members("b"))
+
     def reconcile_all(self):
         """The daily check of every log, which must find nothing."""
         for system in SYSTEMS:

@@ -34,6 +34,21 @@ class SlowFaults:
                 time.sleep(0.5)
         self._machine.start("shim-register")
 
+    def slow_catch_up(self, sync_s):
+        """A follower comes back on an empty, slow disk, while the log moves on. It must be trusted, and then serve as one of three."""
+        *others, late = self._replicas()
+        time.sleep(8)
+        self._machine.kill(late)
+        self._machine.wipe(late)
+        self._machine.start(late)
+        with self._slow_syncs([late], float(sync_s)):
+            with self._outage([late]):
+                self._await_trust(late)
+            self._machine.kill(*others[:2])
+            with self._slowness(15):
+                time.sleep(20)
+        self._machine.start(*others[:2])
+
     def hung_disk(self, count, *company):
         """The syncs of the leader and count - 1 others take 10 s. It excuses nothing."""
         self._meanwhile(company, 0)

@@ -82,6 +82,18 @@ class SystemFaults:
             time.sleep(12)
         self._relays.harm("cabinet")
 
+    def endless_questions(self, count):
+        """More orders than there are sockets get no answer, however often it is asked for. Once they are in doubt, they hold up no other."""
+        self._excuse("cabinet")
+        self._relays.harm("cabinet", lose=1, only=":unanswered-")
+        for n in range(int(count)):
+            self._place(new_order("h001", f"unanswered-{n}"), 0)
+            time.sleep(0.5)
+        time.sleep(12)
+        with self._sparing(5):
+            time.sleep(20)
+        self._relays.harm("cabinet")
+
     def stuck(self, system, harm, for_s):
         """For a while no call reaches a system, which truly says "void" of each. No reply is lost, so nobody is needed."""
         self._excuse(system)
