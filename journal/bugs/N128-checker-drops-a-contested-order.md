@@ -9,8 +9,9 @@ The ward had 22 other unfinished orders that had called the formulary and not th
 
 **Fix.** The ward notes a final answer for the whole order that got it (`BusyWard` in outsider/storm/ward.py). No rule has changed, and every order that it was sure to read back before, it still is.
 
-**Test.** That scenario, which has not been played since. With its doors replaced by a stub, the ward left such an order out before the change, and sends it after.
-The old record is still judged broken, since it lacks that sending.
+**Test.** `outsider/storm/test_ward.py`, which fails without the change. The old record is still judged broken, since it lacks that sending.
+
+**Replayed.** At 275780e, `foreign-unfence` with that seed held, with 15,927 orders. Three tries before that were starved: one gave no verdict, and two broke rules of time. See [N143](N143-check-on-stolen-cores.md).
 
 **Cost.** None.
 
