@@ -159,6 +159,8 @@ func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, overcounte
 			// It keeps its claim to the gap, for a third may yet come and bear that out.
 			expected.Ms = min(expected.Ms+elapsedMS, uptimeMS+arrearsMS)
 		default:
+			// What it was owed is in the cell's debt. If it kept that as play, the time would regain it with no correction.
+			expected.Ms += min(mostOwedMS(expected), max(0, uptimeMS-expected.Ms-elapsedMS))
 			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+max(arrearsMS, overcountedMS))
 			expected.OwedMs = nil
 		}
