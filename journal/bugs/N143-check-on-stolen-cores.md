@@ -19,7 +19,7 @@
 **Fix.** The relay has a longer queue, and those two scenarios have 64 sockets. No rule has changed. The starved runs show nothing either way about time.
 
 **Test.** Those scenarios and seeds, on a quiet machine. With more of a share, both `hung-disks`, `foreign-unfence`, `lost-http` and `endless-http` held.
-`foreign`, `foreign-bare`, `foreign-mixed`, `unfence`, `unfence-blank`, `barrage-bare` and `barrage-total` have yet to be played so.
+`foreign`, `foreign-bare`, `foreign-mixed`, `unfence`, `unfence-blank` and `barrage-total` have yet to be played so. `barrage-bare` held afterwards, with the lighter load that is told of below.
 
 **Cost.** None.
 
