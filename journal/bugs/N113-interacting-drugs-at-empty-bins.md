@@ -10,3 +10,5 @@ had waited, and so refused a patient's orders for many drugs that don't interact
 **Test.** `TestOnePatientsFloodOfInteractingDrugsAtEmptyBinsFailsNoOrder`.
 
 **Cost.** A new field in a task. A patient with 64 orders that wait for interacting drugs gets 429 `lane_full` for any drug.
+
+**Reviewed.** A second engineer sent the drugs one after the other, and not in turn, and found [N150](N150-one-drug-and-then-another.md). No test was replaced.

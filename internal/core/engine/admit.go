@@ -214,16 +214,20 @@ func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
 }
 
 // isFullFor is for the lane of a stored value. A claim that is only reserved may have any tag,
-// and one whose task has waited for another tag may be in one line with this one too.
+// and one whose task is at either end of a wait across tags may be in one line with this one too.
 func (l *lane) isFullFor(tag string) bool {
 	if l.claims < maxSteppedLane {
 		return false
 	}
-	alike := l.claims
+	alike, reserved, others, longest := l.claims, l.claims, map[string]int{}, 0
 	for c := range l.all() {
-		if c.tag != tag && !c.task.WaitedAcrossTags {
-			alike--
+		if reserved--; c.tag != tag && !c.task.WaitedAcrossTags {
+			others[c.tag]++
+			alike, longest = alike-1, max(longest, others[c.tag])
 		}
+	}
+	if reserved > 0 {
+		alike += longest // Those tasks have yet to show which line they will join.
 	}
 	return alike >= maxSteppedLane || l.claims >= maxStateLane
 }

@@ -213,6 +213,9 @@ func (c *call) drop() {
 	c.task.engine.assert(!c.changesOutside(), "a call that may have changed something outside is never dropped")
 	c.system.forgetCall(c)
 	c.countSpared()
+	if c.Stage == wire.Call_BOUND {
+		c.retryAhead()
+	}
 	c.finish(wire.Call_DROPPED)
 }
 

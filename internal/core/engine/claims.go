@@ -122,7 +122,7 @@ func (t *Task) behind(index int, tags []string) bool {
 		if c.task != t && hasTag(tags, c.tag) {
 			t.waitsInLane, c.awaited, t.engine.pass.waiting = c, true, true
 			if !t.hasWaited(storedState) {
-				t.WaitedAcrossTags = t.claims[index].isBehindAnotherOf(tags)
+				t.claims[index].noteWaitAcross(tags)
 			}
 			t.noteWaitBehind(storedState, c.task)
 			return true
@@ -131,14 +131,13 @@ func (t *Task) behind(index int, tags []string) bool {
 	return false
 }
 
-// isBehindAnotherOf leaves out the claim's own tag.
-func (c *claim) isBehindAnotherOf(tags []string) bool {
+// noteWaitAcross marks both ends of each wait for a tag that is not the claim's own, since they are in one line.
+func (c *claim) noteWaitAcross(tags []string) {
 	for ahead := c.ahead; ahead != nil; ahead = ahead.ahead {
 		if ahead.task != c.task && ahead.tag != c.tag && hasTag(tags, ahead.tag) {
-			return true
+			c.task.WaitedAcrossTags, ahead.task.WaitedAcrossTags = true, true
 		}
 	}
-	return false
 }
 
 func hasTag(tags []string, tag string) bool { return tags == nil || slices.Contains(tags, tag) }

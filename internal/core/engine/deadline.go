@@ -67,7 +67,7 @@ func (c *call) giveWay() {
 	c.task.engine.leave(&c.claim)
 }
 
-// retryAhead follows a void. If this was the last call of its lane that was out, those that were
+// retryAhead is for an attempt that is void or dropped. If it was the last of its lane that was out, those that were
 // handed back ahead of it can be made again in order.
 func (c *call) retryAhead() {
 	if c.canBeOvertaken() {

@@ -28,6 +28,8 @@ type pass struct {
 	reads int
 	// staked is the call with which this pass took the task past its point of no return.
 	staked *call
+	// heldAt is the digest when a call first had to wait for its turn, or zero.
+	heldAt digest
 	// changes are not stored until they are committed. committed counts those that came
 	// before the rules called Commit.
 	changes     []Change
@@ -115,6 +117,11 @@ func (t *Task) run() {
 	p := &e.pass
 	*p = pass{changes: p.changes[:0], notes: p.notes[:0], noteLengths: p.noteLengths[:0]}
 	outcome := t.program.Run(t)
+	if p.heldAt != 0 && p.heldAt != e.table.digest {
+		// The rules went on past a started call, and may have taken away what it waited for, as by dropping a call
+		// that they had expected. A replica that restarts runs the task again, so all must.
+		e.wake(t)
+	}
 	finished, rejected := !t.Stopped(), outcome.Result == Rejected
 	if finished {
 		outcome = t.allowForUnreached(outcome)

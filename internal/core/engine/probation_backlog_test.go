@@ -111,3 +111,20 @@ func TestUnderTotalOrderingAFewConflictsGetNoOrderRefusedInAnOutage(t *testing.T
 	r.reopen(&wire.OpenEpoch{System: "cabinet", Ordered: true})
 	r.wantServed(r.orders)
 }
+
+// None of the first drug's orders has had to wait for the other drug, but all of the second's wait for them.
+func TestOnePatientsFloodOfOneDrugAndThenOfAnotherThatInteractsFailsNoOrderThoughAnOutageFollows(t *testing.T) {
+	r := newRush(t, false, nil)
+	r.listing, r.release = interacting(t).listing, emptyBin
+	for _, drug := range []string{"a", "b"} {
+		r.drugs = []string{drug}
+		for range 10 {
+			for range 10 {
+				r.offer("h", "p")
+			}
+			r.step()
+		}
+	}
+	r.stall(149)
+	r.wantServed(64)
+}

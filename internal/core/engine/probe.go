@@ -114,11 +114,18 @@ func (c *call) cannotProbe() bool {
 	for i := range c.task.calls {
 		other := &c.task.calls[i]
 		lost := other.inDoubt() && e.state.Ticks >= other.Binding.DoubtTick+minQuietTicks
-		if other != c && other.unfinished() && !other.deferrable() && (other.Stage == wire.Call_BOUND && !lost || e.outOfReach(other.system)) {
+		if other != c && other.unfinished() && !other.deferrable() && (other.Stage == wire.Call_BOUND && !lost || other.findsSystemAway()) {
 			return false
 		}
 	}
 	return true
+}
+
+// findsSystemAway is false for a system that is out of reach only because this task is its probe, and has yet to ask it.
+func (c *call) findsSystemAway() bool {
+	e, s := c.task.engine, c.system
+	unasked := s.Health.Probe == c.task.number && e.takesCalls(s) && c.outOrAhead() == nil
+	return e.outOfReach(s) && !unasked
 }
 
 // outOrAhead returns the call if it is out, or else one ahead in its lane that the system has yet to

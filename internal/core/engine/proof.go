@@ -184,6 +184,7 @@ func (c *call) doubtUnsent() {
 		c.binding = wire.Binding{Tick: ticks, InDoubt: true, DoubtTick: ticks}
 		c.Binding = &c.binding
 	})
+	c.task.engine.wake(c.task) // It can no longer fail, so a call that it has started beside this one need not wait.
 }
 
 // takeEvidence weighs what a person found in an action log.

@@ -93,7 +93,9 @@ func (t *Task) Make(index int) (due bool) {
 		due = t.mayDiffer && call.RequestMark != 0
 	case t.giveUpIfOvertaken():
 	default:
-		due = t.mayBind(call)
+		if due = t.mayBind(call); !due && t.engine.pass.heldAt == 0 {
+			t.engine.pass.heldAt = t.engine.table.digest
+		}
 	}
 	t.endStep()
 	return due
