@@ -10,3 +10,7 @@ The engine followed a nil pointer as it applied that reply. Every replica applie
 **Test.** `TestACallInDoubtIsAnsweredBehindOneThatWasHandedBack`, which panics without the fix. It also holds that a doubt further ahead is still settled at once.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer searched the engine at random with made-up applications of up to seven calls, some sharing a lane. Calls were handed back among doubts, bad replies, closed epochs
+and resolutions, under both orderings, with a restore after every entry. No run met this panic. The search found [N147](N147-started-call-stays-held.md), [N148](N148-probe-waits-for-itself.md) and
+[N149](N149-handed-back-behind-a-dropped-read.md). With those mended, 8,000 more runs found no call made twice, no lane out of order and no stuck task. No test was replaced.

@@ -26,3 +26,6 @@ no socket is used after four fifths of the keep-alive, and on average none is re
 The replaced test was compared with the old one, and keeps its bounds.
 
 The proof was tried on the plain HTTP servers of Python and Node.js, before a first call and between calls. Both close in turn, as a renewal needs.
+
+A third engineer tried it over TLS, on the servers of Python (threads and asyncio), Node.js and Java, with TLS 1.2 as well for the first and for Node.js. Sockets were renewed through idle spells of 4 s, and every
+call was answered. In an earlier run, on a machine that was overloaded, one Python server's set wore out, for a reason that was not traced.

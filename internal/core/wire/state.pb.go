@@ -1252,7 +1252,7 @@ type Task struct {
 	Committed bool `protobuf:"varint,130,opt,name=committed,proto3" json:"committed,omitempty"`
 	// It opens a round of total ordering, and still holds its claims. See engine/round.go.
 	OpensRound bool `protobuf:"varint,131,opt,name=opens_round,json=opensRound,proto3" json:"opens_round,omitempty"`
-	// It has had to wait for a claim with another tag than its own, and still holds its claims.
+	// It has waited for a claim with another tag than its own, or been waited for by one, and still holds its claims.
 	WaitedAcrossTags bool `protobuf:"varint,132,opt,name=waited_across_tags,json=waitedAcrossTags,proto3" json:"waited_across_tags,omitempty"`
 	// It waits on the disk to make its deferred calls.
 	Parked bool `protobuf:"varint,30,opt,name=parked,proto3" json:"parked,omitempty"`
