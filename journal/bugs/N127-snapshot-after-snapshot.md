@@ -15,3 +15,5 @@ When `bad-table` was played again with that seed, each snapshot took 2 to 3 s, a
 still broke the rules that go by time. The snapshots were therefore not the only reason why orders waited.
 
 **Cost.** Under a small setting, a leader may hold up to 192 MiB of log during a snapshot, in memory and on disk, as it does by default. A snapshot during which more than that is written still needs another.
+
+**Replayed.** `outsider/run slow-snapshot --seed 717491` was broken at 275780e, where the slow replica took four snapshots and was not trusted in 40 s. With the fix it took one, and the run held.
