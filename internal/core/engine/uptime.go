@@ -125,6 +125,19 @@ func overcountedMS(claims []int64) int64 {
 	return max(0, -claims[len(claims)/2])
 }
 
+// takenBackMS is how far a machine may stay behind because its reading has fallen. No counter runs back, so the leader had
+// carried it too far. The other readings may fall only some ticks later, so this is forgotten at a tenth of the pace of time.
+func takenBackMS(k *wire.Timekeeping, i int, uptimeMS, elapsedMS int64) int64 {
+	expected := k.Uptimes[i]
+	switch {
+	case !wasHeard(k, i):
+		return 0
+	case uptimeMS < expected.HeardMs:
+		return expected.Ms + elapsedMS - uptimeMS
+	}
+	return expected.Ms - expected.HeardMs - (elapsedMS+9)/10
+}
+
 func readUptime(entry *wire.Entry, i int) (boot uint64, uptimeMS int64, heard bool) {
 	var uptime *wire.Uptime
 	if i < len(entry.Uptimes) {
@@ -161,7 +174,7 @@ func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, overcounte
 		default:
 			// What it was owed is in the cell's debt. If it kept that as play, the time would regain it with no correction.
 			expected.Ms += min(mostOwedMS(expected), max(0, uptimeMS-expected.Ms-elapsedMS))
-			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+max(arrearsMS, overcountedMS))
+			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+max(arrearsMS, overcountedMS, takenBackMS(k, i, uptimeMS, elapsedMS)))
 			expected.OwedMs = nil
 		}
 		expected.HeardMs = uptimeMS

@@ -170,6 +170,24 @@ func TestWhatAFastLeaderAddsToItsPeersUptimesDoesNotAddUp(t *testing.T) {
 	}
 }
 
+func TestWhatAFastLeaderAddsIsTakenBackThoughItsPeersAnswerTwoAtATime(t *testing.T) {
+	c := et.New(t)
+	c.TickWith(0, rightClocks)
+	const gain = 2 * time.Second
+	for i := range c.Machines {
+		c.Machines[i].Error = gain
+	}
+	c.TickWith(100*time.Millisecond, rightClocks)
+	for _, i := range []int{1, 3} {
+		c.Machines[i].Error, c.Machines[i+1].Error = 0, 0
+		c.TickWith(100*time.Millisecond, rightClocks)
+	}
+	c.TickWith(2*gain, rightClocks)
+	if lead := time.UnixMilli(c.NowMS()).Sub(c.Now); lead.Abs() > 100*time.Millisecond {
+		t.Errorf("the cell is %v ahead", lead)
+	}
+}
+
 func TestClocksThatWereAwayWhileTheCellFellBehindDoNotTakeThatForAnOutage(t *testing.T) {
 	heldBack := func(c *et.Cell, lag time.Duration) {
 		c.Machines[0].Error = -lag
