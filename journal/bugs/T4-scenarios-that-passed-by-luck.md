@@ -22,3 +22,14 @@
 `TestAReplicaThatStopsForItsBuildIsNotTakenForDivergedInTheSameTurn` left the digests in the peers' notes true, and hoped that none would be used. It now spoils those too.
 
 **Reviewed.** A second engineer read the change to each scenario. Each only builds its state, and none has lost a demand or has another limit or seed.
+
+**The run on 120 seeds.** `go test ./internal/lab/sim -scenario-seeds=120 -timeout=0` plays every scenario so. It was begun at 275780e, on a machine too busy to finish it. Of 123 scenarios, 100 passed on all 120. Three failed, and now pass on all 120:
+
+| Test | Seeds that failed | Cause |
+| --- | --- | --- |
+| `TestALeaderThatIsBehindTheOnePeerWithADigestCatchesUp` | 12 | It had not built its state: see [N33](N33-late-replica-goes-back-a-build.md). |
+| `TestJumpsOfTheLeadersCounterThatAreShorter…` | 2 of the 36 that were played | The product: [N153](N153-jump-taken-back-two-at-a-time.md). |
+| `TestNoDoseLeavesLateOnTheWordOfOneSlowMachine` | 5 | The product: [N155](N155-first-tick-with-three-clocks.md). |
+
+These 20 were stopped after 24 to 251 runs each, with no failure, and are left to finish: `TestAClientThatWaitsIsAnswered…`, `TestAFloodMoves…`, `TestAHealthyCellHolds…`, `TestNoTaskAgesWhenLinksMend…`, both of `TestOneHo…`,
+five of `TestOrdersAre…`, five of `TestOthersAreServed…`, `TestSlowCheckpoints…`, `TestTheLeadAndTheClients…`, `TestTheLeadMovesOnlyOnce…` and `TestWithBillingDownForLonger…`.

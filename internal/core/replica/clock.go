@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -117,8 +118,11 @@ func (r *Replica) addTick(entry *wire.Entry) bool {
 
 // expectsMoreClocks is true just after a pause, if the last tick had more than three. The pause may have been a jump
 // of this machine's counter. With one more such among the first three to answer, the engine would fail every waiting task.
+// A new leader waits a little too. A slow machine among the first three would hold the time back, and let a late dose go.
 func (r *Replica) expectsMoreClocks() bool {
-	if r.now >= r.resumedAt+r.timeout()+r.farTime() {
+	l := &r.leader
+	l.clocksDue = cmp.Or(l.clocksDue, r.now+r.Election/2)
+	if r.now >= r.resumedAt+r.timeout()+r.farTime() && (l.begun || r.now >= l.clocksDue) {
 		return false
 	}
 	heard := 0

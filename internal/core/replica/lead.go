@@ -29,6 +29,8 @@ type leader struct {
 	newest [Size + 1]struct{ incarnation, seq uint64 }
 	// tickAt is zero in a new leader, whose first entry is therefore a tick.
 	tickAt time.Duration
+	// clocksDue is when its first tick may go with only three clocks. It is zero until it has had those.
+	clocksDue time.Duration
 	// pauses counts those of this process since its last tick that were longer than the timeout.
 	pauses int
 	// beaten is how far Raft's clock is toward its next tick.

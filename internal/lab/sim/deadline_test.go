@@ -168,6 +168,19 @@ func TestACallThatWasBoundLateDoesNotLeaveAfterTheDeadline(t *testing.T) {
 
 // A shim has its quorum at the third vote, and those three machines need not all know how long the cell has stood still.
 func TestNoDoseLeavesLateOnTheWordOfOneSlowMachine(t *testing.T) {
+	playASlowMachineThroughACut(t, func(_ scene, mend func()) { mend() })
+}
+
+func TestNoDoseLeavesLateThoughASlowMachineIsAmongTheThreeThatElectALeader(t *testing.T) {
+	playASlowMachineThroughACut(t, func(s scene, mend func()) {
+		mendTheRest := s.part(processesOf(s.cell.replicas[3:]...), processesOf(s.cell.replicas...))
+		mend()
+		s.await("those three have a leader", func() bool { return s.cell.leader() != nil })
+		mendTheRest()
+	})
+}
+
+func playASlowMachineThroughACut(t *testing.T, heal func(s scene, mend func())) {
 	setup := defaultSetup()
 	setup.deadline = 3 * time.Second
 	play(t, setup, func(s scene) {
@@ -180,7 +193,7 @@ func TestNoDoseLeavesLateOnTheWordOfOneSlowMachine(t *testing.T) {
 		s.cell.replicas[0].setRate(0.5)
 		s.wait(setup.deadline + time.Second)
 		slowDown(s.cell.replicas, slowness{})
-		mend()
+		heal(s, mend)
 		s.await("the order ends", func() bool { return o.final })
 		s.expectReleases(o, 0)
 	})
