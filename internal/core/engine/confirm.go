@@ -101,19 +101,25 @@ func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 	}
 }
 
-// cutCorrections shortens those since sinceMS to lagMS. A step may have gone too far, on an
-// operator's word. So each also keeps what three clocks don't bear out.
+// cutCorrections shortens those since sinceMS to lagMS. A step may have gone too far, on an operator's
+// word. So each also keeps what three clocks don't bear out. That part is its end, since what the
+// replay dates within the lost time needs it too.
 func (e *Engine) cutCorrections(sinceMS, lagMS int64) {
-	offsets := heardOffsetsMS(e.state.Timekeeping)
+	k := e.state.Timekeeping
+	offsets := heardOffsetsMS(k)
 	if len(offsets) < majority {
 		return
 	}
 	aheadMS := max(0, -offsets[len(offsets)-majority])
-	for _, c := range e.state.Timekeeping.Corrections {
-		if !c.Slewed && sinceMS <= c.FromMs {
-			c.ToMs = min(c.ToMs, c.FromMs+lagMS+aheadMS)
+	var kept []*wire.Correction
+	for _, c := range k.Corrections {
+		if !c.Slewed && sinceMS <= c.FromMs && lagMS+aheadMS < c.ToMs-c.FromMs {
+			kept = append(kept, &wire.Correction{FromMs: c.FromMs, ToMs: c.FromMs + lagMS})
+			c.FromMs = c.ToMs - aheadMS
 		}
+		kept = append(kept, c)
 	}
+	k.Corrections = slices.DeleteFunc(kept, func(c *wire.Correction) bool { return c.ToMs <= c.FromMs })
 }
 
 // before returns what the cell's time was durationMS of real time before it was atMS.

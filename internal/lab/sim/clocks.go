@@ -180,8 +180,9 @@ func (c *cell) checkTime(r *replicaNode) {
 	if r.last.Applied <= t.applied || r.tampered || e.AllTicks() == 0 {
 		return
 	}
-	if c.forgetful && e.LastAdmission() == 0 {
-		t.leastLead = nil // It was restored with no task. Those that it rebuilds are dated by the action logs.
+	if c.forgetful && e.LastAdmission() == 0 && t.leastLead != nil {
+		// It was restored with no task. Those that it rebuilds are dated by the action logs, which have the true time.
+		*t.leastLead = max(*t.leastLead, -t.correctedBy(w.clock().UnixMilli()))
 	}
 	c.checkGaps(e.Timekeeping())
 	c.noteHiddenTime(r.last.Applied)

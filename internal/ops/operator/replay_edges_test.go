@@ -256,3 +256,27 @@ func TestASecondReleaseUnderTheSameIDCountsForItsOwnDayAfterAnotherRestore(t *te
 	w.Tick(2 * time.Second)
 	w.wantCounted("ann", 0, 1)
 }
+
+func TestAForgottenDoseCountsForAWholeDayThoughTheStepOverTheLostTimeWentTooFar(t *testing.T) {
+	const tooFar = 8 * time.Minute
+	for name, hadOrder := range map[string]bool{"the snapshot had an order": true, "it had none": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t)
+			if hadOrder {
+				w.dispense("kept", "bob", et.Free)
+			}
+			snapshot := w.Backup()
+			w.Tick(20 * time.Minute)
+			w.dispense("lost", "ann", et.Free)
+			w.resume(snapshot)
+			w.restore(w.Cell)
+			w.TickWith(0, et.Clocks{0, 0, 0, tooFar, tooFar})
+			w.confirm(w.Now.Add(tooFar))
+			w.unfence()
+			w.TickWith(24*time.Hour-time.Second, make(et.Clocks, 5))
+			w.wantCounted("ann", 1, 0)
+			w.TickWith(2*time.Minute, make(et.Clocks, 5))
+			w.wantCounted("ann", 0, 0)
+		})
+	}
+}

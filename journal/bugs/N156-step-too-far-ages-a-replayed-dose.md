@@ -1,0 +1,13 @@
+# N156. A replayed dose ended its day early if the step over the lost time had gone too far
+
+**Showed.** In a review of [N50](N50-replayed-dose-counts-from-confirm-time.md), which caused it. Machines were restored with their memory, and 20 minutes were lost. The operator confirmed a time that was
+8 minutes ahead. A dose from the end of the lost time then stopped counting that much early, less a day's slew.
+
+**Cause.** The replay cuts the correction down to what three clocks don't bear out, and it kept that part at the start of the lost time. A correction shelters only what is dated before its end,
+and a replayed dose is dated by its line, within the lost time.
+
+**Fix.** That part is kept at the end of the step (`cutCorrections` in engine/confirm.go). The part for the cell's lag stays at the start, since a replayed dose does not need it.
+
+**Test.** `TestAForgottenDoseCountsForAWholeDayThoughTheStepOverTheLostTimeWentTooFar`, with and without an order in the snapshot.
+
+**Cost.** A replay can leave two corrections for one. That is part of format 10.
