@@ -17,3 +17,7 @@ still broke the rules that go by time. The snapshots were therefore not the only
 **Cost.** Under a small setting, a leader may hold up to 192 MiB of log during a snapshot, in memory and on disk, as it does by default. A snapshot during which more than that is written still needs another.
 
 **Replayed.** `outsider/run slow-snapshot --seed 717491` was broken at 275780e, where the slow replica took four snapshots and was not trusted in 40 s. With the fix it took one, and the run held.
+
+**Reviewed.** A second engineer deposed a leader whose transfer never ended, and wrote 320 MiB. Its log stopped growing at the bound, the cell served, and the log shrank 30 s after the transfer
+was reported. So a peer that hangs can keep that much log on a former leader too, for as long as it hangs. By reading, `keptBytes` never passes the larger of that bound and what the replica
+started with, and each checkpoint leaves room. The simulator's test is shorter than the script that it came from, and allows one snapshot where that allowed two.

@@ -42,3 +42,7 @@ No message passes between the two sides, so one of those promises has to yield. 
 When 1 and 2 returned in the simulator, with the order in their checkpoints, nothing of theirs was overwritten. Nor did they stop, as the two sides had no majority that was sure of the fork. The cell
 answered 503 until the other three were started on empty disks, as the runbook now says. The order then came back whole, with no replay:
 `TestWhatACopiedMachineMadeItsCellForgetIsKeptByTheOtherTwoAndComesBackWhole`.
+
+A sixth engineer finds the proof sound: each side is exactly a case that must serve. The runbook's step also worked in the simulator with the shims' disks kept. But it released a second dose if
+3, 4 and 5 had served meanwhile: [N158](N158-newer-disks-lack-what-was-served.md). The standstill above is one outcome among several. If the three have run for longer, 1 and 2 stop as witnesses do.
+Since [N157](N157-fenced-side-wins-by-time.md), the first machine may stop after 10 s.

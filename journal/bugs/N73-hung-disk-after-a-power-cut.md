@@ -39,3 +39,6 @@ replica ever had from one that was acknowledged, and whose two other copies were
 | The shims say whether the entry was committed. | A shim's disk may always be old, so its silence proves nothing. |
 
 None of these helps a disk that hangs before it has been read. The wait guesses nothing, and one `vouch` ends it. So does starting that replica on an empty disk, which makes it one of the two that may be lost.
+
+A fourth engineer agrees that the four must get that entry or a person's word. That proves no fix impossible, since a copy outside Raft remains, but none that is small. In 8 of 8 seeds the five waited for 15 s,
+and then served with the earlier order once the hung replica was started on an empty disk.

@@ -110,7 +110,7 @@ func (r *Replica) watchForks() {
 			lasting++
 		}
 		if r.givesWay(id, fork) {
-			r.fail(fmt.Errorf("%w: its disk is from a history that was lost, and that of replica %d is from a later one", ErrDiverged, id))
+			r.fail(fmt.Errorf("%w: its disk is from a history that was lost, and that of replica %d is from one that has got further", ErrDiverged, id))
 		}
 	}
 	if lasting >= quorum {
@@ -119,11 +119,15 @@ func (r *Replica) watchForks() {
 }
 
 // givesWay is for a cell that starts on disks from both before and after an earlier restore. A suspect
-// needs all four peers, so the two sides would wait for each other for ever. The one whose time is the
-// earlier stops, once any that three peers have forked from is gone.
+// needs all four peers, so the two sides would wait for each other for ever. The one that is behind
+// stops, once any that three peers have forked from is gone.
+//
+// Positions count before time does. A side that is still fenced has the later time and has served
+// nobody, while one whose fence was lifted has skipped beyond every position of the other.
 func (r *Replica) givesWay(id uint64, fork *fork) bool {
 	if r.trust.trusted || r.status.Lead != raft.None || fork.joined || fork.point == nil || r.now-fork.since <= 2*forkPatience {
 		return false
 	}
-	return cmp.Or(cmp.Compare(r.engine.Point().AtMs, fork.point.AtMs), cmp.Compare(r.ID, id)) < 0
+	own := r.engine.Point()
+	return cmp.Or(cmp.Compare(own.Position, fork.point.Position), cmp.Compare(own.AtMs, fork.point.AtMs), cmp.Compare(r.ID, id)) < 0
 }

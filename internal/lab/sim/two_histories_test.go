@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"net/http"
 	"testing"
 	"time"
 
@@ -46,4 +47,69 @@ func TestOfDisksFromTwoHistoriesTheEarlierStopsSoThatTheCellCanBeRecovered(t *te
 	earlier.disk = blankDisk()
 	earlier.start()
 	s.await("the cell is fenced again", isFenced)
+}
+
+// The fenced side has the later time, but it has served nobody, and the other has all that was acknowledged.
+func TestDisksThatHoldAnOrderDoNotGiveWayToFencedOnesThatForgotIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, defaultSetup(), nil)
+	s := scene{w, t, w.cells[0]}
+	w.start()
+	w.demandRest()
+	restored, survivors := s.cell.replicas[:3], s.cell.replicas[3:]
+	o := s.restoreAfterAnOrder(restored)
+	s.cell.forget()
+	for _, r := range restored {
+		r.start()
+		r.do(func() { _ = r.core.Vouch() })
+	}
+	s.await("the cell is fenced", func() bool { return restored[0].status().Halt == engine.Fenced })
+	s.wait(5 * time.Second)
+
+	for _, r := range restored {
+		r.losePower()
+		r.tampered = true
+	}
+	restored[0].disk, restored[0].diskLost = blankDisk(), true
+	s.cell.inherit(survivors[0].disk)
+	s.cell.inherit(survivors[1].disk)
+	s.cell.forget()
+	s.start()
+	s.wait(15 * time.Second)
+	for _, r := range restored[1:] {
+		s.expect(errors.Is(r.stopped, replica.ErrDiverged), "%s has ended with %v", r, r.stopped)
+		r.disk, r.diskLost = blankDisk(), true
+		r.start()
+	}
+	s.await("the cell serves", func() bool { return survivors[0].status().Role != replica.Recovering && survivors[0].status().Serving })
+	s.expectAnswer(o, survivors[0], http.StatusOK)
+	s.expectReleases(o, 1)
+}
+
+// The newer disks lack what was served meanwhile, so the runbook sends this case to the replay.
+func TestACellThatServedBeforeItWasFencedGetsTheOrdersOfBothHistoriesFromTheLogs(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, defaultSetup(), nil)
+	s := scene{w, t, w.cells[0]}
+	w.start()
+	w.demandRest()
+	restored, survivor := s.cell.replicas[:3], s.cell.replicas[3]
+	forgotten := s.restoreAfterAnOrder(restored)
+	s.cell.forget()
+	s.loseEveryShimsMemory()
+	for _, r := range restored {
+		r.start()
+		r.do(func() { _ = r.core.Vouch() })
+	}
+	served := s.placed(plainDrug)
+	s.awaitDispensed(served)
+	survivor.outlived = true
+	survivor.start()
+	s.await("the survivor stops", func() bool { return !survivor.up })
+
+	(&restoration{cell: s.cell}).liftFence()
+	for _, o := range []*order{forgotten, served} {
+		s.expectAnswer(o, restored[0], http.StatusOK)
+		s.expectReleases(o, 1)
+	}
 }
