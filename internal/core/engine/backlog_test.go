@@ -113,8 +113,8 @@ func processorTime() time.Duration {
 }
 
 // To look through the one lane for each order takes some thirty times as long as to admit them.
+// It goes by the time of the whole process, so no other test may run beside it.
 func TestALateBacklogInTotalOrderingFailsAboutAsFastAsItCame(t *testing.T) {
-	t.Parallel()
 	b := newBacklog(t)
 	b.Engine, _ = engine.Restore("a", pharmacytest.Rules, b, nil)
 	b.Begin(&wire.Entry{
