@@ -19,6 +19,9 @@ var (
 	versionPattern = regexp.MustCompile(`^2\.[3-8](\.\d)?$`)
 )
 
+var errSkipsSite = final(unknownValue, "unsupported",
+	"MSH-4 has no hl7_site, and this hospital has one that takes the order's id from another field: send that site's facility, or give this facility a site of its own")
+
 // read returns a message's orders, and what is wrong with it as a whole. If any order is
 // malformed or forbidden, then none is new, so that the sender can correct the message as a whole.
 func (s *site) read(ctx context.Context, message er7.Message, allow func(hospital string) error) (orders []*order, refusal *problem) {
@@ -112,6 +115,9 @@ func (s *site) check(o *order, earlier []*order, allow func(hospital string) err
 	}
 	if err := allow(o.Hospital); err != nil {
 		return explainError(err)
+	}
+	if slices.Contains(s.idsElsewhere, o.Hospital) { // Sent again under that site's facility, it would be a second dose.
+		return errSkipsSite
 	}
 	if o.repeats(earlier) {
 		return errTwice

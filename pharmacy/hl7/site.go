@@ -3,6 +3,7 @@ package hl7
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,8 @@ type site struct {
 	controls, statuses []string
 	readsOutcomes      bool
 	vocabularies       intake.Vocabularies
+	// idsElsewhere has, in the default site, the hospitals whose own sites take an order's id from another field.
+	idsElsewhere []string
 }
 
 // A source is where one field of an order is.
@@ -45,6 +48,12 @@ func newSites(tables *settings.Tables) (sites, error) {
 		}
 		s.vocabularies = vocabularies
 		all[setting.Name()] = s
+	}
+	usual := all[settings.AnyFacility]
+	for facility, s := range all {
+		if !slices.Equal(s.sources["order_id"].paths, usual.sources["order_id"].paths) {
+			usual.idsElsewhere = append(usual.idsElsewhere, cmp.Or(s.hospital, facility))
+		}
 	}
 	return all, nil
 }

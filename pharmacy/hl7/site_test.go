@@ -22,3 +22,21 @@ func TestAnEmptyRepetitionDoesNotHideTheMessagesOffset(t *testing.T) {
 		t.Errorf("placed %v", order)
 	}
 }
+
+func TestAHospitalsBareIDDoesNotSkipTheSiteThatSaysWhereItsOrdersIDsAre(t *testing.T) {
+	byFiller := map[string][]string{"order_id": {"ORC-3"}}
+	stMary := settings.Site{Facility: "ST MARY", Hospital: "h1", Fields: byFiller}
+	f := newFixture(t, stMary)
+	f.orderOf(t, with("MSH-4", "ST MARY", "ORC-3", "filler"))
+	f.placed = nil
+	f.wantRefusal(t, with("ORC-3", "filler"), "MSH-4")
+	newFixture(t, stMary, settings.Site{Facility: settings.AnyFacility, Hospital: "h1"}).wantRefusal(t, with("MSH-4", "St Mary", "ORC-3", "filler"), "MSH-4")
+
+	for _, sites := range [][]settings.Site{
+		{stMary, {Facility: "h1"}},
+		{stMary, {Facility: settings.AnyFacility, Fields: byFiller}},
+		{{Facility: "ST MARY", Hospital: "h2", Fields: byFiller}},
+	} {
+		newFixture(t, sites...).orderOf(t, with("ORC-3", "filler"))
+	}
+}
