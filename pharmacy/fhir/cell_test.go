@@ -36,6 +36,10 @@ type cell struct {
 }
 
 func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	if request.Read != nil {
+		request.Read(c.Engine, 0)
+		return replica.Answer{}
+	}
 	receipt, id := c.Commit(request.Command), request.Command.GetAdmit().Id
 	if receipt.Created {
 		c.Reply("formulary", id, et.Free)
@@ -157,4 +161,25 @@ func TestAnOrderForAWardThatTheTablesLackDoesNotPassForTheOneAtAnotherCabinet(t 
 	c.Dispense(goodOrder)
 	c.wantCreate(edit{"/c1", "/9W"}.body(), http.StatusUnprocessableEntity, "may have dispensed")
 	c.wantCreate(edit{"/c1", "/4E"}.body(), http.StatusOK, "completed")
+}
+
+func TestASearchFindsAnOrderOnlyUnderASystemThatItsResendCouldHave(t *testing.T) {
+	for _, c := range []struct {
+		placed string // Without one, the order comes as JSON.
+		totals map[string]string
+	}{
+		{good, map[string]string{"o_1": "1", "urn:ehr|o_1": "1", "urn:theatre|o_1": "0", "|o_1": "0"}},
+		{edit{identifier, `"identifier":[{"value":"o_1"}]`}.body(), map[string]string{"o_1": "1", "|o_1": "1", "urn:theatre|o_1": "0"}},
+		{"", map[string]string{"o_1": "1", "|o_1": "1", "urn:theatre|o_1": "1"}},
+	} {
+		cell := &cell{Cell: et.New(t), t: t}
+		if c.placed == "" {
+			cell.Dispense(goodOrder)
+		} else {
+			cell.wantCreate(c.placed, http.StatusCreated, "completed")
+		}
+		for token, total := range c.totals {
+			cell.want(http.MethodGet, "/MedicationDispense?identifier="+token, "", http.StatusOK, `"total":`+total)
+		}
+	}
 }

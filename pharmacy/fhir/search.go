@@ -79,8 +79,9 @@ func (d *door) search(v view) once.Handler {
 		}
 		if system, _, found := strings.Cut(value, "|"); found && by.name == byIdentifier.name {
 			// Shown another system's order, a client would believe that its own was filled.
+			// One from another door may have been resent here, if either sending had no system.
 			records = slices.DeleteFunc(records, func(r *pharmacy.Record) bool {
-				return system != "" && r.Namespace != "" && r.Namespace != system
+				return r.Namespace != system && (r.Door == doorName || system != "" && r.Namespace != "")
 			})
 		}
 		bundle, err := d.bundle(v, records, baseURL(r)+"/"+v.kind.Code(), url.Values{by.name: {value}})

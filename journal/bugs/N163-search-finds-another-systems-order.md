@@ -1,0 +1,13 @@
+# N163. A FHIR search showed another sender's order as its own
+
+**Showed.** In a test of the door. An order was placed over FHIR with the identifier `o_1` and no system. A search for `urn:theatre|o_1` found it, dispensed, though a create with that identifier is refused as taken.
+A search for `|o_1`, which asks for no system, found an order that had one.
+
+**Cause.** A missing system matched any, as it does for a resend through another door.
+
+**Fix.** An order that was placed over FHIR is found only under the system that it was placed with, or by its bare id.
+One from another door still matches if either has no namespace. Its resend over FHIR gets 200, and a client that then found nothing would order the dose again.
+
+**Test.** `TestASearchFindsAnOrderOnlyUnderASystemThatItsResendCouldHave`.
+
+**Cost.** None.
