@@ -9,3 +9,5 @@
 **Test.** `TestCorrectRunsPass`, in its row "a date in lower case".
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the fix and ran its test, and found nothing. No test was replaced.

@@ -10,3 +10,5 @@ A read of `MedicationRequest/o.-1` named the order `o.-1`, though it asks for `o
 **Test.** `TestARefusalNamesToTheTrailWhatItsRequestWouldHaveRead`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read each search parameter against what an allowed request reads, and ran the test. The fix holds. The search itself had [N163](N163-search-finds-another-systems-order.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAGoodTokenIsTakenHoweverManySpacesComeBeforeIt`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer checked that every HTTP door, and each line of a stream, reads its token in this one place, and ran the test.

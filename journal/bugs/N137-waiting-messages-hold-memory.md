@@ -11,3 +11,6 @@ A FHIR body waited in the same way, and was not counted at all.
 **Test.** `TestAMessageThatWaitsToPayCountsAsTheMemoryThatItsSegmentsTake` and `TestABodyThatWaitsToPayCountsAgainstItsSender`.
 
 **Cost.** `once.Prepay` has one more argument. A token that has several messages of tens of thousands of segments waiting at one replica loses connections, and must send again.
+
+**Reviewed.** A second engineer sent an honest message of 64 orders, and one of 252 KB with 4,000 ordinary segments, through a gate with room for 2 MiB. Both passed. They count for 0.1 and 1 MB while they wait, and the second is counted at 1 MB afterwards anyway.
+By reading: only the heaviest token loses a connection, and a message that is dropped as it waits has placed nothing. Another connection of that token may lose its ACK, as at any eviction, and its resend gets the record.

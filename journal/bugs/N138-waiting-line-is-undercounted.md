@@ -10,3 +10,5 @@ It takes an application whose `Check` refuses what its parser reads, which the p
 **Test.** `TestARefusedLineThatWaitsForItsReadIsCountedWithItsGoroutine`. Without the fix 2,000 lines held 10,700 KiB, where 8,003 were counted.
 
 **Cost.** A token that streams such lines by the thousand reaches its share of the port's memory sooner.
+
+**Reviewed.** A second engineer checked that a line is released at the weight at which it was held, on each path to its answer, and ran the test. The helper that the older tests share was only split in two.

@@ -42,3 +42,7 @@ What is left to try is a test on a quiet machine that holds the storm to 90% of 
 
 **Tests checked.** A third engineer compared them with their text at 89678f9. `load/player_test.go` only shares its setup. The two tests that left `patience_test.go` drove a counter that is gone.
 What they stood for is still demanded: the least patience by default, 16 times that at most, and the least again after a calm. That a frozen replica earns none is given up, which is the cost above.
+
+**The relative test, reviewed.** A second engineer read `scripts/storm-on-two-cores`, and did not run it. It demands a clean audit and no order unserved, and the first two rows of the table above would fail it on both of its figures.
+It is not as strict as `storm-of-resends.py`. Its bar is 90% of `overload`, which is about 41% of the rate, so the storm could lose a third of what it now serves and pass. It has no floor either, so it passes if both rows collapse together.
+A stricter bar that these cores can meet is 90% of the 2,900 a second that they serve to a client which keeps to its budget.
