@@ -9,4 +9,6 @@ The cell was then restored from a backup that had the first. The replay raised t
 
 **Test.** `TestASecondReleaseUnderTheSameIDCountsForItsOwnDayAfterAnotherRestore`.
 
-**Cost.** Evidence has one more field, within format 10. `reconcile` does not give it, so a repeat that it finds still counts from its order's admission.
+**Cost.** Evidence has one more field, within format 10.
+
+**Reviewed.** A second engineer found that a repeat which `reconcile` finds still stopped counting early: see [N160](N160-reconciled-repeat-ends-its-day-early.md), which is fixed. No test was replaced.

@@ -99,6 +99,8 @@ type Evidence struct {
 	// Request and AtUS are those of the first performance. They matter if no record explains it.
 	Request json.RawMessage `json:"request,omitempty"`
 	AtUS    int64           `json:"at_us,omitempty"`
+	// LastAtUS is the time of the last performance, if there were several. Repeats count from then.
+	LastAtUS int64 `json:"last_at_us,omitempty"`
 }
 
 // SubmitEvidence shows evidence to the cell of that task, which raises an incident if it

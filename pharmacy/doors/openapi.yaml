@@ -240,6 +240,7 @@ paths:
                 void: {type: boolean, description: The log has a line that calls it void.}
                 request: {type: object, description: "The request of the first performance, from which an order that no record explains is rebuilt."}
                 at_us: {type: integer, description: "When that was, in Unix microseconds."}
+                last_at_us: {type: integer, description: "When the last performance was, if there were several. A repeated dose counts from then."}
       responses:
         "204": {description: It has been weighed.}
         "409":

@@ -262,7 +262,7 @@ type Evidence struct {
 	// The request and the time of its first performance, if the log has them.
 	Request []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
 	AtUs    int64  `protobuf:"varint,6,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
-	// In a replay, the time of its last performance.
+	// The time of its last performance, if there were several.
 	LastAtUs      int64 `protobuf:"varint,7,opt,name=last_at_us,json=lastAtUs,proto3" json:"last_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -76,6 +76,8 @@ type Evidence struct {
 	// Request and AtUS are those of the first performance. They matter if no record explains it.
 	Request json.RawMessage `json:"request,omitempty"`
 	AtUS    int64           `json:"at_us,omitempty"`
+	// LastAtUS is the time of the last performance, if there were several. Repeats count from then.
+	LastAtUS int64 `json:"last_at_us,omitempty"`
 }
 
 // maxEvidenceReplyBytes keeps incidents small: a cell has all of its own in memory.
@@ -94,7 +96,7 @@ func (s Service) SubmitEvidence(ctx context.Context, grant access.Grant, tenant,
 	if len(e.Replies) == 0 && !e.Void || len(e.Replies) > engine.MaxEvidenceReplies || slices.ContainsFunc(e.Replies, unfit) {
 		return s.badField("replies", "must be up to 16 objects of up to 4 KiB, and at least one unless void is given")
 	}
-	evidence := &wire.Evidence{Call: e.Call, Void: e.Void, Request: e.Request, AtUs: e.AtUS, By: grant.Name}
+	evidence := &wire.Evidence{Call: e.Call, Void: e.Void, Request: e.Request, AtUs: e.AtUS, LastAtUs: e.LastAtUS, By: grant.Name}
 	for _, reply := range e.Replies {
 		evidence.Replies = append(evidence.Replies, reply)
 	}

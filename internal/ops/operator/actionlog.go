@@ -3,10 +3,12 @@ package operator
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -130,6 +132,9 @@ func (f findings) add(action *outside.Action, seen map[uint64]bool) error {
 		}
 	}
 	line := xxhash.Sum64(fmt.Appendf(nil, "%s %s %d", action.Call, action.Reply, action.AtUS))
+	if !seen[line] && len(evidence.Replies) > 0 {
+		evidence.LastAtUS = max(evidence.LastAtUS, evidence.AtUS, cmp.Or(timeOf(action), math.MaxInt64)) // The cell takes that for now.
+	}
 	if !seen[line] && len(evidence.Replies) < engine.MaxEvidenceReplies {
 		seen[line], evidence.Replies = true, append(evidence.Replies, bytes.Clone(action.Reply))
 	}

@@ -113,7 +113,7 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 	start := 0
 	for i := 1; i < len(lines); i++ {
 		madeBefore := func(line outside.Action) bool { return hasCall(lines[start:i], engine.CallName(line.Call)) }
-		if lines[i].AtUS-lines[i-1].AtUS >= s.cell.takenUS && slices.ContainsFunc(lines[i:], madeBefore) {
+		if lines[i].AtUS-lines[i-1].AtUS >= s.cell.takenUS && slices.ContainsFunc(lines[i:], madeBefore) && !s.continues(lines[start:i], lines[i].Call) {
 			lives, start = append(lives, lines[start:i]), i
 		}
 	}
@@ -121,6 +121,17 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 		lives = append(lives, lines[start:])
 	}
 	return lives, nil
+}
+
+// continues reports whether a call is of that life however late it comes, as one is that a restored
+// cell repeats. It has the life's own position, and no task begins with it.
+func (s *search) continues(life []outside.Action, call string) bool {
+	index, _ := engine.FindCall(s.App.Rules, engine.CallName(call))
+	cell, position := engine.ParseOrigin(call)
+	return s.App.Rules.Calls()[index].Follows != "" && slices.ContainsFunc(life, func(line outside.Action) bool {
+		c, p := engine.ParseOrigin(line.Call)
+		return c == cell && p == position
+	})
 }
 
 // cellTimeOf makes up for a slow clock, by which a task's entries would stop counting early.
@@ -209,20 +220,16 @@ func ownLine(lines []outside.Action, spec engine.CallSpec, acted outside.Action)
 
 // attemptsOf joins the lines of each attempt, and takes one that is there twice only once.
 func (s *search) attemptsOf(lines []outside.Action) (attempts []*wire.Evidence) {
-	found, seen, lastUS := findings{}, map[uint64]bool{}, map[string]int64{}
+	found, seen := findings{}, map[uint64]bool{}
 	for _, line := range lines {
 		if found[line.Call] == nil {
 			attempts = append(attempts, &wire.Evidence{Call: line.Call})
 		}
-		lastUS[line.Call] = max(lastUS[line.Call], line.AtUS)
 		_ = found.add(&line, seen) // It refuses only a line that was not performed.
 	}
 	for _, attempt := range attempts {
 		logged := found[attempt.Call]
-		attempt.Request, attempt.AtUs = logged.Request, logged.AtUS
-		if len(logged.Replies) > 1 {
-			attempt.LastAtUs = lastUS[attempt.Call]
-		}
+		attempt.Request, attempt.AtUs, attempt.LastAtUs = logged.Request, logged.AtUS, logged.LastAtUS
 		for i, reply := range logged.Replies {
 			attempt.Replies = append(attempt.Replies, s.fit(attempt.Call, reply, i == 0 && attempt == attempts[0]))
 		}

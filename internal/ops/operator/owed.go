@@ -31,10 +31,12 @@ func (s *search) systemsOwed(lines []outside.Action) (systems []string) {
 	}
 	replies := map[string]json.RawMessage{}
 	for _, line := range lines {
-		replies[engine.CallName(line.Call)] = line.Reply
+		if reply := usableReply(s.App, line.Call, line.Reply); reply != nil {
+			replies[engine.CallName(line.Call)] = reply
+		}
 	}
 	for _, spec := range s.App.Rules.Calls() {
-		if replies[spec.Name] == nil && s.App.Recovery.Owes(spec.Name, replies) {
+		if !hasCall(lines, spec.Name) && s.App.Recovery.Owes(spec.Name, replies) {
 			systems = append(systems, engine.SystemOf(spec.Name))
 		}
 	}
@@ -49,11 +51,11 @@ func (s *search) mayOwe(lines []outside.Action, spec engine.CallSpec) bool {
 	}
 	replies := map[string]json.RawMessage{}
 	for _, line := range lines {
-		name := engine.CallName(line.Call)
-		if replies[name] != nil || usableReply(s.App, line.Call, line.Reply) == nil {
+		name, reply := engine.CallName(line.Call), usableReply(s.App, line.Call, line.Reply)
+		if replies[name] != nil || reply == nil {
 			return true
 		}
-		replies[name] = line.Reply
+		replies[name] = reply // The task will go by this, and the whole line may not even parse.
 	}
 	for before := spec.Follows; before != ""; {
 		if replies[before] == nil {

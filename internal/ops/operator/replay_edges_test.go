@@ -280,3 +280,42 @@ func TestAForgottenDoseCountsForAWholeDayThoughTheStepOverTheLostTimeWentTooFar(
 		})
 	}
 }
+
+func TestASecondReleaseUnderTheSameIDCountsForItsOwnDayIfReconcileFindsIt(t *testing.T) {
+	w := newWard(t)
+	blank := w.Backup()
+	w.dispense("o", "ann", et.Free)
+	w.Tick(19 * time.Hour)
+	first := w.Backup()
+	blank.Tick(19 * time.Hour)
+	w.Cell = blank
+	w.dispense("o", "ann", et.Free) // No witness has spoken yet, and its calls get the same ids.
+	w.restore(first)
+	w.unfence(func(r *operator.Replay) { r.Logs["cabinet"] = file(w.logs["cabinet"][0]) }) // It was copied too early.
+	w.Tick(time.Hour)
+	w.reconcile("cabinet")
+	w.Tick(23*time.Hour - time.Second)
+	w.wantCounted("ann", 1, 1)
+	w.Tick(2 * time.Second)
+	w.wantCounted("ann", 0, 1)
+}
+
+func TestACallThatARestoredCellNeverGotOutIsNoSignOfASlowClock(t *testing.T) {
+	for _, lost := range []time.Duration{19 * time.Hour, 48 * time.Hour} {
+		t.Run(lost.String(), func(t *testing.T) {
+			w := newWard(t)
+			backup := w.Backup()
+			w.dispense("o", "ann", et.Free)
+			w.dispense("other", "bob", et.Free)
+			w.Tick(lost)
+			backup.Tick(lost)
+			w.Cell = backup
+			w.Offer(w.Order("o", "ann", "saline")) // No witness has spoken yet, and its calls get the same ids.
+			w.answer("formulary", et.Free)
+			w.restore(w.Cell)
+			w.unfence()
+			w.Tick(5*time.Hour + time.Second)
+			w.wantCounted("bob", 0, 0)
+		})
+	}
+}

@@ -82,3 +82,70 @@ func TestAnOldOrderThatWasBilledLateNeedsNoLogOfACallThatItNeverOwed(t *testing.
 		})
 	}
 }
+
+// A reply with a broken field that the rules don't read is abridged, and the task goes by what is left.
+func TestAnOldOrderIsNotBilledAgainBecauseItsReleaseHasABrokenExtraField(t *testing.T) {
+	for sign, split := range map[string]bool{"billing: its log begins after": false, "billing:2: a file may be missing": true} {
+		t.Run(sign, func(t *testing.T) {
+			w := newWard(t)
+			start, backup := w.Now, w.Backup()
+			w.dispense("before", "cat", et.Priced)
+			w.Tick(time.Minute)
+			w.dispense("old", "ann", et.Priced)
+			w.Tick(et.Retention + time.Hour)
+			w.dispense("new", "bob", et.Priced)
+			w.restore(backup)
+			w.logs["cabinet"][1] = strings.Replace(w.logs["cabinet"][1], `"released":true`, `"released":true,"weight":NaN`, 1)
+			w.wantSign(sign, func(r *operator.Replay) {
+				r.WholeSince, r.Logs["billing"] = start.Add(time.Second), file(w.logs["billing"][2])
+				if split {
+					r.Logs["billing"] = append(file(w.logs["billing"][0]), r.Logs["billing"]...)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOldOrderIsNotReleasedAgainBecauseItsReleaseWasRotatedAway(t *testing.T) {
+	w := newWard(t, deferBilling)
+	backup := w.Backup()
+	w.takeBillingAway()
+	w.dispense("old", "ann", et.Priced)
+	w.Tick(et.Retention + time.Hour)
+	w.Open("billing", et.Ordered|et.Settle)
+	w.Tick(100 * time.Millisecond)
+	w.answer("billing", billed)
+	w.restore(backup)
+	w.wantSign("the log of cabinet lacks the call that came before it", withoutTheCabinetsLines)
+	w.unfence(withoutTheCabinetsLines, func(r *operator.Replay) { r.Despite = []string{"a:1:h1:old:billing:1"} })
+	w.Tick(100 * time.Millisecond)
+	w.WantSent("cabinet")
+}
+
+func TestABillThatARestoredCellRepeatedAfterRetentionIsNoSignOfAMissingRelease(t *testing.T) {
+	for name, heard := range map[string]bool{"its reply was heard": true, "its reply was lost": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t, deferBilling)
+			w.dispense("first", "bob", et.Controlled)
+			w.takeBillingAway()
+			w.dispense("old", "ann", et.Priced)
+			backup := w.Backup()
+			w.Open("billing", et.Ordered|et.Settle)
+			w.Tick(100 * time.Millisecond)
+			w.answer("billing", billed)
+			w.Cell = backup
+			w.Tick(et.Retention + time.Hour)
+			w.Open("billing", et.Ordered|et.Settle) // No witness has spoken yet.
+			w.Tick(100 * time.Millisecond)
+			if replies := w.perform("billing", billed); heard {
+				w.ReplyTo(replies[0][0], replies[0][1])
+			}
+			w.restore(w.Cell)
+			w.unfence()
+			w.Tick(100 * time.Millisecond)
+			w.Want("old", "dispensed")
+			w.WantSent("billing")
+			w.wantCounted("ann", 0, 1)
+		})
+	}
+}

@@ -218,7 +218,7 @@ func (r reconciling) ParkedAttempts(_ context.Context, _, system, parked string)
 }
 
 func (r reconciling) SubmitEvidence(_ context.Context, _, _ string, e onceclient.Evidence) error {
-	evidence := &wire.Evidence{Call: e.Call, Void: e.Void, Request: e.Request, AtUs: e.AtUS, By: "olga"}
+	evidence := &wire.Evidence{Call: e.Call, Void: e.Void, Request: e.Request, AtUs: e.AtUS, LastAtUs: e.LastAtUS, By: "olga"}
 	for _, reply := range e.Replies {
 		evidence.Replies = append(evidence.Replies, reply)
 	}
