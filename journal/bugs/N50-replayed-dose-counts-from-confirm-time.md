@@ -25,10 +25,16 @@ Another is [N88](N88-nothing-to-replay.md).
 
 **Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases. One is a late bill together with `--despite`: in logs with a gap it can't be told from a dose that left while the cell was behind.
 The other is a snapshot that has orders, none of which had made a call from that cell. They had failed before any lookup, or had just come with a move. `no_remembered_call_test.go` shows it.
-A moved dose was dated by another cell, which may have been as far behind, and its latest line hides that if it was put right in between. To be safe the cell would need the time of every line. That was left out, for a state that ends with the cell's first lookup.
+A moved dose was dated by another cell, which may have been as far behind, and its latest line hides that if it was put right in between. So the cell needs the time of every line.
+
+**An attempt** at that case failed. A replay shows the cell the lines of moved orders anyway. So the cell kept the greatest lag among them, and if it had been shown no call of its own, it cut its corrections to that when the fence was lifted.
+With whole logs that ended the day on time, both for a moved dose and in `no_remembered_call_test.go`. But a cell does not list the calls of moved records, so logs that lack them give no sign.
+A moved dose that had left while both cells were ten hours behind then stopped counting early, which is the worse mistake. `TestAMovedDoseThatLeftWhileBothCellsWereBehindCountsForAWholeDayAfterAReplay` has that trap.
+One thing is left to try: the same cut, only in a cell that has been in no move. It would mend the orders that failed before any lookup. It needs a new field of the state, and an answer for applications that add to a history with no call.
 
 **Reviewed.** A second engineer read it against a second page, a second replay, several corrections and calls made between the restore and the fence. One of the last
 ended a dose's day early: see [N65](N65-unheard-dose-ends-its-day-early.md), which is fixed. No test was replaced.
 
 Another fixed the step of under an hour, which had been left alone because it may have gone too far: three clocks can say how far.
 A third made the two later fixes, and saw the first and the last of their three tests fail without them.
+A fourth read `showsLag` against calls resolved by hand, moved orders and repeated ids, found nothing, and made the attempt above.
