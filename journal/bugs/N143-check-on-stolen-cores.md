@@ -10,17 +10,34 @@
 | `foreign-unfence` 140227 | `late-call` | Four doses left up to 12 s after their deadline. The cabinet's log shows two connections being worked off in turn, after the stand-in had nearly stopped for 8 s. The four stand among calls of orders that were admitted before that stop. |
 | `foreign-unfence` 140227, again | `status` | It exited with 0 just as the fence was lifted. The first call reached the cabinet 1.9 s later, and the rule allows 1. |
 | That run, `barrage-bare` and `foreign-mixed` 717491, `hung-disks` 140240 | `recovery` | Emptied or old disks were not caught up in 40 s, or the export timed out. The one in `barrage-bare` was trusted after 54 s. |
-| `barrage-bare`, `foreign-mixed` | `fair-failure` | One order failed as `blocked`, and 30 at their deadline. These were not traced. |
+| `barrage-bare`, `foreign-mixed` | `fair-failure` | One order failed as `blocked`, and 30 at their deadline: see below. |
 | `lost-http` 717491, on two cores | `fair-failure`, `bystander`, `finishes` | It fell behind before its first fault, and the relay was seconds late. |
 | `lost-http`, `endless-http` 717491 | the same | Errors of these new scenarios. Dials to the relay timed out while its listen queue was shorter than a shim's 512 sockets, and with a longer one it ran out of files. |
+
+**The 31 failed orders** were traced in the records by a second engineer. None of them had called the cabinet.
+- The `blocked` one was right. An earlier order for its bin, `2bb8e4f18e-24601`, was admitted just as every shim and the cabinet were killed, and was `in_doubt` from then on. The scenario broke off at `recovery`, before its person came.
+  `fair-failure` looks for a cause only among orders that ended, so it missed that one. It can err so only in a run that `finishes` breaks anyway.
+- The 30 were admitted over 25 s, all for the ward's two crowded cabinets, and 28 for one drug. The cabinet has no `ordered`, so a bin's calls go one at a time. The formulary had answered each within 4 s.
+  In the queues that were read, the calls ahead left 1 to 4 s apart, where 0.3 s was usual, so three or four of them used up the deadline of 10 s.
+  Every step was that slow, admission too. Turns of all five replicas' loops took up to 0.9 to 1.7 s, the lead changed three times in 5 s, the host took 29 to 40% of the time, and about 300 threads were waiting for 32 cores.
+- Billing had just been hung, but that was not what held them up. Free drugs were as slow as billed ones, and the cell was quick again while bills were still in doubt.
+
+So the 30 are put down to starved processes. A record can't prove that, since a slow turn does not say whose fault it was, but it shows no wait that the product chose.
 
 **Cause.** Most likely the machine, as in [N117](N117-check-on-starved-cores.md), but for the last row. No cause was found in the product.
 
 **Fix.** The relay has a longer queue, and those two scenarios have 64 sockets. No rule has changed. The starved runs show nothing either way about time.
 
 **Test.** Those scenarios and seeds, on a quiet machine. With more of a share, both `hung-disks`, `foreign-unfence`, `lost-http` and `endless-http` held.
-`foreign`, `foreign-bare`, `foreign-mixed`, `unfence`, `unfence-blank` and `barrage-total` have yet to be played so. `barrage-bare` held afterwards, with the lighter load that is told of below.
+`foreign`, `foreign-bare`, `foreign-mixed`, `unfence`, `unfence-blank` and `barrage-total` have yet to be played so. So have `barrage-bare-heavy` and `barrage-person-heavy`. `barrage-bare` held afterwards, but with a lighter load, which shows nothing about the run that broke.
 
 **Cost.** None.
 
 **Tests replaced.** The barrages were first written with three faults of 20 s and more load, and now have two of 25 s. That was changed while `barrage-bare` ran, and before any had a verdict, but for the rates of `barrage-person` and `barrage-minority`, which were lowered from 300 while the first overran its time.
+
+**Reviewed.** The lighter load does not stand as a replacement. Nothing was wrong with the first one: 100 orders a second is what most scenarios send, and others send 300. A fault test that breaks or overruns is not to be made easier.
+So the lighter scenarios stay only as additions. `barrage-bare-heavy` has the three faults of 20 s and the rate of the run that broke. Its record does not give the ward's rate, but the ward sent as much as at the usual 120, which it now has.
+`barrage-person-heavy` has the rate of 300 again. Neither has been played since. `barrage-minority` had not been played before its rate was lowered.
+
+The `needless-fence` alarm had been given two exemptions for a restored spare cell. That of the cell's own replicas stands: they must say that they are fenced, the other cells' replicas are still held to it, and no older scenario has a spare.
+That of every shim was needless, since no shim logs the word, and is gone.

@@ -11,4 +11,17 @@ If no fourth comes in that time, it is H1's case.
 
 **Test.** `TestNoDoseLeavesLateThoughASlowMachineIsAmongTheThreeThatElectALeader` fails on four of its eight seeds without the fix. With it, that and N100's scenario, which only shares its steps now, pass on 120 each.
 
-**Cost.** When the leader and one more are lost together, or a cell starts with only three, its first entry comes half an election timeout later.
+**Cost.** When the loss of a leader leaves only three, or a cell starts with only three, its first entry comes half an election timeout later. It makes no difference whether the other was lost with the leader or long before.
+
+**Reviewed.** A second engineer saw the test fail on four seeds without the fix, and played these in the simulator with it and without, on four seeds each.
+
+| Case | Without | With |
+| --- | --- | --- |
+| The leader is killed, and four remain. Time until the next tick. | 40 to 140 ms | the same |
+| The leader of the only three is restarted. | 40 to 60 ms | the same |
+| The leader of the only four is killed. | 40 to 140 ms | 230 to 340 ms |
+| Two are killed, and one or all of the rest stall for up to 700 ms at a time, or sync in 300 ms. | | at most 0.7 s more, but see [N166](N166-three-stall-in-step.md), which shows either way |
+| Two are killed, and ten leaders in a row are paused after 50 to 300 ms. | the time keeps up | the same |
+| Two are killed, and ten leaders in a row are restarted after 150 ms. | the time keeps up | on three seeds it stands still until that ends |
+
+The wait does not grow with the timeouts, and one tick of three clocks ends it for later leaders too. In the last case a third replica is lost every 200 ms, and the next order after it was dispensed.

@@ -27,6 +27,7 @@ broke nothing in 23 million states, but that search was not complete.
 
 **Tests replaced.** `TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs` drew its hung disk blindly, so a change of timing could have made it play the case of the longest log, which has a test of its own.
 It now takes another disk then, and demands what it did. It passed on 120 seeds both before and after.
+Another engineer checked it. The old test had never failed, and was wrong only in that it could have drawn the open case. The new one took another disk on none of 60 seeds, and fails on all eight of its own without the fix.
 
 **Why each way is worse than the wait.** A third engineer looked for a small fix by reading, and wrote none. After a power cut nobody has a marker, so the four can't tell a last entry that only the hung
 replica ever had from one that was acknowledged, and whose two other copies were rolled back. They must either get that entry or be told that no disk is old.

@@ -1,0 +1,16 @@
+# N166. The only three replicas stall in step, and their timeouts do not grow
+
+**Showed** in the simulator, on review of [N155](N155-first-tick-with-three-clocks.md), with that fix and without. Two replicas were down. The other three each ran for 20 ms and stalled for 700 ms, all at the same instants.
+They elected a leader again and again, and on 9 of 24 seeds no order ended in a minute. The cell's time kept up if four or five were up, and orders were served if the stalls differed by 7 ms.
+
+**Cause.** The timeouts grow by the lapses of peers that say that they hear this replica ([N43](N43-deaf-replicas-hide-slow-links.md)). Each of the three sends one heartbeat as it wakes, mostly before it has heard the others, and so says that it is deaf.
+It stalls again before its next one.
+
+**Fix.** None yet. In `measureMajority`, counting a deaf peer whose lapses recur served on all 24 seeds. But deaf peers that stall a little would then hide a majority that stalls for longer, which is N43 again.
+Left to try: count them only when no majority is in touch without them.
+
+**Test.** `three_stall_in_step_test.go`, which is expected to fail.
+
+**Cost.** None.
+
+**Still open:** all of it.
