@@ -118,7 +118,7 @@ func (r *Replica) addTick(entry *wire.Entry) bool {
 
 // expectsMoreClocks is true just after a pause, if the last tick had more than three. The pause may have been a jump
 // of this machine's counter. With one more such among the first three to answer, the engine would fail every waiting task.
-// A new leader waits a little too. A slow machine among the first three would hold the time back, and let a late dose go.
+// A new leader waits a little too. A slow machine among the first three would hold the time back, and let a late call leave.
 func (r *Replica) expectsMoreClocks() bool {
 	l := &r.leader
 	l.clocksDue = cmp.Or(l.clocksDue, r.now+r.Election/2)
