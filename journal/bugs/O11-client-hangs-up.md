@@ -23,7 +23,7 @@ These runs have the mended player, with the driver on two more cores of a busy m
 | **bears 5.6 s in an overload** | 58, 74, 60 | 0, 0, 0 |
 | the same with no storm, in `overload` | 45 | – |
 
-So a storm now costs nothing that we can measure. The row still misses its 90% at `--rate 5000`, as `overload` does, since that flag must be the capacity.
+So in those runs a storm cost nothing that we could measure. The row still misses its 90% at `--rate 5000`, as `overload` does, since that flag must be the capacity.
 
 **Test.** `TestAReplicaThatHasJustRefusedIsNotHungUpOnForItsFirstSilence`, `TestOnlyARecentOverloadEarnsPatience` and `TestAnOrderWhoseHedgeIsRefusedIsSentAgain`. Each fails without its fix.
 
@@ -32,13 +32,24 @@ So a storm now costs nothing that we can measure. The row still misses its 90% a
 **Tests replaced.** The first attempt's two tests went with it. They called only its counter, and no connection.
 
 **Still open:** `storm-of-resends.py` still fails. It demands 4,500 orders a second of two cores that serve less with no storm at all. The runs above are its command, but for the driver's cores.
-No test yet demands, as strictly, only what those cores can give.
+
+`storm-against-overload.py` demands only what those cores can give: 90% of what `overload` serves on them, and no order unserved. **It fails too.** These are both of its runs, with the driver on six cores.
+Other work kept the rest of the machine busy, so the two cores served far less than above. Every audit was clean.
+
+| `overload`, % of 5,000 | The storm, % of 5,000 | Never served |
+| --: | --: | --: |
+| 30 | **12** | **55,367** |
+| 15 | **10** | **83,519** |
+
+At those rates the storm's 135,000 orders can't all be served within their minute of patience. But that does not explain why it got only 38% and 65% of what `overload` did.
+So a storm still seems to cost much once it is six or more times the capacity. That was not traced, and the test has yet to run on a quiet machine.
+`storm-of-resends.py` itself gave no verdict that day, since it needs twelve cores. The storms above are its command.
 
 **Reviewed.** A second engineer struck one of three fake replicas while it held an order, with and without a recent 429, and with the budget whole and spent. Every order ended, and new ones avoided that replica at once.
 A dead replica was left within 0.2 s, and so was a frozen one, unless the cell was overloaded and the budget spent as well. Then it took the full 5.6 s, and an overload is just when the budget is spent.
 A partition looks the same to the client as that freeze. [N119](N119-patience-while-billing-is-away.md) came of this.
 The player's change only sends more, and its older tests are unchanged. The failing script had been deleted with nothing as strict in its place, so it is back, unchanged.
-What is left to try is a test on a quiet machine that holds the storm to 90% of what `overload` serves on the same cores, with no order unserved.
+They proposed the test against `overload`, which came after their review.
 
 **Tests checked.** A third engineer compared them with their text at 89678f9. `load/player_test.go` only shares its setup. The two tests that left `patience_test.go` drove a counter that is gone.
 What they stood for is still demanded: the least patience by default, 16 times that at most, and the least again after a calm. That a frozen replica earns none is given up, which is the cost above.

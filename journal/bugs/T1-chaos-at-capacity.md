@@ -28,7 +28,7 @@ Each deferred order that is found to have ended lets one more be asked after, up
 - Each other order got a 429 or a 503, or was never sent because the load was full.
 - From the end of each healing's doubts to the next fault, 90% of the rate is acknowledged.
 
-`TestAnOverloadMayTurnOrdersAwayButStrandNone` holds that judgement. These are all of its runs, in order, on 8 cores of a busy machine. Every audit was clean, and no order failed.
+`TestAnOverloadMayTurnOrdersAwayButStrandNone` holds that judgement. These are all of its runs with up to four fixes, in order, on 8 cores of a busy machine. Every audit was clean, and no order failed.
 
 | Seed | Fixes | Admitted, and not ended | Never sent | Slowest, s | Between faults, a second | Longest doubt, s | Verdict |
 | --- | --- | --: | --: | --: | --: | --: | --- |
@@ -45,8 +45,28 @@ Two more runs were stopped early, to make room for a later build. The fixes' own
 
 **Cost.** While a hospital has a backlog that is over 20 s old, its new orders wait behind it in the client, and the other hospitals may get only half of the turns.
 
-**Still open:** the unchanged command fails, as it must on those cores. And the doubt of 5.3 s was not traced. A question that `settle` never answered is still repeated only after 30 ticks that count, and
-a third attempt is left alone for 6 s, so either can outlast a healing by over 5 s. Seed 9167249 was not run again with the last two fixes.
+**A fifth fix.** A question that `settle` never answered was repeated only after 30 ticks that count, which took a busy cell 9 s. It is now repeated after `timing.call` of the cell's time too,
+but not before two ticks have counted, which shows that it has left. An attempt's first question, which is the one that its grace holds back, comes when it did, and only a void lets a call be made again.
+`TestAnUnansweredQuestionIsPutAgainAfterACallsTimeThoughMostTicksLag` fails without it, and `TestAQuestionIsNotPutAgainWhileItMayNotHaveLeftAStalledCell` holds the limit. It costs a field in each binding, in format 10.
+
+A third attempt is still left alone for 6 s. One that was lost looks just like one that has been queued for that long, so any less would void live calls of a slow system.
+And the graces must add up to the deadline by the fifth attempt, or a stolen shim's key could have a sixth made.
+
+Each seed was then run once with `--overload`, on 8 cores, and **all three failed**. Every audit was clean, and no order failed. Other work kept the rest of the machine busy,
+and its host withheld a share of all its processor time, so the rate was far above what those cores could carry. None of this shows that the fifth fix helps at capacity.
+
+| Seed | Withheld | Admitted, and not seen to end | Sent, and neither admitted nor refused | Never sent | Between faults, a second | Longest doubt, s |
+| --- | --- | --: | --: | --: | --: | --: |
+| 9167249 | little at first, then up to a third | **6,705** | **193,585** | 633,137 | **3,415** | 3.7 |
+| 7179241 | about 15% | | | | | **6.9** |
+| 4658067 | about 11% | **6,593** | **132,385** | 700,849 | **1,311** | 3.5 |
+
+The first had 402,000 orders acknowledged in its first 91 s, and only 82,000 in the next 181. The others never had much over 1,000 a second while the faults went on. That fall is far larger than the share withheld, and it was not traced.
+The second stopped at that doubt, after 150 faults. Two replicas had lost power and two were taking snapshots at that healing, and the cell changed its leader twice more within 8 s.
+That run voided no third attempt at any call.
+
+**Still open:** the unchanged command fails, as it must on those cores. On a machine that is short of processor time `--overload` fails too, and a doubt can outlast a healing by over 5 s.
+The doubt of 5.3 s was not traced, and a third attempt's 6 s can do the same. No run with all five fixes has been made on a quiet machine.
 
 **Reviewed.** A second engineer read the changes to the test, and did not run it at capacity. Its load, faults, seeds, patience and limits are unchanged, and without `--overload` an unfinished order still fails it.
 The new verdict is strict about admitted orders: it finds them in three ways, counts the patience from when each was due, and fails an order that was sent, or held back by the client, and never answered.
@@ -55,4 +75,4 @@ an acknowledgment when it is heard, so orders that ended earlier and were asked 
 
 The client's queue let one request through at a time, and lost none, while 200 entered it and gave up at random. But reads could hold back orders, which is [N120](N120-reads-hold-back-orders.md).
 In 300 random runs of an engine whose ticks lagged and whose time jumped, with every attempt void, none was asked about before its grace had passed, at most five were voided, and the order always ended.
-The reviewer sees no fix for the unchanged command. For the long doubts one is left to try: to repeat an unanswered question by the cell's time too.
+The reviewer sees no fix for the unchanged command. For the long doubts they proposed the fifth fix, which came after their review.
