@@ -10,3 +10,5 @@ The simulator draws such faults, so it could fail CI by chance.
 **Test.** `TestALongStopDoesNotMakeUpTheLagThatLateReadingsLeft`. With right clocks, no dose aged by over 0.3 s in 6,000 histories, of which half had links of up to 0.9 s.
 
 **Cost.** None. The running cell makes up the lag at a millisecond a second.
+
+**Reviewed.** A second engineer read `smallLagMS` against two wrong clocks, two silent ones and a lag that the founding left, and found nothing that it makes worse. It can only lessen a slew forward.

@@ -11,3 +11,8 @@ and the simulator fails such a run.
 
 **Cost.** A debt of under a second is left to the slew after a long stop too. A reading among the only three that is over a second late still leads to a correction, as it did before N129,
 in 2 of 3,000 such histories. The cell then did lag by that much, and the correction keeps a true day for the doses that it dated meanwhile.
+
+**Still open:** that last case. Doses from before the stop then count for longer, by as much as the reading was late, though no clock is wrong. `very_late_reading_test.go` shows it.
+No fix was tried in code. Once the late reading has set the time, either the older doses last longer or the newer ones end early. So the leader would have to wait for a prompter reading, for a time that a slow link does not bound.
+
+**Reviewed.** A second engineer found by reading that a debt which is left to the slew can't fail `checkTime`, which allows a thousandth of the time for which the cell has run.

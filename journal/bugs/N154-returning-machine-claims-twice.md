@@ -10,3 +10,5 @@ But its account was cleared in the tick of its return, and what had been owed fi
 **Test.** `TestMachinesThatReturnRegainNoMoreOfALagThanOnePlay`. That seed passes too.
 
 **Cost.** The cell stays up to 200 ms further behind, until the slew or a correction has made that up.
+
+**Reviewed.** A second engineer read it beside N153's change to the same lines, and found nothing. It only takes from a claim, and never past the cell's time.

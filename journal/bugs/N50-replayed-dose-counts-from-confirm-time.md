@@ -38,3 +38,5 @@ ended a dose's day early: see [N65](N65-unheard-dose-ends-its-day-early.md), whi
 Another fixed the step of under an hour, which had been left alone because it may have gone too far: three clocks can say how far.
 A third made the two later fixes, and saw the first and the last of their three tests fail without them.
 A fourth read `showsLag` against calls resolved by hand, moved orders and repeated ids, found nothing, and made the attempt above.
+
+Another read those two against a second replay, a dose that left before the fence and a call that follows a harmless one. A step that had gone too far ended a replayed dose early: see [N156](N156-step-too-far-ages-a-replayed-dose.md).

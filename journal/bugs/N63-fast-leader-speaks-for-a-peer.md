@@ -45,3 +45,7 @@ A fourth saw that the case of a leader that is fast from the start had thereby b
 
 **How far it goes.** That search played the real readings and the real engine under a made-up Raft, with counters that went wrong several times a second. A tick that is too far ahead takes a round trip to commit, which hides much of the error.
 What is left adds to a lag that a slow counter has caused and that is then regained. So the two together can pass half a second on links of only 0.3 s, which the simulator draws. With links of 0.9 s the worst was 1.4 s.
+
+**Reviewed again.** Another engineer read the five attempts, ran none of them, and agrees that each fails. Within a round trip a gain and a delay give the same ticks, so no rule on the readings can tell them apart.
+One design has not been tried. The leader could hold each admission until three machines' own word has passed the time that is to date it, and give the deadlines a second time that is not held. That would add
+a heartbeat's delay to every order, and put a second time into the engine and the shims' votes. It is too large a mechanism for an error of about a second that takes a wrong leader and slow links together.

@@ -131,7 +131,7 @@ func takenBackMS(k *wire.Timekeeping, i int, uptimeMS, elapsedMS int64) int64 {
 	expected := k.Uptimes[i]
 	switch {
 	case !wasHeard(k, i):
-		return 0
+		return expected.TakenBackMs + max(0, expected.HeardMs-uptimeMS) // It may have been frozen meanwhile, so only falls count.
 	case uptimeMS < expected.HeardMs:
 		return expected.Ms + elapsedMS - uptimeMS
 	}
@@ -163,6 +163,10 @@ func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, overcounte
 		boot, uptimeMS, heard := readUptime(entry, i)
 		switch {
 		case !heard:
+			if behindMS := expected.Ms - expected.HeardMs; wasHeard(k, i) && behindMS > arrearsMS {
+				expected.TakenBackMs = behindMS
+			}
+			expected.TakenBackMs = max(0, expected.TakenBackMs-(elapsedMS+9)/10)
 			// When it returns, it must not claim what the cell has counted.
 			expected.Ms += elapsedMS
 			continue
@@ -177,7 +181,7 @@ func expectUptimes(k *wire.Timekeeping, entry *wire.Entry, elapsedMS, overcounte
 			expected.Ms = min(max(expected.Ms+elapsedMS, uptimeMS-playMS), uptimeMS+max(arrearsMS, overcountedMS, takenBackMS(k, i, uptimeMS, elapsedMS)))
 			expected.OwedMs = nil
 		}
-		expected.HeardMs = uptimeMS
+		expected.HeardMs, expected.TakenBackMs = uptimeMS, 0
 	}
 }
 

@@ -188,6 +188,49 @@ func TestWhatAFastLeaderAddsIsTakenBackThoughItsPeersAnswerTwoAtATime(t *testing
 	}
 }
 
+func TestWhatAFastLeaderAddsIsTakenBackThoughTwoOfItsPeersMissATick(t *testing.T) {
+	c := et.New(t)
+	c.TickWith(0, rightClocks)
+	const gain = 2 * time.Second
+	for i := range c.Machines {
+		c.Machines[i].Error = gain
+	}
+	c.TickWith(100*time.Millisecond, rightClocks)
+	setDown(c, true, 1, 2)
+	c.TickWith(100*time.Millisecond, rightClocks)
+	setDown(c, false, 1, 2)
+	for _, i := range []int{1, 3} {
+		c.Machines[i].Error, c.Machines[i+1].Error = 0, 0
+		c.TickWith(100*time.Millisecond, rightClocks)
+	}
+	c.TickWith(2*gain, rightClocks)
+	if lead := time.UnixMilli(c.NowMS()).Sub(c.Now); lead.Abs() > 300*time.Millisecond {
+		t.Errorf("the cell is %v ahead", lead)
+	}
+}
+
+// The leader's jump is in all five readings. Two fall back and then miss a tick, before the other two have fallen.
+func TestWhatAFastLeaderAddsIsTakenBackThoughTwoPeersMissATickAfterTheyHaveAnswered(t *testing.T) {
+	c := et.New(t)
+	c.TickWith(0, rightClocks)
+	const gain, tick = 2 * time.Second, 100 * time.Millisecond
+	for i := range c.Machines {
+		c.Machines[i].Error = gain
+	}
+	c.TickWith(tick, rightClocks)
+	c.Machines[1].Error, c.Machines[2].Error = 0, 0
+	for _, down := range []bool{false, true, false} {
+		setDown(c, down, 1, 2)
+		c.TickWith(tick, rightClocks)
+	}
+	c.Machines[3].Error, c.Machines[4].Error = 0, 0
+	c.TickWith(tick, rightClocks)
+	c.TickWith(2*gain, rightClocks)
+	if lead := time.UnixMilli(c.NowMS()).Sub(c.Now); lead > 500*time.Millisecond {
+		t.Errorf("the cell is %v ahead", lead)
+	}
+}
+
 func TestClocksThatWereAwayWhileTheCellFellBehindDoNotTakeThatForAnOutage(t *testing.T) {
 	heldBack := func(c *et.Cell, lag time.Duration) {
 		c.Machines[0].Error = -lag

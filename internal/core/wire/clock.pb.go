@@ -277,7 +277,9 @@ type ExpectedUptime struct {
 	// They are in the order of engine.trios. It is empty if the machine is heard, or no trio says any.
 	OwedMs []int64 `protobuf:"varint,6,rep,packed,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
 	// The doubt of its last reading.
-	DoubtMs       int64 `protobuf:"varint,7,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
+	DoubtMs int64 `protobuf:"varint,7,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
+	// While it is silent, what is left of the arrears that it had because its reading had fallen.
+	TakenBackMs   int64 `protobuf:"varint,8,opt,name=taken_back_ms,json=takenBackMs,proto3" json:"taken_back_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *ExpectedUptime) GetOwedMs() []int64 {
 func (x *ExpectedUptime) GetDoubtMs() int64 {
 	if x != nil {
 		return x.DoubtMs
+	}
+	return 0
+}
+
+func (x *ExpectedUptime) GetTakenBackMs() int64 {
+	if x != nil {
+		return x.TakenBackMs
 	}
 	return 0
 }
@@ -585,14 +594,15 @@ const file_clock_proto_rawDesc = "" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\x12\x19\n" +
 	"\bdoubt_ms\x18\x03 \x01(\x03R\adoubtMs\x12!\n" +
-	"\funvouched_ms\x18\x04 \x01(\x03R\vunvouchedMs\"\xa3\x01\n" +
+	"\funvouched_ms\x18\x04 \x01(\x03R\vunvouchedMs\"\xc7\x01\n" +
 	"\x0eExpectedUptime\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02ms\x12\x18\n" +
 	"\aunknown\x18\x03 \x01(\bR\aunknown\x12\x19\n" +
 	"\bheard_ms\x18\x04 \x01(\x03R\aheardMs\x12\x17\n" +
 	"\aowed_ms\x18\x06 \x03(\x03R\x06owedMs\x12\x19\n" +
-	"\bdoubt_ms\x18\a \x01(\x03R\adoubtMsJ\x04\b\x05\x10\x06\"\xe6\x01\n" +
+	"\bdoubt_ms\x18\a \x01(\x03R\adoubtMs\x12\"\n" +
+	"\rtaken_back_ms\x18\b \x01(\x03R\vtakenBackMsJ\x04\b\x05\x10\x06\"\xe6\x01\n" +
 	"\tWallClock\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\bR\x05heard\x12\x1b\n" +
 	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\x12/\n" +

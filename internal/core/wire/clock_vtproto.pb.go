@@ -163,6 +163,9 @@ func (this *ExpectedUptime) EqualVT(that *ExpectedUptime) bool {
 	if this.DoubtMs != that.DoubtMs {
 		return false
 	}
+	if this.TakenBackMs != that.TakenBackMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -436,6 +439,11 @@ func (m *ExpectedUptime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TakenBackMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenBackMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.DoubtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtMs))
@@ -763,6 +771,9 @@ func (m *ExpectedUptime) SizeVT() (n int) {
 	}
 	if m.DoubtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtMs))
+	}
+	if m.TakenBackMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TakenBackMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1410,6 +1421,25 @@ func (m *ExpectedUptime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenBackMs", wireType)
+			}
+			m.TakenBackMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenBackMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2385,6 +2415,25 @@ func (m *ExpectedUptime) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenBackMs", wireType)
+			}
+			m.TakenBackMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenBackMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
