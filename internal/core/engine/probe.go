@@ -113,12 +113,18 @@ func (c *call) cannotProbe() bool {
 	// way or it needs a system that would hold up any other task too.
 	for i := range c.task.calls {
 		other := &c.task.calls[i]
-		lost := other.inDoubt() && e.state.Ticks >= other.Binding.DoubtTick+minQuietTicks
+		lost := other.inDoubt() && e.state.Ticks >= other.Binding.DoubtTick+minQuietTicks && !other.wasJustAsked()
 		if other != c && other.unfinished() && !other.deferrable() && (other.Stage == wire.Call_BOUND && !lost || other.findsSystemAway()) {
 			return false
 		}
 	}
 	return true
+}
+
+// wasJustAsked reports whether the answer to the latest question about a call in doubt may be on its way.
+func (c *call) wasJustAsked() bool {
+	e, asked := c.task.engine, c.Binding.SettleTick
+	return e.state.Ticks < asked+minQuietTicks && !e.timeIsUp(asked)
 }
 
 // findsSystemAway is false for a system that is out of reach only because this task is its probe, and has yet to ask it.

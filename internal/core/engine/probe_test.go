@@ -202,3 +202,49 @@ func TestAProbeGivesUpItsTurnOnlyIfTheSystemHasPassedOverItsOwnCall(t *testing.T
 	tick(c, 1)
 	c.WantSent("cabinet", "second")
 }
+
+// probingBoth returns a cell in which "probe" is the probe of billing as well as of the register.
+func probingBoth(t *testing.T) *et.Cell {
+	c := et.New(t)
+	c.Open("cabinet", et.Neither)
+	for _, system := range []string{"billing", "register"} {
+		c.Close(system)
+		c.Open(system, et.Neither)
+	}
+	controlled(c, "probe", "second", "third")
+	c.WantSent("cabinet", "probe")
+	return c
+}
+
+func TestAProbeOfTwoSystemsThatIsInDoubtAtTheCabinetMakesWayForOneDose(t *testing.T) {
+	wantNextProbe(probingBoth(t), 4, "second")
+}
+
+func TestAProbeOfTwoSystemsKeepsItsTurnWhileEitherHangs(t *testing.T) {
+	for _, answers := range []string{"billing", "register"} {
+		c := probingBoth(t)
+		c.Reply("cabinet", "probe", et.Released)
+		c.Reply(answers, "probe", et.Done)
+		tick(c, 10*et.CallTicks)
+		c.WantSent("cabinet")
+	}
+}
+
+func TestAProbeKeepsItsTurnWhileACabinetThatIsBackSettlesItsCall(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		c := probing(t, et.Settle, et.Neither)
+		c.Close("cabinet")
+		tick(c, 10*et.CallTicks)
+		c.Open("cabinet", et.Settle)
+		tick(c, 1)
+		c.WantSent("cabinet", "settle probe")
+		if answered {
+			releaseAndBill(c, "probe")
+			tick(c, 10*et.CallTicks)
+			c.WantSent("cabinet")
+		} else {
+			tick(c, 1)
+			c.WantSent("cabinet", "second")
+		}
+	}
+}
