@@ -6,11 +6,8 @@ They elected a leader again and again, and on 9 of 24 seeds no order ended in a 
 **Cause.** The timeouts grow by the lapses of peers that say that they hear this replica ([N43](N43-deaf-replicas-hide-slow-links.md)). Each of the three sends one heartbeat as it wakes, mostly before it has heard the others, and so says that it is deaf.
 It stalls again before its next one.
 
-**Fix.** None yet. In `measureMajority`, counting a deaf peer whose lapses recur served on all 24 seeds. But deaf peers that stall a little would then hide a majority that stalls for longer, which is N43 again.
-Left to try: count them only when no majority is in touch without them.
+**Fix.** When no majority is in touch otherwise, `measureMajority` also counts deaf peers whose lapses recur. To count them always would let them hide a majority that stalls for longer, which is N43 again.
 
-**Test.** `three_stall_in_step_test.go`, which is expected to fail.
+**Test.** `TestOrdersAreServedWhileTheOnlyThreeReplicasStallInStep` fails on two of its eight seeds without the fix, and passes on 24 with it.
 
-**Cost.** None.
-
-**Still open:** all of it.
+**Cost.** A replica that no majority hears has longer timeouts while it or its peers keep stalling.

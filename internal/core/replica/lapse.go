@@ -44,12 +44,21 @@ type majority struct{ lapse, trip time.Duration }
 // measureMajority returns this replica's own finding, for its peers. A replica that is slow itself
 // finds every peer slow, so it goes by the best finding that it hears, and makes way for that peer.
 func (r *Replica) measureMajority() *wire.Majority {
+	if own := r.measurePeers(false); own != nil {
+		return own
+	}
+	// Peers that stall in step with this replica speak before they have heard it, and so pass for deaf.
+	return r.measurePeers(true)
+}
+
+func (r *Replica) measurePeers(stallingToo bool) *wire.Majority {
 	lapses, trips := make([]time.Duration, 0, Size), make([]time.Duration, 0, Size)
 	best := majority{maxLapse, maxLapse}
 	for _, peer := range r.others() {
 		lapse := peer.lapses.recurring(r.now)
 		// A peer that is deaf makes no majority, however quick it was when it last answered.
-		if !peer.heartbeat.GetHearsYou() || r.now-peer.heartbeatAt > max(r.Election, 2*lapse) {
+		counts := peer.heartbeat.GetHearsYou() || stallingToo && lapse > 0
+		if !counts || r.now-peer.heartbeatAt > max(r.Election, 2*lapse) {
 			continue
 		}
 		lapses, trips = append(lapses, lapse), append(trips, peer.trips.Range().Best)
