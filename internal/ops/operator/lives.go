@@ -113,7 +113,7 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 	start := 0
 	for i := 1; i < len(lines); i++ {
 		madeBefore := func(line outside.Action) bool { return hasCall(lines[start:i], engine.CallName(line.Call)) }
-		if lines[i].AtUS-lines[i-1].AtUS >= s.cell.takenUS && slices.ContainsFunc(lines[i:], madeBefore) && !s.continues(lines[start:i], lines[i].Call) {
+		if lines[i].AtUS-lines[i-1].AtUS >= s.cell.takenUS && slices.ContainsFunc(lines[i:], madeBefore) && !s.continues(lines[start:i], lines[i:]) {
 			lives, start = append(lives, lines[start:i]), i
 		}
 	}
@@ -123,12 +123,14 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 	return lives, nil
 }
 
-// continues reports whether a call is of that life however late it comes, as one is that a restored
-// cell repeats. It has the life's own position, and no task begins with it.
-func (s *search) continues(life []outside.Action, call string) bool {
-	index, _ := engine.FindCall(s.App.Rules, engine.CallName(call))
-	cell, position := engine.ParseOrigin(call)
-	return s.App.Rules.Calls()[index].Follows != "" && slices.ContainsFunc(life, func(line outside.Action) bool {
+// continues reports whether the first of the later lines is of that life however late it comes, as
+// a call is that a restored cell repeats. It has the life's own position, and follows a call that was
+// not made again. If that one was, this is a new task's, and only the systems' clocks have put it first.
+func (s *search) continues(life, later []outside.Action) bool {
+	index, _ := engine.FindCall(s.App.Rules, engine.CallName(later[0].Call))
+	cell, position := engine.ParseOrigin(later[0].Call)
+	before := s.App.Rules.Calls()[index].Follows
+	return before != "" && !hasCall(later, before) && slices.ContainsFunc(life, func(line outside.Action) bool {
 		c, p := engine.ParseOrigin(line.Call)
 		return c == cell && p == position
 	})

@@ -1,0 +1,36 @@
+package operator_test
+
+import (
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+)
+
+// Two histories gave one id the same position, a retention apart, and the systems' clocks disagree.
+func TestANewOrderWithAnOldOnesIDAndPositionCountsWhicheverOfItsLinesIsDatedFirst(t *testing.T) {
+	for _, slow := range []string{"formulary", "cabinet", "billing"} {
+		t.Run(slow, func(t *testing.T) {
+			w := newWard(t)
+			w.dispense("first", "cat", et.Controlled)
+			w.Tick(time.Minute)
+			backup, again := w.Backup(), w.Backup()
+			w.dispense("o", "ann", et.Priced)
+			w.Cell = again
+			w.Tick(et.Retention + time.Hour)
+			w.Offer(w.Order("o", "bob", "saline")) // No witness has spoken yet.
+			for _, call := range [][2]string{{"formulary", et.Priced}, {"cabinet", et.Released}, {"billing", billed}} {
+				if w.lead = 0; call[0] == slow {
+					w.lead = -time.Second
+				}
+				w.answer(call[0], call[1])
+			}
+			w.Tick(time.Minute)
+			w.restore(backup)
+			w.unfence()
+			w.wantCounted("bob", 1, 0)
+			w.wantCounted("ann", 0, 0)
+			w.WantSent("billing")
+		})
+	}
+}

@@ -1,0 +1,12 @@
+# N168. A new order under an old id passed for the old one's repeated calls
+
+**Showed.** In a review of [N161](N161-repeated-bill-passes-for-a-new-order.md). A restored cell that no witness had fenced gave a new order the id and the position of one that it had forgotten, a retention later.
+The cabinet's clock, or billing's, was a second behind the formulary's. The next replay took the new order's lines for repeats of the old one's, so its own patient's dose did not count.
+
+**Cause.** `continues` took it that no order's lines begin with a call that follows another. But they are sorted by the times of different clocks.
+
+**Fix.** A late call belongs with the lines before it only if the call that it follows was not made again after it.
+
+**Test.** `TestANewOrderWithAnOldOnesIDAndPositionCountsWhicheverOfItsLinesIsDatedFirst`.
+
+**Cost.** None. The logs must be whole, as ever: if the formulary's lacks such an order's line, its release reads as a repeat, and raises that incident.
