@@ -11,3 +11,7 @@ If the id is in the same place, a second reading is a resend or is taken. So a h
 **Test.** `TestAHospitalsBareIDDoesNotSkipTheSiteThatSaysWhereItsOrdersIDsAre`.
 
 **Cost.** Where a hospital's site moves `order_id`, each other sender of that hospital needs an `[[hl7_site]]`, which may have nothing but its `facility`.
+
+**Reviewed.** A second engineer read each site of the reproductions and the storm. Only F2's moves `order_id`, and its facility is the hospital's id, so none of their senders is turned away.
+The resend of an order that was placed before this refusal gets its record, and `ORC-2.1` passes for the usual place (`TestAnOrderThatSkippedItsSiteBeforeThatWasRefusedStillGetsItsRecord`).
+By the code, a site that takes the hospital from another field (`fields.hospital`) guards only the hospital of its own name, since the tables do not say which others it orders for. No test was replaced.

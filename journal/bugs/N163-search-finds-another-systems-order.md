@@ -11,3 +11,6 @@ One from another door still matches if either has no namespace. Its resend over 
 **Test.** `TestASearchFindsAnOrderOnlyUnderASystemThatItsResendCouldHave`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer held the search against `sameOrigin`: it hides an order only where a create with that identifier is refused as taken.
+An escaped bar and a system in other capitals were run, and held. No test was replaced.

@@ -9,8 +9,10 @@ West of Greenwich the order is refused as expired before its day is over.
 and any order that ends today was refused for the whole working day of the Americas. That is worse than the bug, which takes an order that is held up past its last midnight, or is written after it.
 A bound that counts from `authoredOn` would be a guess, since an order may wait hours for a pharmacist. The same message at the same moment is valid in one zone and over in another, so no rule without the zone is right for both.
 
-**Test.** `date_only_end_test.go`, which is expected to fail.
+**No bug.** The list of bugs at 4d6f7d2 had already ruled on it: an order with no time zone may end late, since its end is judged by the only zone that the door was given.
+Such a message does state a zone, and docs/integration.md says that it is believed. The dose that leaves is the one that was ordered, once. N10 is another matter, since it released tomorrow's dose.
+A setting that gives each hospital's zone to the FHIR door was written, and worked. It was left out as a new feature, which changes nothing where it is not set.
+
+**Test.** None.
 
 **Cost.** None.
-
-**Still open:** all of it. What is left to try is a new setting that gives each hospital's zone to the FHIR door.

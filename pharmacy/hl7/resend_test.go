@@ -191,3 +191,16 @@ func TestAnOrderForAWardThatTheTablesLackDoesNotPassForTheOneAtAnotherCabinet(t 
 	d.want(t, tables, edit(message("d1"), "|c1^", "|c2^"), "AE o1:unsupported")
 	d.want(t, tables, edit(message("d1"), "|c1^", "|4E^"), "AA")
 }
+
+func TestAnOrderThatSkippedItsSiteBeforeThatWasRefusedStillGetsItsRecord(t *testing.T) {
+	stMaryBy := func(path string) *settings.Tables {
+		return &settings.Tables{Sites: []settings.Site{{Facility: "ST MARY", Hospital: "h1", Fields: map[string][]string{"order_id": {path}}}}}
+	}
+	d, text := newCellDesk(t), message("d1")
+	d.want(t, stMaryBy("ORC-2.1"), text, "AA") // That is the usual place, spelt out.
+	d.want(t, stMaryBy("ORC-3"), text, "AA")
+	d.want(t, stMaryBy("ORC-3"), edit(text, "o1", "o2"), "AE o2:unsupported")
+	if d.released != 1 {
+		t.Errorf("%d doses left", d.released)
+	}
+}
