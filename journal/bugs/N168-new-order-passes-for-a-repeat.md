@@ -2,11 +2,13 @@
 
 **Showed.** In a review of [N161](N161-repeated-bill-passes-for-a-new-order.md). A restored cell that no witness had fenced gave a new order the id and the position of one that it had forgotten, a retention later.
 The cabinet's clock, or billing's, was a second behind the formulary's. The next replay took the new order's lines for repeats of the old one's, so its own patient's dose did not count.
+The same merge hid that the formulary's log lacked the new order's line.
 
 **Cause.** `continues` took it that no order's lines begin with a call that follows another. But they are sorted by the times of different clocks.
 
-**Fix.** A late call belongs with the lines before it only if the call that it follows was not made again after it.
+**Fix.** A late call belongs with the lines before it only if the call that it follows was not made again after it, and its request is the same as it was in those lines.
 
-**Test.** `TestANewOrderWithAnOldOnesIDAndPositionCountsWhicheverOfItsLinesIsDatedFirst`.
+**Test.** `TestANewOrderWithAnOldOnesIDAndPositionCountsWhicheverOfItsLinesIsDatedFirst` and `TestANewOrderWithAnOldOnesIDAndPositionDoesNotHideThatTheFormularysLogLacksIt`.
 
-**Cost.** None. The logs must be whole, as ever: if the formulary's lacks such an order's line, its release reads as a repeat, and raises that incident.
+**Cost.** An application whose repeated call has another request gets N161's refusal again. The pharmacy's bill is the same each time.
+A new order that repeats the old one's whole request, and whose line the formulary's log lacks, can't be told from a repeat.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -124,13 +125,16 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 }
 
 // continues reports whether the first of the later lines is of that life however late it comes, as
-// a call is that a restored cell repeats. It has the life's own position, and follows a call that was
-// not made again. If that one was, this is a new task's, and only the systems' clocks have put it first.
+// a call is that a restored cell repeats. It has the life's own position, asks for nothing new, and
+// follows a call that was not made again. A new task's may come first too, by a slow clock or a short log.
 func (s *search) continues(life, later []outside.Action) bool {
 	index, _ := engine.FindCall(s.App.Rules, engine.CallName(later[0].Call))
 	cell, position := engine.ParseOrigin(later[0].Call)
 	before := s.App.Rules.Calls()[index].Follows
-	return before != "" && !hasCall(later, before) && slices.ContainsFunc(life, func(line outside.Action) bool {
+	askedOtherwise := func(line outside.Action) bool {
+		return engine.CallName(line.Call) == engine.CallName(later[0].Call) && !bytes.Equal(line.Request, later[0].Request)
+	}
+	return before != "" && !hasCall(later, before) && !slices.ContainsFunc(life, askedOtherwise) && slices.ContainsFunc(life, func(line outside.Action) bool {
 		c, p := engine.ParseOrigin(line.Call)
 		return c == cell && p == position
 	})

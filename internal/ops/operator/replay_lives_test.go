@@ -5,6 +5,7 @@ import (
 	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/ops/operator"
 )
 
 // Two histories gave one id the same position, a retention apart, and the systems' clocks disagree.
@@ -33,4 +34,19 @@ func TestANewOrderWithAnOldOnesIDAndPositionCountsWhicheverOfItsLinesIsDatedFirs
 			w.WantSent("billing")
 		})
 	}
+}
+
+func TestANewOrderWithAnOldOnesIDAndPositionDoesNotHideThatTheFormularysLogLacksIt(t *testing.T) {
+	w := newWard(t)
+	w.dispense("first", "cat", et.Controlled)
+	w.Tick(time.Minute)
+	backup, again := w.Backup(), w.Backup()
+	w.dispense("o", "ann", et.Priced)
+	w.Cell = again
+	w.Tick(et.Retention + time.Hour)
+	w.dispense("o", "bob", et.Priced) // No witness has spoken yet.
+	w.restore(backup)
+	w.wantSign("the log of formulary lacks the call that came before it", func(r *operator.Replay) {
+		r.Logs["formulary"] = file(w.logs["formulary"][:2]...)
+	})
 }
