@@ -10,3 +10,5 @@ a blank one and the two current ones. A current one stopped, with the error for 
 **Test.** `TestDisksThatHoldAnOrderDoNotGiveWayToFencedOnesThatForgotIt`. The cell then serves the order from the current disks, with no replay.
 
 **Cost.** The error's last words have changed.
+
+**Reviewed.** A second engineer read the comparison, and played no case. It is a total order, so of two sides exactly one gives way, and a trusted replica never does.

@@ -12,3 +12,5 @@ The same merge hid that the formulary's log lacked the new order's line.
 
 **Cost.** An application whose repeated call has another request gets N161's refusal again. The pharmacy's bill is the same each time.
 A new order that repeats the old one's whole request, and whose line the formulary's log lacks, can't be told from a repeat.
+
+**Reviewed.** A second engineer read `continues`, and played no case. Both conditions only narrow what N161 joins, so whatever they turn away is read as it was before N161.
