@@ -57,7 +57,7 @@ func (r *Replica) measurePeers(stallingToo bool) *wire.Majority {
 	for _, peer := range r.others() {
 		lapse := peer.lapses.recurring(r.now)
 		// A peer that is deaf makes no majority, however quick it was when it last answered.
-		counts := peer.heartbeat.GetHearsYou() || stallingToo && lapse > 0
+		counts := peer.heartbeat != nil && (peer.heartbeat.HearsYou || stallingToo && lapse > 0)
 		if !counts || r.now-peer.heartbeatAt > max(r.Election, 2*lapse) {
 			continue
 		}
