@@ -15,7 +15,7 @@ func TestMoreDeferredTasksAreAskedAfterAtOnceAsTheyAreFoundToHaveEnded(t *testin
 	var seen sync.Map
 	var asked atomic.Int64
 	allAsked := make(chan struct{})
-	c := connect(t, []*fakeReplica{newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
+	replica := newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
 		if _, again := seen.LoadOrStore(r.URL.Path, true); !again {
 			w.Header().Set("Retry-After", "1")
 			answer(http.StatusAccepted, `{"state":"pending"}`)(w, r)
@@ -31,9 +31,15 @@ func TestMoreDeferredTasksAreAskedAfterAtOnceAsTheyAreFoundToHaveEnded(t *testin
 			}
 		}
 		succeed(w, r)
-	})})
+	})
+	c := connect(t, []*fakeReplica{replica})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	// A connection takes only 100 requests until it has read the server's settings, which come before any answer.
+	replica.ready.Store(&succeed)
+	if err := c.DoAt(ctx, replica.URL, http.MethodGet, "/readyz", nil, nil); err != nil {
+		t.Fatal(err)
+	}
 	var sending sync.WaitGroup
 	var unanswered atomic.Int64
 	for i := range tasks {
