@@ -10,3 +10,6 @@ Neither 150 seeds nor the review by reading had found that.
 **Test.** `TestStallingPeersWhoseHeartbeatsWereForgottenMakeNoMajority` panics without it.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer gave `measureMajority` 200,000 random states of the peers, with heartbeats that were missing, deaf or late, and with any lapses. It never panicked. No timeout passed twice `maxLapse`,
+and none stayed long once no majority was found.

@@ -69,6 +69,6 @@ The run that left 9,765 orders unfinished was played again with both cells and `
 first seconds on, before any restore. `unfence` succeeded each time, no call was made twice, and at the end neither cell had an order in flight or in doubt.
 So nothing was stuck. It is a cell that is offered more than it can carry, as in [T1](T1-chaos-at-capacity.md).
 
-**Reviewed.** Another engineer played some 15 runs of real processes under load, each with two rounds of restores of 3, 4 or 5 disks from different moments. They had one or two cells, either ordering, billing away, calls in doubt,
+**Reviewed.** Another engineer played some 15 runs of real processes under load, each with two restores of 3, 4 or 5 disks from different moments. They had one or two cells, either ordering, billing away, calls in doubt,
 moves and `unfence` killed midway, and changes of build. No call was made twice, and no record or total was wrong. One earlier run was stuck, which is [N131](N131-disks-of-two-histories.md).
 A search on real engines, with a restored cell that serves before it is fenced, found [N151](N151-repeated-call-passes-for-a-slow-clock.md) and [N152](N152-second-release-counts-from-the-first.md).

@@ -77,7 +77,5 @@ The client's queue let one request through at a time, and lost none, while 200 e
 In 300 random runs of an engine whose ticks lagged and whose time jumped, with every attempt void, none was asked about before its grace had passed, at most five were voided, and the order always ended.
 The reviewer sees no fix for the unchanged command. For the long doubts they proposed the fifth fix, which came after their review.
 
-The reviewer sees no fix for the unchanged command. For the long doubts one is left to try: to repeat an unanswered question by the cell's time too.
-
 **Reviewed again,** for the question that is repeated by the cell's time. In 60 random runs with lagging ticks and jumps of the time, the questions were never more than one for each `timing.call`, nor one for each two ticks that count.
 When all were then answered void, one new attempt followed, and no incident. A question names its attempt, so it can't void a later one.
