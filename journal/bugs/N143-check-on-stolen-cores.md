@@ -24,6 +24,10 @@
 
 So the 30 are put down to starved processes. A record can't prove that, since a slow turn does not say whose fault it was, but it shows no wait that the product chose.
 
+The saved check met the same at a27ebfd, with the seed 253428, while the host took 40% and the load average passed 400. It was stopped after nine of its 61 scenarios. `stuck`, `standby` and `tangles` held, and `retention` gave no verdict.
+`clerk`, `hung`, `bad-table`, `torn-upgrade` and `slow-disks` broke only rules of time: `finishes`, `recovery`, `responsive`, `load`, `fair-failure`, `serves` and `slow`. The four replicas that were not ready in 40 s were trusted,
+and their logs have hundreds of lines of stalls and of leaders lost and found. The rest was not traced.
+
 **Cause.** Most likely the machine, as in [N117](N117-check-on-starved-cores.md), but for the last row. No cause was found in the product.
 
 **Fix.** The relay has a longer queue, and those two scenarios have 64 sockets. No rule has changed. The starved runs show nothing either way about time.
