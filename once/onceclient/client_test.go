@@ -89,6 +89,26 @@ func TestADenialIsAProblemOnlyIfNoEarlierAttemptCanHaveBeenAdmitted(t *testing.T
 	}
 }
 
+// An attempt that is held up on its way may arrive once the task is no longer too early.
+func TestTooEarlyIsAProblemOnlyIfNoEarlierAttemptCanStillBeAdmitted(t *testing.T) {
+	crash := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	early, taken := answer(422, `{"cause":"too_early"}`), answer(422, `{"detail":"id taken"}`)
+	for name, c := range map[string]struct {
+		first, then http.HandlerFunc
+		isProblem   bool
+	}{
+		"too early at once":         {early, early, true},
+		"too early after no answer": {crash, early, false},
+		"too early after a 503":     {answer(503, ""), early, false},
+		"taken after no answer":     {crash, taken, true},
+	} {
+		_, err := submit(t.Context(), connect(t, []*fakeReplica{newFakeReplica(t, inTurn(c.first, c.then))}))
+		if _, isProblem := errors.AsType[*Problem](err); err == nil || isProblem != c.isProblem {
+			t.Errorf("%s gave %T: %v", name, err, err)
+		}
+	}
+}
+
 func TestRetryAfterIsHonouredOnlyForOverload(t *testing.T) {
 	refuse := func(status int, seconds string) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {

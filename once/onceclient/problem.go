@@ -12,7 +12,7 @@ type Problem struct {
 	Type   string `json:"type"`
 	Title  string `json:"title"`
 	Detail string `json:"detail"`
-	// Cause says why a 429 was given, such as "overload" or "lane_full".
+	// Cause says why a 429 was given, such as "overload" or "lane_full". A 422 that time will end has "too_early".
 	Cause string `json:"cause,omitempty"`
 	// JSON is the whole answer, which need not be JSON if a proxy gave it.
 	JSON json.RawMessage `json:"-"`

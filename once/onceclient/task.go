@@ -105,6 +105,8 @@ func SubmitAs[T any](ctx context.Context, c *Client, tenant, id string, body any
 				return none, fmt.Errorf("the %s was admitted, but asking for its end was refused: %v", c.options.Words.Task, err)
 			case known.mayBeAdmitted && isDenial(problem.Status):
 				return none, fmt.Errorf("the %s's fate is unknown: it may have been admitted before its resend was refused: %v", c.options.Words.Task, err)
+			case known.mayBeAdmitted && problem.Cause == "too_early":
+				return none, fmt.Errorf("the %s's fate is unknown: its resend was too early, but an attempt that is still on its way may not be: %v", c.options.Words.Task, err)
 			}
 		}
 		if err != nil {

@@ -55,6 +55,9 @@ var statuses = map[error]int{
 	service.ErrUnavailable: http.StatusServiceUnavailable,
 }
 
+// causes marks the refusals that time will end, since a sending that is still on its way may then be admitted.
+var causes = map[error]string{service.ErrTooNew: "too_early", service.ErrNotDue: "too_early"}
+
 func (a *api) explain(err error) problem {
 	if cause, ok := errors.AsType[service.OverloadedError](err); ok { // It is first, because it must be cheap.
 		return problem{Status: http.StatusTooManyRequests, Detail: a.service.Worded(service.ErrOverloaded).Error(), Cause: string(cause)}
@@ -73,7 +76,7 @@ func (a *api) explain(err error) problem {
 	}
 	for known, status := range statuses {
 		if errors.Is(err, known) {
-			return problem{Status: status, Detail: a.service.Worded(known).Error()}
+			return problem{Status: status, Detail: a.service.Worded(known).Error(), Cause: causes[known]}
 		}
 	}
 	if bad, ok := errors.AsType[*app.FieldError](err); ok {

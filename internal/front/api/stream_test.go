@@ -118,6 +118,18 @@ func TestARefusalNamesItsCause(t *testing.T) {
 	}
 }
 
+func TestOnlyARefusalThatTimeWillEndSaysThatItIsTooEarly(t *testing.T) {
+	for refusal, early := range map[engine.Refusal]bool{
+		engine.TooNew: true, engine.NotDue: true, engine.TooOld: false, engine.Expired: false, engine.Taken: false,
+	} {
+		w := httptest.NewRecorder()
+		serve(t, &refuser{refusal: refusal}, w, strings.NewReader(aLine))
+		if got := w.Body.String(); !strings.Contains(got, `"status":422`) || strings.Contains(got, `"cause":"too_early"`) != early {
+			t.Errorf("refusal %d got %s", refusal, got)
+		}
+	}
+}
+
 func TestAnHTTP1StreamIsAnsweredWhileItIsOpenAndItsConnectionIsNotUsedAgain(t *testing.T) {
 	door, token := refusingDoor(t, &refuser{refusal: engine.Overloaded})
 	server := httptest.NewServer(door)
