@@ -162,12 +162,13 @@ func (p *pool) serve(socket net.Conn) {
 func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 	limited := &io.LimitedReader{R: socket}
 	responses := bufio.NewReader(limited)
+	var previous string
 	for keepAlive := &p.beforeFirstCall; ; keepAlive = &p.betweenCalls {
 		limited.N = maxResponseBytes
 		// Reading while idle shows a socket that was closed before it costs a call.
 		idle := &idleSocket{Conn: socket, keepAlive: keepAlive, since: time.Now(), stirred: make(chan struct{})}
 		go func() {
-			_, idle.err = responses.Peek(1) // The next read meets the error again.
+			idle.err = awaitResponse(responses) // The next read meets the error again.
 			close(idle.stirred)
 		}()
 		vote, renewed := p.next(idle)
@@ -180,7 +181,7 @@ func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 		reusable := p.closed.Err() == nil && p.post(socket, vote) == nil
 		if reusable {
 			<-idle.stirred
-			reusable = p.readAnswer(responses, limited, vote)
+			reusable, previous = p.readAnswer(responses, limited, vote, previous), vote.Call
 		}
 		overdue.Stop()
 		if !spare() || !reusable {
@@ -200,15 +201,44 @@ func (p *pool) post(socket net.Conn, vote *wire.Vote) error {
 	return request.Write(socket)
 }
 
-// readAnswer needs nothing in a bad response to know whose it is: a socket has one call out.
-func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vote *wire.Vote) (reusable bool) {
-	response, err := http.ReadResponse(responses, nil)
+// awaitResponse passes over line ends, which some servers send beyond a body's length.
+func awaitResponse(responses *bufio.Reader) error {
+	for {
+		if next, err := responses.Peek(1); err != nil || next[0] != '\r' && next[0] != '\n' {
+			return err
+		}
+		_, _ = responses.Discard(1) // The byte is in the buffer.
+	}
+}
+
+func readResponse(responses *bufio.Reader) (response *http.Response, body []byte, err error) {
+	response, err = http.ReadResponse(responses, nil)
 	for err == nil && response.StatusCode < http.StatusOK {
 		response, err = http.ReadResponse(responses, nil)
 	}
-	var body []byte
 	if err == nil {
 		body, err = io.ReadAll(response.Body)
+	}
+	return response, body, err
+}
+
+func isSuccess(response *http.Response) bool {
+	return response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated
+}
+
+// readAnswer needs nothing in a bad response to know whose it is: a socket has one call out.
+//
+// But it reads on after a reply to the socket's previous call, which came twice or late. Were that
+// taken for this call's, each later call on the socket would get the one before's, and be in doubt.
+func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vote *wire.Vote, previous string) (reusable bool) {
+	response, body, err := readResponse(responses)
+	for err == nil && isSuccess(response) && previous != vote.Call {
+		late, bad := DecodeLine(body)
+		if bad != nil || late.Call != previous {
+			break
+		}
+		p.deliver(received{reply: late})
+		response, body, err = readResponse(responses)
 	}
 	calls := []string{vote.Call}
 	switch {
@@ -218,7 +248,7 @@ func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vo
 	case err != nil:
 		p.deliver(received{err: &BadReply{Calls: calls, NoAnswer: true, Why: errors.New("no whole HTTP response came")}})
 		return false
-	case response.StatusCode != http.StatusOK && response.StatusCode != http.StatusCreated:
+	case !isSuccess(response):
 		p.deliver(received{err: &BadReply{Calls: calls, NoAnswer: true, Why: fmt.Errorf("its status is %d", response.StatusCode)}})
 	default:
 		reply, err := decodeBody(body, vote)

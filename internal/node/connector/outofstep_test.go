@@ -1,0 +1,70 @@
+package connector
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+func response(status int, body string) string {
+	return fmt.Sprintf("HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%s", status, len(body), body)
+}
+
+func answerTo(call string) string { return response(200, `{"call":"`+call+`","reply":{}}`) }
+
+// connectToScript has one socket, whose server writes the next of the texts after each request.
+func connectToScript(t *testing.T, texts ...string) Connection {
+	ours, theirs := net.Pipe()
+	go func() {
+		requests := bufio.NewReader(theirs)
+		for _, text := range texts {
+			if request, err := http.ReadRequest(requests); err == nil {
+				_, _ = io.Copy(io.Discard, request.Body)
+				fmt.Fprint(theirs, text)
+			}
+		}
+	}()
+	connector := &Connector{System: &config.System{Address: "cabinet", Sockets: 1}, CallTime: 3 * time.Second}
+	connection, err := connector.dialHTTP(t.Context(), func(context.Context) (net.Conn, error) { return ours, nil })
+	must(t, err)
+	t.Cleanup(connection.Close)
+	return connection
+}
+
+// What is left over from one call comes only once the next has been written, as it does on a busy socket.
+func TestWhatIsLeftOfOneResponseCostsTheSocketsNextCallsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, leftOver string
+		want            []string
+	}{
+		"it comes three times":         {answerTo("a"), answerTo("a") + answerTo("a"), []string{"a {}", "a {}", "a {}"}},
+		"it follows a receipt":         {response(202, ""), answerTo("a"), []string{"no answer [a]", "a {}"}},
+		"it follows another call's":    {answerTo("z"), answerTo("a"), []string{"garbled [a]", "a {}"}},
+		"a line end follows its bytes": {answerTo("a"), "\r\n", []string{"a {}"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				connection := connectToScript(t, c.first, c.leftOver+answerTo("b"), answerTo("c"))
+				connection.Send([]*wire.Vote{callVote("a"), callVote("b"), callVote("c")})
+				wantReceived(t, connection, append(c.want, "b {}", "c {}")...)
+			})
+		})
+	}
+}
+
+func TestAQuestionOnItsCallsOwnSocketTakesThatCallsReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := connectToScript(t, response(500, ""), answerTo("a"), answerTo("b"))
+		connection.Send([]*wire.Vote{callVote("a"), {Call: "a"}, callVote("b")})
+		wantReceived(t, connection, "no answer [a]", "a {}", "b {}")
+	})
+}

@@ -1,0 +1,13 @@
+# N172. One doubled HTTP response put its socket's next calls in doubt
+
+**Showed** with real processes, and a gateway that misbehaved once for each of six orders, in front of a cabinet with no `settle`. It sent a response twice, a reply after a 202 or after
+another call's, or a line end beyond the body's length. Four of 156 other orders, which conflicted with none of those, were left in doubt for a person. No dose was released twice.
+
+**Cause.** Whatever came next on a socket was taken for the answer to the call that had just been written. A busy socket then stayed one response behind: each call got the reply of the one before,
+and both were thrown away. It ended only when the socket fell idle.
+
+**Fix.** A reply to the socket's previous call is passed on as that call's, just as over `lines`, and the socket is read on (`readAnswer`, in `connector/http.go`). Line ends before a response are passed over.
+
+**Test.** `TestWhatIsLeftOfOneResponseCostsTheSocketsNextCallsNothing`, whose four cases failed without the fix. The same run of real processes then left none of the other orders in doubt.
+
+**Cost.** A server that gives the previous call's reply in place of this one's now holds that socket, as a call that hangs does. An error that is sent twice names no call, so it can still cost the next call its reply.
