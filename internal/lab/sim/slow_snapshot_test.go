@@ -1,25 +1,37 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // A slow disk stands for a slow transfer: either way the leader's log moves on before the peer asks for what follows its snapshot.
 func TestAReplicaThatIsSlowToTakeASnapshotCatchesUpFromAShortLog(t *testing.T) {
-	setup := defaultSetup()
-	setup.keepLogBytes = 1 << 10
-	play(t, setup, func(s scene) {
-		r := s.cell.leaderFirst()[4]
-		r.crash()
-		for range 15 {
-			s.placed(plainDrug)
-			s.wait(200 * ms)
-		}
-		r.start()
-		r.slowness.log = 1500 * ms
-		for range 50 {
-			s.placed(plainDrug)
-			s.wait(200 * ms)
-		}
-		s.expect(r.installs == 1, "it has installed %d snapshots in 10 s", r.installs)
-		r.slowness.log = 0
-	})
+	t.Parallel()
+	for name, load := range map[string]struct{ gap, down, slow time.Duration }{
+		"5 orders a second":  {200 * ms, 3 * time.Second, 10 * time.Second},
+		"50 orders a second": {20 * ms, 4 * time.Second, 20 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			setup := defaultSetup()
+			setup.keepLogBytes = 1 << 10
+			play(t, setup, func(s scene) {
+				orderFor := func(span time.Duration) {
+					for range span / load.gap {
+						s.placed(plainDrug)
+						s.wait(load.gap)
+					}
+				}
+				r := s.cell.leaderFirst()[4]
+				r.crash()
+				orderFor(load.down)
+				r.start()
+				r.slowness.log = 1500 * ms
+				orderFor(load.slow)
+				s.expect(r.installs == 1, "it has installed %d snapshots in %v", r.installs, load.slow)
+				r.slowness.log = 0
+				s.wait(5 * time.Second)
+			})
+		})
+	}
 }
