@@ -170,14 +170,20 @@ func TestWhatAFastLeaderAddsToItsPeersUptimesDoesNotAddUp(t *testing.T) {
 	}
 }
 
-func TestWhatAFastLeaderAddsIsTakenBackThoughItsPeersAnswerTwoAtATime(t *testing.T) {
+// afterALeadersJump returns a cell whose last tick, of 100 ms, had that gain in all five readings.
+func afterALeadersJump(t *testing.T, gain time.Duration) *et.Cell {
 	c := et.New(t)
 	c.TickWith(0, rightClocks)
-	const gain = 2 * time.Second
 	for i := range c.Machines {
 		c.Machines[i].Error = gain
 	}
 	c.TickWith(100*time.Millisecond, rightClocks)
+	return c
+}
+
+func TestWhatAFastLeaderAddsIsTakenBackThoughItsPeersAnswerTwoAtATime(t *testing.T) {
+	const gain = 2 * time.Second
+	c := afterALeadersJump(t, gain)
 	for _, i := range []int{1, 3} {
 		c.Machines[i].Error, c.Machines[i+1].Error = 0, 0
 		c.TickWith(100*time.Millisecond, rightClocks)
@@ -189,13 +195,8 @@ func TestWhatAFastLeaderAddsIsTakenBackThoughItsPeersAnswerTwoAtATime(t *testing
 }
 
 func TestWhatAFastLeaderAddsIsTakenBackThoughTwoOfItsPeersMissATick(t *testing.T) {
-	c := et.New(t)
-	c.TickWith(0, rightClocks)
 	const gain = 2 * time.Second
-	for i := range c.Machines {
-		c.Machines[i].Error = gain
-	}
-	c.TickWith(100*time.Millisecond, rightClocks)
+	c := afterALeadersJump(t, gain)
 	setDown(c, true, 1, 2)
 	c.TickWith(100*time.Millisecond, rightClocks)
 	setDown(c, false, 1, 2)
@@ -211,13 +212,8 @@ func TestWhatAFastLeaderAddsIsTakenBackThoughTwoOfItsPeersMissATick(t *testing.T
 
 // The leader's jump is in all five readings. Two fall back and then miss a tick, before the other two have fallen.
 func TestWhatAFastLeaderAddsIsTakenBackThoughTwoPeersMissATickAfterTheyHaveAnswered(t *testing.T) {
-	c := et.New(t)
-	c.TickWith(0, rightClocks)
 	const gain, tick = 2 * time.Second, 100 * time.Millisecond
-	for i := range c.Machines {
-		c.Machines[i].Error = gain
-	}
-	c.TickWith(tick, rightClocks)
+	c := afterALeadersJump(t, gain)
 	c.Machines[1].Error, c.Machines[2].Error = 0, 0
 	for _, down := range []bool{false, true, false} {
 		setDown(c, down, 1, 2)

@@ -133,10 +133,7 @@ func TestPowerCutsInTheMidstOfAClaimLeaveADiskThatCanBeVouchedFor(t *testing.T) 
 // cut off. Only a shim knows better.
 func forgetByACopiedMachine(t *testing.T, running time.Duration) (scene, *order) {
 	t.Parallel()
-	w := newWorld(1, defaultSetup(), nil)
-	s := scene{w, t, w.cells[0]}
-	w.start()
-	w.demandRest()
+	s := atRest(t, defaultSetup())
 	knowing, r, ignorant := s.cell.replicas[:2], s.cell.replicas[2], s.cell.replicas[3:]
 	for _, away := range s.cell.replicas[2:] {
 		away.crash()

@@ -30,6 +30,13 @@ func (s scene) restoreAfterAnOrder(restored []*replicaNode) *order {
 	return o
 }
 
+func startAndVouchFor(restored []*replicaNode) {
+	for _, r := range restored {
+		r.start()
+		r.do(func() { _ = r.core.Vouch() })
+	}
+}
+
 // loseEveryShimsMemory leaves a restored cell unable to tell that it has forgotten.
 func (s scene) loseEveryShimsMemory() {
 	for _, shim := range s.shims() {
@@ -51,20 +58,14 @@ func TestACellThatKeptOneDiskHasForgottenNothingAndIsNotFenced(t *testing.T) {
 
 func TestAReplicaThatReturnsToARestoredCellIsAWitnessAndThenStops(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, defaultSetup(), nil)
-	s := scene{w, t, w.cells[0]}
-	w.start()
-	w.demandRest()
+	s := atRest(t, defaultSetup())
 	restored, survivor := s.cell.replicas[:3], s.cell.replicas[3]
 	o := s.restoreAfterAnOrder(restored)
 	s.cell.forget()
 	survivor.outlived = true
 
 	s.loseEveryShimsMemory()
-	for _, r := range restored {
-		r.start()
-		r.do(func() { _ = r.core.Vouch() })
-	}
+	startAndVouchFor(restored)
 	s.await("the cell serves", func() bool { return restored[0].status().Serving })
 
 	survivor.start()
@@ -112,10 +113,7 @@ func TestAChangeOfLeaderWaitsForNoShim(t *testing.T) {
 
 func TestACellThatHasForgottenASingleEntryIsFenced(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, defaultSetup(), nil)
-	s := scene{w, t, w.cells[0]}
-	w.start()
-	w.demandRest()
+	s := atRest(t, defaultSetup())
 	s.wait(time.Second)
 
 	// An idle cell has one entry for each tick.
@@ -219,17 +217,11 @@ func TestANeedlessVouchDeposesNoLeader(t *testing.T) {
 // One seed gives two worlds the same past, so the second is the first as it was restored with its memory.
 func TestMachinesThatAreRestoredWithTheirMemoryAreFencedThoughTheirLogHasOutgrownTheLostOne(t *testing.T) {
 	t.Parallel()
-	atSnapshot := func() scene {
-		w := newWorld(1, defaultSetup(), nil)
-		w.start()
-		w.demandRest()
-		return scene{w, t, w.cells[0]}
-	}
-	lost := atSnapshot()
+	lost := atRest(t, defaultSetup())
 	lost.awaitDispensed(lost.placed(plainDrug))
 	lost.wait(time.Second)
 
-	s := atSnapshot()
+	s := atRest(t, defaultSetup())
 	s.cell.restored, s.cell.forgetful = true, true
 	for _, shim := range s.shims() {
 		shim.crash()

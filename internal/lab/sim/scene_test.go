@@ -58,6 +58,14 @@ func play(t *testing.T, setup setup, script func(scene)) {
 	}
 }
 
+// atRest starts a cell under one seed, for a script that does not end like any other run.
+func atRest(t *testing.T, setup setup) scene {
+	w := newWorld(1, setup, nil)
+	w.start()
+	w.demandRest()
+	return scene{w, t, w.cells[0]}
+}
+
 func (s scene) expect(ok bool, format string, args ...any) {
 	s.t.Helper()
 	if s.err != nil {

@@ -13,10 +13,7 @@ import (
 // A cell is restored, and later restored again. One backup is then from the time that the first restore lost.
 func TestOfDisksFromTwoHistoriesTheEarlierStopsSoThatTheCellCanBeRecovered(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, defaultSetup(), nil)
-	s := scene{w, t, w.cells[0]}
-	w.start()
-	w.demandRest()
+	s := atRest(t, defaultSetup())
 	restore := func(disks ...*disk) {
 		for i, r := range s.cell.replicas {
 			r.losePower()
@@ -52,17 +49,11 @@ func TestOfDisksFromTwoHistoriesTheEarlierStopsSoThatTheCellCanBeRecovered(t *te
 // The fenced side has the later time, but it has served nobody, and the other has all that was acknowledged.
 func TestDisksThatHoldAnOrderDoNotGiveWayToFencedOnesThatForgotIt(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, defaultSetup(), nil)
-	s := scene{w, t, w.cells[0]}
-	w.start()
-	w.demandRest()
+	s := atRest(t, defaultSetup())
 	restored, survivors := s.cell.replicas[:3], s.cell.replicas[3:]
 	o := s.restoreAfterAnOrder(restored)
 	s.cell.forget()
-	for _, r := range restored {
-		r.start()
-		r.do(func() { _ = r.core.Vouch() })
-	}
+	startAndVouchFor(restored)
 	s.await("the cell is fenced", func() bool { return restored[0].status().Halt == engine.Fenced })
 	s.wait(5 * time.Second)
 
@@ -89,18 +80,12 @@ func TestDisksThatHoldAnOrderDoNotGiveWayToFencedOnesThatForgotIt(t *testing.T) 
 // The newer disks lack what was served meanwhile, so the runbook sends this case to the replay.
 func TestACellThatServedBeforeItWasFencedGetsTheOrdersOfBothHistoriesFromTheLogs(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, defaultSetup(), nil)
-	s := scene{w, t, w.cells[0]}
-	w.start()
-	w.demandRest()
+	s := atRest(t, defaultSetup())
 	restored, survivor := s.cell.replicas[:3], s.cell.replicas[3]
 	forgotten := s.restoreAfterAnOrder(restored)
 	s.cell.forget()
 	s.loseEveryShimsMemory()
-	for _, r := range restored {
-		r.start()
-		r.do(func() { _ = r.core.Vouch() })
-	}
+	startAndVouchFor(restored)
 	served := s.placed(plainDrug)
 	s.awaitDispensed(served)
 	survivor.outlived = true

@@ -11,6 +11,15 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
+// wantCountsFor checks that a patient's one dose counts for that much longer, to within a second.
+func (w *ward) wantCountsFor(patient string, longer time.Duration) {
+	w.t.Helper()
+	w.Tick(longer - time.Second)
+	w.wantCounted(patient, 1, 0)
+	w.Tick(2 * time.Second)
+	w.wantCounted(patient, 0, 0)
+}
+
 func TestAForgottenDoseCountsForAWholeDayThoughTheSystemsClocksAreSlow(t *testing.T) {
 	w := newWard(t)
 	w.lead = -5 * time.Hour
@@ -21,10 +30,7 @@ func TestAForgottenDoseCountsForAWholeDayThoughTheSystemsClocksAreSlow(t *testin
 	w.Tick(time.Hour)
 	w.restore(backup)
 	w.unfence()
-	w.Tick(23*time.Hour - time.Second)
-	w.wantCounted("ann", 1, 0)
-	w.Tick(2 * time.Second)
-	w.wantCounted("ann", 0, 0)
+	w.wantCountsFor("ann", 23*time.Hour)
 }
 
 func TestAnOrderWhoseRecordHasJustExpiredTakesNoForgottenOrdersPosition(t *testing.T) {
@@ -141,10 +147,7 @@ func TestTheLostTimeAgesADoseThoughThereIsNothingToReplay(t *testing.T) {
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
 	w.confirmAndUnfence()
-	w.Tick(13*time.Hour + 30*time.Minute - time.Second)
-	w.wantCounted("bob", 1, 0)
-	w.Tick(2 * time.Second)
-	w.wantCounted("bob", 0, 0)
+	w.wantCountsFor("bob", 13*time.Hour+30*time.Minute)
 }
 
 func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughItsLineHasNoTime(t *testing.T) {
@@ -220,10 +223,7 @@ func TestTheLostTimeAgesADoseThoughTheSnapshotHadNoOrder(t *testing.T) {
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
 	w.confirmAndUnfence()
-	w.Tick(13*time.Hour + 30*time.Minute - time.Second)
-	w.wantCounted("ann", 1, 0)
-	w.Tick(2 * time.Second)
-	w.wantCounted("ann", 0, 0)
+	w.wantCountsFor("ann", 13*time.Hour+30*time.Minute)
 }
 
 func TestACallThatARestoredCellRepeatedDaysLaterIsNoSignOfASlowClock(t *testing.T) {
@@ -240,7 +240,8 @@ func TestACallThatARestoredCellRepeatedDaysLaterIsNoSignOfASlowClock(t *testing.
 	}
 }
 
-func TestASecondReleaseUnderTheSameIDCountsForItsOwnDayAfterAnotherRestore(t *testing.T) {
+// restoredAfterASecondRelease has released one order twice, 19 hours apart, and remembers only the first time.
+func restoredAfterASecondRelease(t *testing.T) *ward {
 	w := newWard(t)
 	blank := w.Backup()
 	w.dispense("o", "ann", et.Free)
@@ -250,6 +251,11 @@ func TestASecondReleaseUnderTheSameIDCountsForItsOwnDayAfterAnotherRestore(t *te
 	w.Cell = blank
 	w.dispense("o", "ann", et.Free) // No witness has spoken yet, and its calls get the same ids.
 	w.restore(first)
+	return w
+}
+
+func TestASecondReleaseUnderTheSameIDCountsForItsOwnDayAfterAnotherRestore(t *testing.T) {
+	w := restoredAfterASecondRelease(t)
 	w.unfence()
 	w.Tick(24*time.Hour - time.Second)
 	w.wantCounted("ann", 1, 1)
@@ -282,15 +288,7 @@ func TestAForgottenDoseCountsForAWholeDayThoughTheStepOverTheLostTimeWentTooFar(
 }
 
 func TestASecondReleaseUnderTheSameIDCountsForItsOwnDayIfReconcileFindsIt(t *testing.T) {
-	w := newWard(t)
-	blank := w.Backup()
-	w.dispense("o", "ann", et.Free)
-	w.Tick(19 * time.Hour)
-	first := w.Backup()
-	blank.Tick(19 * time.Hour)
-	w.Cell = blank
-	w.dispense("o", "ann", et.Free) // No witness has spoken yet, and its calls get the same ids.
-	w.restore(first)
+	w := restoredAfterASecondRelease(t)
 	w.unfence(func(r *operator.Replay) { r.Logs["cabinet"] = file(w.logs["cabinet"][0]) }) // It was copied too early.
 	w.Tick(time.Hour)
 	w.reconcile("cabinet")
