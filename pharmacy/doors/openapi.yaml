@@ -648,7 +648,8 @@ components:
           type: string
           description: |
             If rejected: not_on_formulary, interaction, dose_limit or out_of_stock.
-            If failed: SYSTEM_unavailable, blocked, deadline, or fenced (it was in flight on disks that were restored, and had released nothing).
+            If failed: SYSTEM_unavailable, blocked, deadline, fault, or fenced (it was in flight on disks that were restored, and had released nothing).
+        fault: {type: string, description: "What went wrong in the rules, as when a new build can't read a stored value."}
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
         deferred: {type: string, description: "It says \"released, not yet billed\" while a pending order waits on disk for billing to return."}
         daily_total: {type: integer, description: The quantity and the patient's recent doses of this drug.}
@@ -716,7 +717,7 @@ components:
       required: [id, kind, call, system, hospital, order_id, cell, at, extra_dose, taken]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, unexplained]}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, unexplained, rules_fault]}
         call: {type: string}
         system: {$ref: "#/components/schemas/System"}
         hospital: {$ref: "#/components/schemas/ID"}
@@ -730,6 +731,7 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         believed: {description: The reply that the order went by. It is left out if the call was taken to be void.}
         truth: {description: The reply that the system gave. It is left out if the call was void.}
+        fault: {type: string, description: "What went wrong in the rules, if the kind is rules_fault."}
         extra_dose: {type: boolean, description: A dose was released that the record does not show. It counts toward the patient's limit.}
         taken: {type: boolean, description: "The proof came in time, and the order went by the true reply."}
         resolved: {$ref: "#/components/schemas/Signature"}
