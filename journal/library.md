@@ -55,7 +55,7 @@ value, and a tenant that returns to a cell must not find the keys that it delete
 
 | Commit | What it has | µs an order | allocations |
 | --- | --- | --- | --: |
-| 8cd06f5 | the previous round | 16.1, 17.1, 15.6 | 31 |
+| 8cd06f5 | an earlier build | 16.1, 17.1, 15.6 | 31 |
 | 979efe2 | fail closed and security, before the library | 15.7, 16.0, 16.3 | 21 |
 | 792896d | the first typed API | 25.5, 26.9, 21.1 | 30 |
 | d27c245 | programs and replies are reused, and a last pass is skipped | 21.2, 20.7, 19.7 | 23 |

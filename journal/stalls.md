@@ -1,6 +1,6 @@
 # Saying what is slow
 
-**Problem.** Two rounds ended with stalls whose cause was never found, and `status` exited 0 while no order got through.
+**Problem.** Earlier builds had stalls whose cause was never found, and `status` exited 0 while no order got through.
 
 **Stalls are measured in the shell, and decide nothing.** A node notes every delay of 25 ms or more, by kind. The threshold is that of the
 shortest stalls seen on real machines. The cost is two readings of the clock for each turn of the loop.

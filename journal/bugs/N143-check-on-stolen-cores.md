@@ -45,3 +45,6 @@ So the lighter scenarios stay only as additions. `barrage-bare-heavy` has the th
 
 The `needless-fence` alarm had been given two exemptions for a restored spare cell. That of the cell's own replicas stands: they must say that they are fenced, the other cells' replicas are still held to it, and no older scenario has a spare.
 That of every shim was needless, since no shim logs the word, and is gone.
+
+**Tests checked.** A third engineer compared `outsider/storm/relay.py` with its text at 275780e. Over `lines` and `mllp` it cuts the same messages, and draws the same harms from the same seed. It has learnt to cut HTTP,
+which no older scenario sent through it. The longer listen queue takes away only refused dials, which no scenario had asked for and no record showed as a fault.

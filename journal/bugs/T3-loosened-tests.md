@@ -33,3 +33,11 @@ No other has an easier limit, timing, workload or seed. Those that changed in su
 | That for N68, and `sim/corrections.go` | It looked only for a count that is gone. What was counted now fails the run, but for the time that no cell could tell from a debt. |
 | `sim/probation.go`, `replay.go` and `tasks.go` (N85, N95, N125) | Each excuses one more case, which its entry shows to be right. No limit moved. |
 | `pharmacychaos/audit.go` and `traffic.go` (T1) | Without `--overload`, an unfinished order still fails the run. |
+
+**Checked once more,** from 4d6f7d2 to fb4d109, by the names of the tests that are gone. Each is under **Tests replaced** in a reviewed entry, by its name or with its kind, but for these three.
+
+| Test | What became of it |
+| --- | --- |
+| `TestNoDoorSaysThatNothingLeftIfTheCabinetReleasedTheDose` | It tested the words for a rejected order whose dose had left. [R3](R3-released-order-rejected.md) removed that state and those words, and its tests demand that such an order is dispensed. |
+| `TestALapsedOrderIsRefusedUnlessItIsAResend` | It is `TestAnOrderThatCanOnlyBeAResendIsNeverAdmitted`, with one field renamed (A2). |
+| `TestCallsThatTheirOwnShimNeverForwardedAreNotRepeatedVoids` | It is `TestCallsThatTheirOwnShimNeverForwardedAreMadeAgainAtOnce`, word for word (C1). |

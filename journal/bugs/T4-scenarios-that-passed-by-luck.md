@@ -33,3 +33,7 @@
 
 These 20 were stopped after 24 to 251 runs each, with no failure, and are left to finish: `TestAClientThatWaitsIsAnswered…`, `TestAFloodMoves…`, `TestAHealthyCellHolds…`, `TestNoTaskAgesWhenLinksMend…`, both of `TestOneHo…`,
 five of `TestOrdersAre…`, five of `TestOthersAreServed…`, `TestSlowCheckpoints…`, `TestTheLeadAndTheClients…`, `TestTheLeadMovesOnlyOnce…` and `TestWithBillingDownForLonger…`.
+
+**Tests checked.** A third engineer compared `sim/hunt_test.go` with its text at 275780e. A hunt still has the seeds 1 to 10,000, each taken once, and only plays them on more cores. The new habitat passes over some
+of those seeds and adds none, so its bug is no easier to catch. In `testdata/known-bugs/hunt`, two tests are unchanged, and that of N140 is new.
+That of N130 is gone with its bug, and passed when it was played again as it stood.
