@@ -12,3 +12,5 @@
 
 **Reviewed.** A second engineer read each way in which an attempt, a hedge or a stream's line can end, and whether a replica asks again by itself
 before it says 401, and found nothing.
+
+A third engineer found the same with a refusal as too far ahead: [N173](N173-too-early-though-dispensed.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Reviewed.** A second engineer read each reading of MSH-7, ran no further case, and found nothing.
+
+A third engineer sent a real cell three such spellings of MSH-7. With each, a dose for now left once, and one for three hours later was not due.

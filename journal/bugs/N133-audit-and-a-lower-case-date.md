@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Reviewed.** A second engineer read the fix and ran its test, and found nothing. No test was replaced.
+
+A third engineer sent such a date to a real cell, where the order was dispensed. The audit was not run on it.

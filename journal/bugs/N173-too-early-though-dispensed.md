@@ -12,3 +12,5 @@ The other 422s hold for any attempt that comes later.
 **Test.** `TestTooEarlyIsAProblemOnlyIfNoEarlierAttemptCanStillBeAdmitted` and `TestOnlyARefusalThatTimeWillEndSaysThatItIsTooEarly`. At the real cell, `Place` then returned that error all three times.
 
 **Cost.** Such a 422 has one more field. The late attempt is still admitted, as it is a good order by then: a sender with a client of its own must allow for that, and docs/integration.md says so.
+
+The HL7 and FHIR doors admit such a late sending too. No cell can refuse it: it is the very message that a sender is told to send again when it is due.

@@ -23,6 +23,8 @@ var errTooWordy = final(otherError, "too_long", fmt.Sprintf(
 // scopes returns the wanted segments for each order, or nil if they are too long.
 func scopes(head er7.Message, groups []er7.Message, wanted func(name string) bool) (scopes []er7.Message) {
 	shared, sharedBytes := pick(head, wanted)
+	// The token is one plain text, which is cheap to read. It may be a long JWT, and longer in a resend.
+	sharedBytes -= len(valueOf(head.Header(), 8).String())
 	total := 0
 	for _, group := range groups {
 		own, bytes := pick(group, wanted)

@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/gate/gatetest"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -27,6 +28,24 @@ func TestAMessageWithTooMuchToReadIsRefusedUnread(t *testing.T) {
 	} {
 		f := newFixture(t, settings.Site{Facility: "own", Hospital: "h1", Fields: map[string][]string{"cabinet": {"ZPV-1"}}})
 		if got := f.exchange(t, c.text); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// A JWT may have 16 KiB, and a resend may bring a longer one than its first sending did.
+func TestALongTokenDoesNotMakeAMessageTooLong(t *testing.T) {
+	many, jwt := message(slices.Repeat([]string{"d1"}, maxOrders)...), strings.Repeat("x", 16<<10)
+	for name, c := range map[string]struct{ text, token, want string }{
+		"one order":                  {message("d1"), jwt, "AA"},
+		"64 orders":                  {many, jwt, "AA"},
+		"64 orders and a usual JWT":  {many, jwt[:1<<10], "AA"},
+		"many parts after the token": {message("d1"), "x" + strings.Repeat("^x", 5000), "AE :too_long"},
+	} {
+		f := newFixture(t)
+		takeAny := func(string) (once.Grant, error) { return f.keeper.Check(f.tokens["ordering"]) }
+		x := f.open(t.Context(), takeAny, f.complete(edit(c.text, "TOKEN", c.token)), false)
+		if got := summary(t, x.answer(t.Context())); got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
 		}
 	}
