@@ -72,6 +72,25 @@ class SlowFaults:
             time.sleep(30)
         self._network.heal()
 
+    def slow_return(self, ms):
+        """Every link is slow, and the cabinet is away for longer than the deadline. Once it is back, doses must leave again."""
+        nodes = self._replicas() + self._shims
+        self._line["excuses"] = ["cabinet", "formulary"]
+        self._network.delay(between(nodes, nodes), int(ms) / 1000)
+        time.sleep(4)
+        # No call is out when the cabinet goes. To settle one would end the probation, with no need for a probe.
+        self._machine.pause("standin-formulary")
+        time.sleep(3)
+        self._machine.kill("standin-cabinet")
+        time.sleep(1.5)
+        self._machine.resume("standin-formulary")
+        time.sleep(13)
+        self._machine.start("standin-cabinet")
+        time.sleep(8)
+        with self._sparing(5):
+            time.sleep(17)
+        self._network.heal()
+
     def crawl(self, period_s, count="5", for_s="35"):
         """The leader and count - 1 others each run for 20 ms in each period."""
         def hold_back(pid, stall_s, until):
