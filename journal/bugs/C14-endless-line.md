@@ -6,7 +6,7 @@
 
 **Fix.** The engine marks a question as *apart* if the attempt has had a bad reply or has been asked about before. Over `lines` and MLLP the shim asks each such question on a
 connection of its own, 16 at a time, and closes that after one answer or `timing.call` (`shim/apart.go`, `connector/ask.go`). An answer there does not count as a sign of life for the
-calls' connection. A first question still goes with the calls: after a shim's crash there are hundreds, and they should not each cost a handshake. So an endless line can silence two connections, and no more.
+calls' connection. A first question still goes with the calls: after a shim's crash there are hundreds, and they should not each cost a handshake. So an endless line can silence two connections, and since [N171](N171-lost-questions-go-sixteen-at-a-time.md) one more for each shim that starts or takes over.
 
 **Test.** `TestAQuestionThatGotNoAnswerIsNextAskedApart`, `TestSuspectQuestionsTakeTurnsAwayFromTheCallsSocket`, `TestAnAnswerOnAnotherSocketDoesNotKeepADeadOneInUse` and
 `TestAQuestionAskedApartEndsWhateverComesOfIt`. The simulator asks apart too. The reproduction holds.

@@ -3,6 +3,7 @@ package shim
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -26,21 +27,28 @@ type questions struct {
 	// unheard counts each one's tries that got not a byte. returning has those that go with the calls next.
 	unheard   map[string]int
 	returning []string
+	// suspects has the calls that this shim has asked about, or had a bad reply to, with no answer since, and
+	// when that last happened. The cell suspects more, for it can't know which of its questions were lost on the way here.
+	suspects map[string]time.Duration
 }
 
-// couldStopCalls reports whether a suspect question must be kept from the calls. Where each has a
+// couldStopCalls reports whether a question that the cell suspects must be kept from the calls. Where each has a
 // socket to itself, that is so once it has hung on an old one: it could take the last of every set.
 func (s *Shim) couldStopCalls(call string) bool {
-	return s.Sockets == 0 || slices.ContainsFunc(s.outside.connections, func(conn *connection) bool {
+	if s.Sockets == 0 {
+		_, suspect := s.questions.suspects[call]
+		return suspect
+	}
+	return slices.ContainsFunc(s.outside.connections, func(conn *connection) bool {
 		return conn != s.outside.current && conn.unanswered[call].questions > 0
 	})
 }
 
-func (q *questions) add(c *cell, call string) {
+func (q *questions) add(c *cell, call string, now time.Duration) {
 	if q.askers[call] == nil {
 		q.waiting = append(q.waiting, call)
 	}
-	q.askers[call] = c
+	q.askers[call], q.suspects[call] = c, now
 }
 
 func (s *Shim) ask() {
@@ -76,6 +84,7 @@ func (s *Shim) Answered(call string, reply *wire.Reply, bad *wire.BadReply) {
 	delete(s.questions.askers, call)
 	delete(s.questions.unheard, call)
 	if reply != nil {
+		delete(s.questions.suspects, call)
 		c.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
 	} else if bad != nil {
 		c.outbox.add(&wire.Command{Kind: &wire.Command_BadReply{BadReply: bad}})

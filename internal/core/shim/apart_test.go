@@ -8,11 +8,62 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
+// askInVain begins an epoch with a question about each call, which goes with the calls and gets no answer.
+func (r *rig) askInVain(calls ...string) {
+	for i, call := range calls {
+		r.ask(uint64(i+1), &wire.Vote{Call: call})
+	}
+	r.forwarded = nil
+}
+
+func TestQuestionsThatWereLostOnTheWayToTheShimAllGoWithTheCallsAtOnce(t *testing.T) {
+	const questions = 100
+	r := newRig(t)
+	for number := range uint64(questions) {
+		r.ask(number+1, &wire.Vote{Call: fmt.Sprint("call", number), Apart: true})
+	}
+	if len(r.forwarded) != questions || len(r.asked) != 0 {
+		t.Errorf("it asked %d times with the calls, and %d times apart", len(r.forwarded), len(r.asked))
+	}
+}
+
+func TestAQuestionIsAskedApartOnlyAfterTheSystemHasFailedToAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		before func(*rig)
+		apart  int
+	}{
+		"no answer": {func(r *rig) { r.askInVain("dose") }, 1},
+		"a bad reply": {func(r *rig) {
+			r.vote(1, "dose", 1, 2, 3)
+			r.BadReply(r.connection, &wire.BadReply{Call: "dose"})
+		}, 1},
+		"an answer that the cell has lost": {func(r *rig) {
+			r.askInVain("dose")
+			r.FromOutside(r.connection, &wire.Reply{Call: "dose"})
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			test.before(r)
+			r.forwarded = nil
+			r.ask(2, &wire.Vote{Call: "dose", Apart: true})
+			if len(r.asked) != test.apart || len(r.forwarded) != 1-test.apart {
+				t.Errorf("it asked %d times with the calls, and %d times apart", len(r.forwarded), len(r.asked))
+			}
+		})
+	}
+}
+
 func TestSuspectQuestionsTakeTurnsAwayFromTheCallsSocket(t *testing.T) {
 	const questions = 20
 	r := newRig(t)
+	var calls []string
+	for number := range questions {
+		calls = append(calls, fmt.Sprint("call", number))
+	}
+	r.askInVain(calls...)
 	for number := range uint64(2 * questions) {
-		r.ask(number+1, &wire.Vote{Call: fmt.Sprint("call", number%questions), Apart: true})
+		r.ask(questions+number+1, &wire.Vote{Call: calls[number%questions], Apart: true})
 	}
 	if r.wantForwarded(); len(r.asked) != 16 {
 		t.Fatalf("it has %d questions out", len(r.asked))
@@ -32,7 +83,8 @@ func TestSuspectQuestionsTakeTurnsAwayFromTheCallsSocket(t *testing.T) {
 func TestAnAnswerOnAnotherSocketDoesNotKeepADeadOneInUse(t *testing.T) {
 	r := newRig(t)
 	r.vote(1, "dose", 1, 2, 3)
-	r.ask(2, &wire.Vote{Call: "dose", Apart: true})
+	r.ask(2, &wire.Vote{Call: "dose"})
+	r.ask(3, &wire.Vote{Call: "dose", Apart: true})
 	r.Answered("dose", &wire.Reply{Call: "dose"}, nil)
 	if r.wait(r.Call + heartbeat); len(reported(r, (*wire.Command).GetCloseEpoch)) == 0 {
 		t.Error("it still uses the connection")
@@ -41,10 +93,11 @@ func TestAnAnswerOnAnotherSocketDoesNotKeepADeadOneInUse(t *testing.T) {
 
 func TestAQuestionThatGetsNoByteApartGoesWithTheCallsEverMoreRarely(t *testing.T) {
 	r := newRig(t)
+	r.askInVain("dose")
 	var withCalls []uint64
 	for try := uint64(1); try <= 50; try++ {
 		before := len(r.forwarded)
-		r.ask(try, &wire.Vote{Call: "dose", Apart: true})
+		r.ask(try+1, &wire.Vote{Call: "dose", Apart: true})
 		r.Unheard("dose")
 		if r.flush(); len(r.forwarded) > before {
 			withCalls = append(withCalls, try)
@@ -61,8 +114,9 @@ func TestAQuestionThatGetsNoByteApartGoesWithTheCallsEverMoreRarely(t *testing.T
 
 func TestAQuestionWhoseAnswerNeverEndsStaysApart(t *testing.T) {
 	r := newRig(t)
+	r.askInVain("dose")
 	for try := range uint64(50) {
-		r.ask(try+1, &wire.Vote{Call: "dose", Apart: true})
+		r.ask(try+2, &wire.Vote{Call: "dose", Apart: true})
 		r.Answered("dose", nil, nil)
 	}
 	r.flush()

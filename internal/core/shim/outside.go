@@ -143,7 +143,7 @@ func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
 	case c.isPast(vote.DeadlineMs):
 		c.handBack(t, true)
 	case settling && vote.Apart && s.couldStopCalls(vote.Call):
-		s.questions.add(c, vote.Call)
+		s.questions.add(c, vote.Call, s.now)
 	default:
 		s.write(c, t)
 	}
@@ -158,6 +158,7 @@ func (s *Shim) write(c *cell, t ticket) {
 	}
 	if settling {
 		call.questions++
+		s.questions.suspects[vote.Call] = s.now
 	} else {
 		call.ticket = t
 	}
@@ -186,6 +187,7 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	}
 	delete(conn.unanswered, reply.Call)
 	delete(s.questions.unheard, reply.Call)
+	delete(s.questions.suspects, reply.Call)
 	conn.unheard, s.outside.repliedAt, s.outside.servedUntil = 0, s.now, max(s.outside.servedUntil, call.sentAt)
 	if s.now-call.sentAt > s.Call {
 		conn.keepUntil = s.now + 2*s.Call
@@ -248,7 +250,7 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 	}
 	if asked && !call.repliedBadly {
 		call.repliedBadly = true
-		conn.unanswered[bad.Call] = call
+		conn.unanswered[bad.Call], s.questions.suspects[bad.Call] = call, s.now
 		call.cell.outbox.add(&wire.Command{Kind: &wire.Command_BadReply{BadReply: bad}})
 	} else if conn != nil && len(bad.Abridged) > 0 {
 		s.takeUnasked(conn, &wire.Reply{Call: bad.Call, Body: bad.Abridged})
@@ -302,6 +304,7 @@ func (s *Shim) watchOutside() {
 	sweep := s.now >= o.sweepAt && !o.hung && s.now >= o.wokeAt+lateReplyTime
 	if sweep {
 		o.sweepAt = s.now + lateReplyTime/10
+		maps.DeleteFunc(s.questions.suspects, func(_ string, at time.Duration) bool { return s.now-at > lateReplyTime })
 	}
 	for _, conn := range slices.Clone(o.connections) {
 		if conn.garbledAt > 0 {

@@ -101,7 +101,7 @@ type Shim struct {
 // is reported again. What it lacks proves nothing.
 func New(config Config, journal []*wire.Journal_Cell) *Shim {
 	s := &Shim{Config: config, random: rand.New(rand.NewPCG(config.Incarnation[0], config.Incarnation[1])), journaled: len(journal) > 0}
-	s.questions = questions{askers: map[string]*cell{}, unheard: map[string]int{}}
+	s.questions = questions{askers: map[string]*cell{}, unheard: map[string]int{}, suspects: map[string]time.Duration{}}
 	for i, name := range config.Cells {
 		c := &cell{shim: s, index: i}
 		for _, saved := range journal {
