@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """On two cores, a storm of resends must be served at 90% of what an overload with none is, and leave no order unserved.
 
-It asks what storm-of-resends.py does, but measures the capacity that the other takes for granted."""
+It asks what storm-of-resends.py does, but measures the capacity that the other takes for granted.
+Both rows might collapse together, so the storm must also get 90% of the 2,900 orders a second that two cores can serve."""
 import re
 
 from lab import SCRATCH, build, lab, verdict
 
 SERVED = "served % of capacity"
+FLOOR = 100 * 2900 / 5000
 nodes = SCRATCH / "two-cores"
 nodes.write_text(f'#!/bin/sh\nexec taskset -c 0,1 {build("unidose")} "$@"\n')
 nodes.chmod(0o755)
@@ -23,5 +25,5 @@ def figures(row):
 
 
 overload, storm = figures("overload"), figures("slow-storm")
-verdict(storm[SERVED] >= 0.9 * overload[SERVED] > 0 and storm["never served"] == 0,
+verdict(storm[SERVED] >= 0.9 * max(overload[SERVED], FLOOR) and overload[SERVED] > 0 and storm["never served"] == 0,
         f"the storm was served at {storm[SERVED]}% of the rate, the overload at {overload[SERVED]}%, and {storm['never served']:.0f} orders never")
