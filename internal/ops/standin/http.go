@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"time"
 
 	"golang.org/x/net/netutil"
 )
@@ -15,8 +14,10 @@ type httpAsker chan Answer
 
 func (c httpAsker) answer(a Answer) { c <- a }
 
+// serveHTTP sets no timeouts, like the other protocols. One that ran out while the process was paused
+// would close sockets whose calls had come and were still unread.
 func (s *server) serveHTTP(ctx context.Context, listener net.Listener) error {
-	web := &http.Server{Handler: s, ReadHeaderTimeout: 10 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
+	web := &http.Server{Handler: s, BaseContext: func(net.Listener) context.Context { return ctx }}
 	defer web.Close()
 	if err := web.Serve(netutil.LimitListener(listener, maxConnections)); ctx.Err() == nil {
 		return err
