@@ -212,9 +212,10 @@ func awaitResponse(responses *bufio.Reader) error {
 }
 
 func readResponse(responses *bufio.Reader) (response *http.Response, body []byte, err error) {
-	response, err = http.ReadResponse(responses, nil)
-	for err == nil && response.StatusCode < http.StatusOK {
-		response, err = http.ReadResponse(responses, nil)
+	for err == nil && (response == nil || response.StatusCode < http.StatusOK) {
+		if err = awaitResponse(responses); err == nil {
+			response, err = http.ReadResponse(responses, nil)
+		}
 	}
 	if err == nil {
 		body, err = io.ReadAll(response.Body)
@@ -237,7 +238,9 @@ func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vo
 		if bad != nil || late.Call != previous {
 			break
 		}
-		p.deliver(received{reply: late})
+		if len(late.Body) > 0 { // A void out of place may be another call's, under the wrong id. It can be asked for again.
+			p.deliver(received{reply: late})
+		}
 		response, body, err = readResponse(responses)
 	}
 	calls := []string{vote.Call}

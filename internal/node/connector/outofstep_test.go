@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,6 +52,7 @@ func TestWhatIsLeftOfOneResponseCostsTheSocketsNextCallsNothing(t *testing.T) {
 		"it follows a receipt":         {response(202, ""), answerTo("a"), []string{"no answer [a]", "a {}"}},
 		"it follows another call's":    {answerTo("z"), answerTo("a"), []string{"garbled [a]", "a {}"}},
 		"a line end follows its bytes": {answerTo("a"), "\r\n", []string{"a {}"}},
+		"each copy has a line end":     {answerTo("a"), "\r\n" + answerTo("a") + "\r\n", []string{"a {}", "a {}"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -66,5 +69,24 @@ func TestAQuestionOnItsCallsOwnSocketTakesThatCallsReply(t *testing.T) {
 		connection := connectToScript(t, response(500, ""), answerTo("a"), answerTo("b"))
 		connection.Send([]*wire.Vote{callVote("a"), {Call: "a"}, callVote("b")})
 		wantReceived(t, connection, "no answer [a]", "a {}", "b {}")
+	})
+}
+
+// The shim takes a void for the answer to any question that is out, and the call is then made again.
+func TestAVoidCountsOnlyInAnswerToItsOwnQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := connectToScript(t, response(504, ""), response(200, `{"call":"a","void":true}`)+answerTo("b"))
+		connection.Send([]*wire.Vote{callVote("a"), {Call: "b"}})
+		wantReceived(t, connection, "no answer [a]", "b {}")
+	})
+}
+
+func TestAnEndlessRunOfRepeatsEndsItsSocket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		repeat := response(200, `{"call":"a","reply":{}}`+strings.Repeat(" ", 60_000))
+		whole := maxResponseBytes / len(repeat)
+		connection := connectToScript(t, repeat, strings.Repeat(repeat, whole+1))
+		connection.Send([]*wire.Vote{callVote("a"), callVote("b")})
+		wantReceived(t, connection, append(slices.Repeat([]string{"a {}"}, 1+whole), "endless [b]")...)
 	})
 }
