@@ -24,7 +24,8 @@ var errTooWordy = final(otherError, "too_long", fmt.Sprintf(
 func scopes(head er7.Message, groups []er7.Message, wanted func(name string) bool) (scopes []er7.Message) {
 	shared, sharedBytes := pick(head, wanted)
 	// The token is one plain text, which is cheap to read. It may be a long JWT, and longer in a resend.
-	sharedBytes -= len(valueOf(head.Header(), 8).String())
+	// valueOf would read each of its repetitions, and a stranger may send any number.
+	sharedBytes -= len(head.Header().Repetition(er7.Path{Field: 8, Repetition: 1}).String())
 	total := 0
 	for _, group := range groups {
 		own, bytes := pick(group, wanted)

@@ -51,6 +51,13 @@ func TestALongTokenDoesNotMakeAMessageTooLong(t *testing.T) {
 	}
 }
 
+func TestAddingUpAMessageDoesNotReadTheRepetitionsOfItsToken(t *testing.T) {
+	head, groups := split(parsed(t, edit(message("d1"), "TOKEN", strings.Repeat("x~", 5000))))
+	if count := testing.AllocsPerRun(1, func() { scopes(head, groups, func(string) bool { return true }) }); count > 1000 {
+		t.Errorf("it allocated %v times", count)
+	}
+}
+
 func TestOnlyTheNamesInAStrangersShortOrderAreRead(t *testing.T) {
 	f := newFixture(t)
 	if about := f.firstOrder(parsed(t, message("d1"))); about.Hospital != "h1" || about.OrderID != "o1" || about.Patient != "p1" || about.Drug != "" {
