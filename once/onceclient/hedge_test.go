@@ -1,6 +1,7 @@
 package onceclient
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -73,6 +74,26 @@ func TestTasksAreStillSentWhenNobodyIsReady(t *testing.T) {
 		complete(t, c)
 	}
 	wantStatuses(t, complete(t, c), 200)
+}
+
+func TestAHedgeThatIsTooEarlyLeavesTheFateOpen(t *testing.T) {
+	var cell []*fakeReplica
+	var struck atomic.Bool
+	for i := range 2 {
+		cell = append(cell, newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
+			if struck.Swap(true) {
+				answer(422, `{"cause":"too_early"}`)(w, r)
+				return
+			}
+			cell[i].ready.Store(new(answer(503, "")))
+			<-t.Context().Done()
+		}))
+		cell[i].ready.Store(new(answer(200, "ok")))
+	}
+	_, err := submit(t.Context(), connect(t, cell))
+	if _, isProblem := errors.AsType[*Problem](err); err == nil || isProblem {
+		t.Errorf("the first attempt was still on its way, and the caller got %T: %v", err, err)
+	}
 }
 
 // Each replica judges a provider's token by its own clock and its own copy of the keys, so one may deny what another has admitted.
