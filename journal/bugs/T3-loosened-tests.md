@@ -41,3 +41,9 @@ No other has an easier limit, timing, workload or seed. Those that changed in su
 | `TestNoDoorSaysThatNothingLeftIfTheCabinetReleasedTheDose` | It tested the words for a rejected order whose dose had left. [R3](R3-released-order-rejected.md) removed that state and those words, and its tests demand that such an order is dispensed. |
 | `TestALapsedOrderIsRefusedUnlessItIsAResend` | It is `TestAnOrderThatCanOnlyBeAResendIsNeverAdmitted`, with one field renamed (A2). |
 | `TestCallsThatTheirOwnShimNeverForwardedAreNotRepeatedVoids` | It is `TestCallsThatTheirOwnShimNeverForwardedAreMadeAgainAtOnce`, word for word (C1). |
+
+**CI's steps were checked** by an engineer who had not changed them, when the race detector left the simulations (7655d2a8), by reading and with `go test -list`. Every package is in one of the two lists of `scripts/test`.
+Only `TestFreshSeeds` and the serial check read `-seeds`, and only the planted bugs read `-plant`, so the simulator's step still has them all, with 3,000 seeds. The simulator's other tests run in the test step,
+with their 8 or 25 seeds. All that is gone is their second run, under the detector: one of those 8 again, and 3 fresh seeds of the replay test.
+The cores start no goroutine and change no package variable, and `TestFreshSeeds` still runs them side by side under the detector. It had lost the simulations of an application with a `Stamp`,
+and the kit's watch on changed requests, which its runs share. Those tests are under it again. They took 130 s on five busy cores.
