@@ -44,6 +44,8 @@ const (
 type Record[R any] struct {
 	Tenant, ID string
 	Request    R
+	// Resends has the first resend that came through each other door, if this build can read it. See [App.Same].
+	Resends []R
 	// Cell ran the task, at that Position in its serial order. Moves counts the moves of
 	// the tenant between cells before that.
 	Cell            string
@@ -104,6 +106,11 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 	}
 	if err := decodeWhole(kept.Request, &r.Request); err != nil {
 		return nil, err
+	}
+	for _, sending := range kept.Resends {
+		if resend := new(R); decodeWhole(sending.Request, resend) == nil {
+			r.Resends = append(r.Resends, *resend)
+		}
 	}
 	return r, nil
 }

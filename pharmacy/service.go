@@ -17,6 +17,8 @@ type Record struct {
 	State, Reason string
 	// Created is set in the answer to the one request that admitted the order.
 	Created bool
+	// Origins has that of its first sending, and of the first resend through each other door.
+	Origins []Origin
 
 	cabinetReply []byte
 }
@@ -28,7 +30,11 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, r.Created, r.Reply(cabinet)}, nil
+	origins := []Origin{r.Request.origin}
+	for _, resend := range r.Resends {
+		origins = append(origins, resend.origin)
+	}
+	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, r.Created, origins, r.Reply(cabinet)}, nil
 }
 
 // Place admits an order, unless it was admitted before, and waits for it to end. After

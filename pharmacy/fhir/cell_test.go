@@ -183,3 +183,19 @@ func TestASearchFindsAnOrderOnlyUnderASystemThatItsResendCouldHave(t *testing.T)
 		}
 	}
 }
+
+func TestASearchHoldsAnOrderFromAnotherDoorToItsFirstResend(t *testing.T) {
+	theatre := edit{"urn:ehr", "urn:theatre"}.body()
+	for resend, totals := range map[string]map[string]string{
+		good: {"o_1": "1", "|o_1": "1", "urn:ehr|o_1": "1", "urn:theatre|o_1": "0"},
+		edit{identifier, `"identifier":[{"value":"o_1"}]`}.body(): {"o_1": "1", "|o_1": "1", "urn:theatre|o_1": "0"},
+	} {
+		cell := &cell{Cell: et.New(t), t: t}
+		cell.Dispense(goodOrder)
+		cell.wantCreate(resend, http.StatusOK, "completed")
+		cell.wantCreate(theatre, http.StatusUnprocessableEntity, "different order")
+		for token, total := range totals {
+			cell.want(http.MethodGet, "/MedicationDispense?identifier="+token, "", http.StatusOK, `"total":`+total)
+		}
+	}
+}

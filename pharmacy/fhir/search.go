@@ -79,10 +79,7 @@ func (d *door) search(v view) once.Handler {
 		}
 		if system, _, found := strings.Cut(value, "|"); found && by.name == byIdentifier.name {
 			// Shown another system's order, a client would believe that its own was filled.
-			// One from another door may have been resent here, if either sending had no system.
-			records = slices.DeleteFunc(records, func(r *pharmacy.Record) bool {
-				return r.Namespace != system && (r.Door == doorName || system != "" && r.Namespace != "")
-			})
+			records = slices.DeleteFunc(records, func(r *pharmacy.Record) bool { return !mayBeUnder(system, r) })
 		}
 		bundle, err := d.bundle(v, records, baseURL(r)+"/"+v.kind.Code(), url.Values{by.name: {value}})
 		if err != nil {
@@ -90,6 +87,13 @@ func (d *door) search(v view) once.Handler {
 		}
 		return write(w, http.StatusOK, bundle)
 	}
+}
+
+// mayBeUnder reports whether an order was sent under a system, or could still be resent here under it.
+func mayBeUnder(system string, record *pharmacy.Record) bool {
+	isUnder := func(o pharmacy.Origin) bool { return o.Namespace == system }
+	rulesOut := func(o pharmacy.Origin) bool { return o.Door == doorName || system != "" && o.Namespace != "" }
+	return slices.ContainsFunc(record.Origins, isUnder) || !slices.ContainsFunc(record.Origins, rulesOut)
 }
 
 // parseQuery leaves out the parameters that only say how to write the answer.
