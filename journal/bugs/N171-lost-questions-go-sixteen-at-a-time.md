@@ -14,6 +14,11 @@ On real processes, billing's answers were dropped and its shim was then killed. 
 `endless-line-stops-other-orders.py` holds, and also does if the cabinet's shim is killed twice meanwhile.
 
 **Cost.** An answer that never ends silences one more connection for each shim that starts or takes over. Questions that were lost between a shim and its system still go 16 at a time, since any of them may be such a one.
+After seven bad replies the cell asks only once in 64 times `timing.call`. If that is set above 9 s, the shim can forget the call in between, and each such question may then silence a connection.
 No format changes.
 
 **Tests replaced.** Four tests in `apart_test.go` gave a new shim a question that was marked as apart. Each now first has that shim ask it with the calls, in vain, and then demands what it did.
+
+**Reviewed.** A second engineer saw both tests fail without the fix, and gave a new shim three questions whose answers never end. Asked every 30 s or 9 minutes, they went with the calls once, together, and then stayed apart.
+Asked every 13 minutes, they went with the calls each time, which is the cost above for a long `timing.call`. By default the longest wait is 192 s.
+Each of the four changed tests still fails if its own rule is broken: 17 connections, an answer apart that passes for a sign of life, 32 tries between two with the calls, and a suspect that is forgotten with no answer.
