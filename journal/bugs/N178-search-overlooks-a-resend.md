@@ -8,6 +8,6 @@ but a search for it found the dose, `completed`. A sender that lost that refusal
 **Fix.** A record brings those resends to the door, and the search holds the system to them all (`mayBeUnder`, in `fhir/search.go`). It never hides an order from a system that it was sent under.
 Until there is such a resend, an order with no namespace is still found under any system. That is no false answer: the bare id names the order at every door, and a create under that system would get 200.
 
-**Test.** `TestASearchHoldsAnOrderFromAnotherDoorToItsFirstResend`, which has a real engine and failed without the fix. The real cell was not played again.
+**Test.** `TestASearchHoldsAnOrderFromAnotherDoorToItsFirstResend`, which has a real engine and failed without the fix. At a real cell, that search then found nothing, and the other three spellings still found the dose.
 
 **Cost.** The library's `Record` has one more field, `Resends`. Nothing that is stored has changed.
