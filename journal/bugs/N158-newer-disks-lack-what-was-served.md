@@ -7,6 +7,10 @@ As step 2 of "A fenced cell" said, the three and every shim were emptied, and th
 
 **Fix.** The step is only for a cell that has made no call since its restore. Any other keeps its shims' disks, and replays the logs.
 
-**Test.** `TestACellThatServedBeforeItWasFencedGetsTheOrdersOfBothHistoriesFromTheLogs` plays that way. The fix is in the runbook alone, so no test fails without it.
+**Test.** `TestACellThatServedBeforeItWasFencedGetsTheOrdersOfBothHistoriesFromTheLogs` plays that way in the simulator.
+`TestACellThatServedBeforeNewerDisksFencedItIsRecoveredFromTheLogs` takes the runbook's steps with real processes and the real `unfence`. The fix is in the runbook alone, so no test fails if its text is undone.
 
 **Cost.** One more check for the operator.
+
+**Reviewed.** A second engineer wrote the test with real processes. With the present steps, each system performed each of the two orders once, and both doses counted. With the former step 2 put in their
+place, the test failed, because the cabinet released the order that had been served meanwhile a second time.
