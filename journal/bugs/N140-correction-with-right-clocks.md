@@ -13,6 +13,30 @@ and the simulator fails such a run.
 in 2 of 3,000 such histories. The cell then did lag by that much, and the correction keeps a true day for the doses that it dated meanwhile.
 
 **Still open:** that last case. Doses from before the stop then count for longer, by as much as the reading was late, though no clock is wrong. `very_late_reading_test.go` shows it.
-No fix was tried in code. Once the late reading has set the time, either the older doses last longer or the newer ones end early. So the leader would have to wait for a prompter reading, for a time that a slow link does not bound.
+With real replicas it shows in the simulator, if three of them start on links of 1.2 s.
+
+**No rule dates the newer doses rightly.** Take two histories with three machines heard. In one, every clock is right, a minute has passed, and the third's heartbeat takes 1.8 s. In the other, 58.2 s have passed,
+the first two machines have jumped by 1.8 s, and the third's round trip is as long, but is all on the way out. The ticks are the same for as long as the link stays slow (`TestAVeryLateReadingLooksLikeTwoMachinesThatJump`).
+Two wrong clocks must expire nothing, so the cell may count only 58.2 s, and it must serve. In the first history it therefore dates doses 1.8 s early. Each of those then either counts for over 24 hours from
+its `admitted_at`, or for less than a true day. The proof does not cover the doses from before the stop.
+
+**Four attempts** failed. They and their tests are on the branch `wip/N140-2`.
+
+| Rule | How it failed |
+| --- | --- |
+| Believe two machines as far as the third's doubt allows. | The known test passes. But in the second history the cell is 1.8 s ahead, so every dose ends that much early. |
+| Leave a debt that a late reading could explain to the slew. | The known test passes. But a dose that was dated during the lag ends early: `TestADoseThatALateReadingDatedCountsForAWholeDay`. |
+| With only three heard, don't tick while a reading has over a second of doubt. | Three replicas on links of 1.2 s serve no order: `TestOrdersAreServedOnVerySlowLinksWhileTwoReplicasAreDown`. With a bound on the wait, that link would outlast it. |
+| Let a correction shelter only what was dated since the debt arose, as far as three uptimes bear out the time since then. | A moved dose ends early, as below. |
+
+The last came closest. The older doses ended on time and the newer kept their day. In 2,000 random histories of two wrong machines and late readings, it ended a dose early in none in which the present code does not.
+But a move is refused by where the source's window begins, which such a correction no longer shifts. A slow machine held a cell back by 20 minutes, a dose left, and the time was made up. The hospital could then move at once, and
+the dose had stopped counting before its day was over (`TestADoseThatWasDatedWhileTheSourceWasHeldBackCountsForAWholeDayWhereverItsHospitalIs`, which passes without the attempt).
+
+That could be mended too, but all that reads a correction takes it to shelter everything before it: moves, the audit, the serial check, and `TestTwoWrongMachinesEndNoDoseEarlyWhoeverComesAndGoes`, which the attempt fails for that reason.
+It takes four new fields of the state, and a first draft ended doses early in 2 of those histories, because it noted a time just before a slew and not just after. That is too much risk for a second or two on the safe side, and the newer doses would remain.
+
+That search reads a machine 1.8 s lower from one tick to the next, while two others go wrong. The present code then ends a dose over 1 s early in 65 histories, over 3 s in 5, and over 5 s in none. They were not traced,
+nor played with real readings. [N63](N63-fast-leader-speaks-for-a-peer.md) is the known error of wrong counters and slow links together.
 
 **Reviewed.** A second engineer found by reading that a debt which is left to the slew can't fail `checkTime`, which allows a thousandth of the time for which the cell has run.

@@ -13,24 +13,33 @@ A later correction is shortened to that, and to whatever of the cell's time thre
 **Cost.** A step of a replay has one more field. Doses from before the backup now rest on the systems' clocks too, as replayed ones do: they would stop counting early if all of those had been
 as far behind as the cell. The format is 10, for the engine's part below.
 
-**Two more cases** were fixed later.
+**Four more cases** were fixed later. The last two are in `lost_time_test.go`, and the last made the format 11.
 
 - *A deferred bill was made late in the lost time*, and looked like a call that left while the cell was behind. The command now passes over a call that follows its task's first act, since
-  that act has a line of its own. If that line is missing the logs are refused, so with `--despite` every line is used as before. See `TestTheLostTimeAgesADoseThoughABillWasMadeLateInIt`, and
+  that act has a line of its own. If that line is missing the logs are refused. See `TestTheLostTimeAgesADoseThoughABillWasMadeLateInIt`, and
   `TestABillShowsThatADoseLeftWhileTheCellsTimeWasBehindIfTheCabinetsLogLacksIt` for the trap.
 - *The snapshot had no order*, so no line was of a call that it knew. A correction shelters only what was dated before it. A cell that holds no task, record or incident when its replay
   begins therefore cuts its corrections to what three clocks don't bear out. See `TestTheLostTimeAgesADoseThoughTheSnapshotHadNoOrder`.
+- *A bill was late, and `unfence` was given `--despite`.* Every bill was then used. But to go on without an act's line, the operator must name a call of that very task, so only the bills of the named tasks are used now
+  (`showsLag` in operator/lag.go). See `TestTheLostTimeAgesADoseThoughABillWasLateAndAnotherOrdersLineIsMissing`. That work found [N176](N176-missing-line-hides-the-lag.md).
+- *The snapshot's orders had made no call.* If a page brings no latest line, the cell cuts its corrections as an empty one does, provided that no history has an entry, no task has acted, no incident is open and it has been in no move
+  (`hasDatedNoEntry` in engine/confirm.go). To ask the histories themselves needs no new field, and covers an application that adds to one with no call. The record of an order that failed while the cell was behind is then kept
+  for seven days by its own date, which is less by a true clock. See `TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall`, and `TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCellIsShownNoLineOfItsOwn` for the trap.
 
 Another is [N88](N88-nothing-to-replay.md).
 
-**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases. One is a late bill together with `--despite`: in logs with a gap it can't be told from a dose that left while the cell was behind.
-The other is a snapshot that has orders, none of which had made a call from that cell. They had failed before any lookup, or had just come with a move. `no_remembered_call_test.go` shows it.
+**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases.
+
+One is that `--despite` names a dose's own order, and its bill came late, or it was the last dose and has no bill. If the dose's line is missing, no rule can mend that. Say that the dose left just before the snapshot,
+and its bill was made ten hours later, once the machines were resumed. Or say that both were made then, with the wall clocks still as the snapshot had them. The cell's state and the remaining lines are the same,
+and in the second history the dose has its whole day to run. The same holds with no bill at all.
+
+The other is a cell that has been in a move and has made no call of its own, as just after its first hospital has come. `moved_dose_test.go` shows it.
 A moved dose was dated by another cell, which may have been as far behind, and its latest line hides that if it was put right in between. So the cell needs the time of every line.
 
 **An attempt** at that case failed. A replay shows the cell the lines of moved orders anyway. So the cell kept the greatest lag among them, and if it had been shown no call of its own, it cut its corrections to that when the fence was lifted.
-With whole logs that ended the day on time, both for a moved dose and in `no_remembered_call_test.go`. But a cell does not list the calls of moved records, so logs that lack them give no sign.
+With whole logs that ended the day on time, both for a moved dose and for a cell whose orders had all failed. But a cell does not list the calls of moved records, so logs that lack them give no sign.
 A moved dose that had left while both cells were ten hours behind then stopped counting early, which is the worse mistake. `TestAMovedDoseThatLeftWhileBothCellsWereBehindCountsForAWholeDayAfterAReplay` has that trap.
-One thing is left to try: the same cut, only in a cell that has been in no move. It would mend the orders that failed before any lookup. It needs a new field of the state, and an answer for applications that add to a history with no call.
 
 **Reviewed.** A second engineer read it against a second page, a second replay, several corrections and calls made between the restore and the fence. One of the last
 ended a dose's day early: see [N65](N65-unheard-dose-ends-its-day-early.md), which is fixed. No test was replaced.

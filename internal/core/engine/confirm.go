@@ -96,9 +96,20 @@ func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 			lagMS, admittedMS = max(lagMS, e.timeOf(line)-task.AdmittedMs), max(admittedMS, task.AdmittedMs)
 		}
 	}
-	if admittedMS != 0 {
+	if admittedMS != 0 || len(latest) == 0 && e.hasDatedNoEntry() {
 		e.cutCorrections(admittedMS, lagMS)
 	}
+}
+
+// hasDatedNoEntry is for a cell that remembers no call. It reports whether no history has an entry, nor can get
+// one from a task that has acted. A move may have brought tasks that another cell dated by a wrong time.
+func (e *Engine) hasDatedNoEntry() bool {
+	for task := range e.tasks.all() {
+		if !task.Suspended {
+			return false
+		}
+	}
+	return len(e.state.Tenants)+len(e.state.Incidents)+e.Parked() == 0 && len(e.table.keys(string(partPrefix), string(partPrefix+1), 1)) == 0
 }
 
 // cutCorrections shortens those since sinceMS to lagMS. A step may have gone too far, on an operator's

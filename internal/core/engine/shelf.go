@@ -24,9 +24,12 @@ func (v *View) shelfOf(tenant string, claim Claim) shelf {
 	return shelf{&v.table, string(appendStateKey(nil, tenant, claim, false)), v.get}
 }
 
+// partPrefix begins the key of every part of every history.
+const partPrefix = 'g'
+
 // partKey gives the length of the history's key, since that and the tag may hold any bytes.
 func (s shelf) partKey(tag string) string {
-	return string(appendCounted([]byte{'g'}, s.key)) + tag
+	return string(appendCounted([]byte{partPrefix}, s.key)) + tag
 }
 
 func appendCounted(to []byte, text string) []byte {

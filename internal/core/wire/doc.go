@@ -6,7 +6,7 @@ package wire
 
 // Version numbers the formats in this package. A node refuses a peer or a disk
 // with any other.
-const Version = 10
+const Version = 11
 
 // OtherFormatAdvice ends the refusal of a disk. A cell that was started on empty ones instead would repeat its calls.
 const OtherFormatAdvice = `keep that folder, and see "Disks of an earlier format" in the runbook`

@@ -58,6 +58,8 @@ type search struct {
 	firstUS map[string]int64
 	// latest has each log's last line of a call that the cell remembers, or of a task that it has not finished.
 	latest []*wire.Evidence
+	// unseen has the first acts that their logs lack, and that were sent after every call which those have.
+	unseen []string
 	// signs are those that a log is not whole.
 	signs []error
 	told  map[string]bool
@@ -86,6 +88,7 @@ func (r Replay) search(ctx context.Context) (*search, error) {
 			return nil, err
 		}
 	}
+	s.showUnseen()
 	if err := s.findLives(); err != nil {
 		return nil, err
 	}
@@ -163,6 +166,7 @@ func (s *search) searchLog(ctx context.Context, system string) error {
 	for _, call := range s.cell.lacking {
 		s.suspect(call, "the cell knows that it was performed, and the log of %s lacks it", system)
 	}
+	s.noteUnseen()
 	for _, line := range torn {
 		// While other cells go on, a copy may end in the middle of one of their lines.
 		call, whole := callOfTorn(line)
@@ -237,15 +241,6 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 		s.latest = append(s.latest, &wire.Evidence{Call: latest.Call, AtUs: s.cellTimeOf(&latest)})
 	}
 	return err
-}
-
-// showsLag reports whether a call's line is needed to show how far the cell's time was behind. One
-// that follows its task's first act is not, and may have been deferred for any length of time. But in
-// logs that did not look whole it may be the only sign of that act.
-func (s *search) showsLag(call string) bool {
-	index, _ := engine.FindCall(s.App.Rules, engine.CallName(call))
-	before, follows := engine.FindCall(s.App.Rules, s.App.Rules.Calls()[index].Follows)
-	return !follows || s.App.Rules.Calls()[before].Harmless || len(s.Despite) > 0
 }
 
 // followCounts returns what reports whether a lane's count skips just before a line. In a log that

@@ -1,0 +1,46 @@
+package operator
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// The lines of a cell's latest calls show how far its time was behind when it made them. The rest
+// of a later correction has really passed: see shortenCorrections in package engine.
+
+// followsAnAct reports whether a call comes after its task has changed something outside.
+func (s *search) followsAnAct(call string) bool {
+	index, known := engine.FindCall(s.App.Rules, engine.CallName(call))
+	if !known {
+		return false
+	}
+	before, follows := engine.FindCall(s.App.Rules, s.App.Rules.Calls()[index].Follows)
+	return follows && !s.App.Rules.Calls()[before].Harmless
+}
+
+// showsLag reports whether a call's line is needed. One that follows an act is not, and may have been
+// deferred for any length of time. But it is the only sign of an act whose line is missing, and the
+// operator has then had to name a call of its task.
+func (s *search) showsLag(call string) bool {
+	return !s.followsAnAct(call) || slices.ContainsFunc(s.Despite, func(named string) bool { return taskOf(named) == taskOf(call) })
+}
+
+// noteUnseen follows the survey of a log.
+func (s *search) noteUnseen() {
+	last := s.cell.newestLacking
+	if last != nil && last.SentUS >= s.cell.newest.SentUS && !isHarmless(s.App, last.Call) && !s.followsAnAct(last.Call) {
+		s.unseen = append(s.unseen, last.Call)
+	}
+}
+
+// showUnseen gives a line with no time to each unseen act that no line follows, since it may have been made at any.
+func (s *search) showUnseen() {
+	for _, call := range s.unseen {
+		follows := func(line *wire.Evidence) bool { return taskOf(line.Call) == taskOf(call) && s.followsAnAct(line.Call) }
+		if !slices.ContainsFunc(s.latest, follows) {
+			s.latest = append(s.latest, &wire.Evidence{Call: call})
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package operator_test
+
+import (
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+)
+
+// lacking leaves one line out of a system's log, and goes on despite the call that is then missed.
+func (w *ward) lacking(system string, line int, call string) func(*operator.Replay) {
+	return func(r *operator.Replay) {
+		lines := w.logs[system]
+		r.Logs[system], r.Despite = file(append(lines[:line:line], lines[line+1:]...)...), []string{call}
+	}
+}
+
+func TestTheLostTimeAgesADoseThoughABillWasLateAndAnotherOrdersLineIsMissing(t *testing.T) {
+	for _, system := range []string{"formulary", "cabinet"} {
+		t.Run(system, func(t *testing.T) {
+			w := newWard(t, deferBilling)
+			w.dispense("other", "ann", et.Free)
+			w.takeBillingAway()
+			w.dispense("owed", "bob", et.Priced)
+			snapshot := w.Backup()
+			w.Tick(10 * time.Hour)
+			w.Open("billing", et.Ordered|et.Settle)
+			w.Tick(100 * time.Millisecond)
+			w.answer("billing", billed)
+			w.resume(snapshot)
+			w.confirmAndUnfence(w.lacking(system, 0, "a:1:h1:other:"+system+":1"))
+			w.Tick(13*time.Hour + 29*time.Minute)
+			w.wantCounted("bob", 1, 0)
+			w.Tick(2 * time.Minute)
+			w.wantCounted("bob", 0, 0)
+		})
+	}
+}
+
+func TestAFreeDoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughItsLineIsMissing(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	w.Tick(time.Second)
+	w.Offer(w.Order("waiting", "bob", "saline"))
+	w.answer("formulary", et.Free)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.finish()
+	w.confirmAndUnfence(w.lacking("cabinet", 1, "a:2:h1:waiting:cabinet:1"))
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+}
+
+func TestAPromptBillShowsThatADoseWhoseLineIsMissingLeftBeforeTheLostTime(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "bob", et.Priced)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.confirmAndUnfence(w.lacking("cabinet", 0, "a:1:h1:kept:cabinet:1"))
+	w.Tick(13*time.Hour + 29*time.Minute)
+	w.wantCounted("bob", 1, 0)
+	w.Tick(2 * time.Minute)
+	w.wantCounted("bob", 0, 0)
+}
+
+func TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall(t *testing.T) {
+	for name, waited := range map[string]time.Duration{"its order had failed": et.Deadline + time.Second, "its order was waiting": 0} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t)
+			w.Close("formulary")
+			w.Offer(w.Order("failed", "bob", "saline"))
+			w.Tick(waited)
+			snapshot := w.Backup()
+			w.Tick(time.Minute)
+			w.Open("formulary", et.Ordered|et.Settle)
+			w.dispense("lost", "ann", et.Free)
+			w.Tick(10 * time.Hour)
+			w.resume(snapshot)
+			w.confirmAndUnfence()
+			w.Tick(13*time.Hour + 30*time.Minute - time.Second)
+			w.wantCounted("ann", 1, 0)
+			w.Tick(2 * time.Second)
+			w.wantCounted("ann", 0, 0)
+		})
+	}
+}
+
+func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCellIsShownNoLineOfItsOwn(t *testing.T) {
+	w := newWard(t)
+	snapshot, early := w.Backup(), w.Order("early", "bob", "saline")
+	w.dispense("lost", "ann", et.Free)
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.Offer(early) // No witness has spoken yet.
+	w.answer("formulary", et.Free)
+	w.finish()
+	w.beforeStep = func(step *wire.ReplayStep) error {
+		step.Latest = nil
+		return nil
+	}
+	w.confirmAndUnfence()
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+}
