@@ -28,7 +28,7 @@ as far behind as the cell. The format is 10, for the engine's part below.
 
 Another is [N88](N88-nothing-to-replay.md).
 
-**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases.
+**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases, and as the cost of [N185](N185-release-found-while-behind.md).
 
 One is that `--despite` names a dose's own order, and its bill came late, or it was the last dose and has no bill. If the dose's line is missing, no rule can mend that. Say that the dose left just before the snapshot,
 and its bill was made ten hours later, once the machines were resumed. Or say that both were made then, with the wall clocks still as the snapshot had them. The cell's state and the remaining lines are the same,

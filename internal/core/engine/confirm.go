@@ -96,6 +96,12 @@ func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 			lagMS, admittedMS = max(lagMS, e.timeOf(line)-task.AdmittedMs), max(admittedMS, task.AdmittedMs)
 		}
 	}
+	for _, incident := range e.state.Incidents {
+		// Evidence is dated no later than the cell's time. If that held its date back, the cell may have been any way behind.
+		if incident.AdmittedMs >= max(incident.AtMs, admittedMS) {
+			lagMS = max(lagMS, e.state.NowMs-incident.AdmittedMs)
+		}
+	}
 	if admittedMS != 0 || len(latest) == 0 && e.hasDatedNoEntry() {
 		e.cutCorrections(admittedMS, lagMS)
 	}

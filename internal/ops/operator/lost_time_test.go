@@ -1,6 +1,8 @@
 package operator_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,4 +107,20 @@ func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCellI
 	w.confirmAndUnfence()
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
+}
+
+func TestASecondReleaseThatWasFoundWhileTheCellsTimeWasBehindCountsForAWholeDay(t *testing.T) {
+	w := newWard(t)
+	w.dispense("o", "ann", et.Free)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	again := strings.NewReplacer("cabinet:1", "cabinet:2", `"cabinet0"`, `"again"`, `"remaining":96`, `"remaining":95`,
+		fmt.Sprint(snapshot.Now.UnixMicro()), fmt.Sprint(w.Now.UnixMicro()))
+	w.logs["cabinet"] = append(w.logs["cabinet"], again.Replace(w.logs["cabinet"][0]))
+	w.resume(snapshot)
+	w.reconcile("cabinet")
+	w.wantCounted("ann", 2, 1)
+	w.confirmAndUnfence()
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("ann", 2, 1) // The first has the same date, so it lasts as long.
 }
