@@ -40,6 +40,13 @@ A moved dose was dated by another cell, which may have been as far behind, and i
 **An attempt** at that case failed. A replay shows the cell the lines of moved orders anyway. So the cell kept the greatest lag among them, and if it had been shown no call of its own, it cut its corrections to that when the fence was lifted.
 With whole logs that ended the day on time, both for a moved dose and for a cell whose orders had all failed. But a cell does not list the calls of moved records, so logs that lack them give no sign.
 A moved dose that had left while both cells were ten hours behind then stopped counting early, which is the worse mistake. `TestAMovedDoseThatLeftWhileBothCellsWereBehindCountsForAWholeDayAfterAReplay` has that trap.
+That also shows that no rule can cut unless it has checked each moved dose against a line: if the line is missing, the cell's state and the logs are the same whether or not both cells were behind.
+
+**A second attempt** did check them, and is on the branch `wip/N50-2`. A cell listed the calls of moved records too. If the logs had no call of its own, the command showed it the moved line with the greatest lag, and a line with no time if one was missing.
+That passed `moved_dose_test.go` and the trap above. But a dose may be in no record. While both cells were ten hours behind, the source was told of a second release, and dated it by its own time. It was put right, served another order,
+and handed the hospital over. Every listed line then showed no lag, and that dose stopped counting early (`TestAMovedIncidentsDoseThatWasFoundWhileBothCellsWereBehindCountsForAWholeDay`, which passes without the attempt).
+Incidents could be checked as well, and by reading so must the tasks that moved while they were parked. Each kind that is overlooked ends a dose early, and every `reconcile` would be sent every moved call.
+That is too much for a restore that falls between a move and the cell's first call, and errs on the safe side.
 
 **Reviewed.** A second engineer read it against a second page, a second replay, several corrections and calls made between the restore and the fence. One of the last
 ended a dose's day early: see [N65](N65-unheard-dose-ends-its-day-early.md), which is fixed. No test was replaced.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 )
 
@@ -60,4 +62,50 @@ func TestALateReadingAfterAStopLeadsToNoCorrectionAfterTheNext(t *testing.T) {
 	if corrections := c.Timekeeping().Corrections; len(corrections) > 0 {
 		t.Errorf("every clock is right, and the cell lets %v age nothing", corrections)
 	}
+}
+
+const veryLate = 1800 * time.Millisecond
+
+// goOnByALateReading ends a minute's stop. Every clock is right, but one of the only three is read late.
+func goOnByALateReading(c *et.Cell) {
+	c.Machines[2].Delay = veryLate
+	c.TickWith(minute, et.Clocks{0, 0, -veryLate, 0, 0})
+}
+
+// wantStillCounts has that much time pass, and checks that Ann's aspirin is still on her chart.
+func wantStillCounts(t *testing.T, c *et.Cell, after time.Duration) {
+	t.Helper()
+	c.TickWith(after, rightClocks)
+	c.Place(c.Order("too-soon", "ann", "warfarin"), et.Clashing)
+	c.Want("too-soon", "rejected interaction")
+}
+
+// Both cells get the same ticks. So while the link is slow, no rule can keep the true time in one and a whole day in the other.
+func TestAVeryLateReadingLooksLikeTwoMachinesThatJump(t *testing.T) {
+	late, jumped := withTwoDown(t), withTwoDown(t)
+	order := late.Order("o1", "ann", "aspirin")
+	late.Dispense(order)
+	jumped.Dispense(order)
+	goOnByALateReading(late)
+
+	// The third's round trip is as long here, but all of it is on the way out. So its delay hides no time.
+	jumped.MonotonicError = veryLate
+	jumped.Machines[2].Delay = veryLate
+	jumped.TickWith(minute-veryLate, et.Clocks{veryLate, veryLate, 0, 0, 0})
+	if !proto.Equal(late.Timekeeping(), jumped.Timekeeping()) || late.NowMS() != jumped.NowMS() {
+		t.Errorf("one cell knows %v, and the other %v", late.Timekeeping(), jumped.Timekeeping())
+	}
+	wantLead(t, jumped, 0, "")
+}
+
+func TestADoseThatALateReadingDatedCountsForAWholeDay(t *testing.T) {
+	c := withTwoDown(t)
+	goOnByALateReading(c)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.Machines[2].Delay = 0
+	c.TickWith(time.Second, rightClocks)
+	for range 400 { // Time enough for the slew to pay any debt that is left.
+		c.TickWith(5*time.Second, rightClocks)
+	}
+	wantStillCounts(t, c, day-2001*time.Second-500*time.Millisecond)
 }
