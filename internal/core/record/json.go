@@ -107,6 +107,7 @@ func appendNumber(to []byte, name string, value uint64) []byte {
 // WithRequest returns a struct as JSON, along with the members that name a task and show
 // its request. A member of the request that is named like one of the struct's is left out,
 // so that a request may have a field such as "kind" or "at". The record still shows it.
+// Case makes no difference, since a Go client would read "Call" in place of "call".
 func WithRequest[T any](definition *app.Definition, own T, tenant, id string, request []byte) (json.RawMessage, error) {
 	shown, err := appendRequest([]byte{'{'}, definition, tenant, id, request)
 	if err != nil {
@@ -127,7 +128,7 @@ func WithRequest[T any](definition *app.Definition, own T, tenant, id string, re
 		}
 		if t.Depth == 1 && t.Delim == ',' || t.Remaining() == 0 {
 			end := len(shown) - t.Remaining()
-			if !slices.Contains(taken, name) {
+			if !slices.ContainsFunc(taken, func(own string) bool { return strings.EqualFold(own, name) }) {
 				object = append(append(object, ','), shown[start:end-1]...)
 			}
 			start = end
