@@ -20,8 +20,8 @@ func Read[Line Attempt | Action](path string) ([]Line, error) {
 }
 
 // Each streams a file of JSON lines, for evidence that does not fit in memory. A
-// last line without its newline is left out: its writer was cut off, and so never
-// acted on it.
+// torn last line is left out: its writer was cut off, and so never acted on it. One
+// that lacks only its newline counts, as it does for reconcile.
 func Each[Line any](path string, visit func(*Line)) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -29,10 +29,13 @@ func Each[Line any](path string, visit func(*Line)) error {
 	}
 	defer file.Close()
 	reader := bufio.NewReaderSize(file, 1<<20)
-	for number := 1; ; number++ {
+	for number, last := 1, false; !last; number++ {
 		text, err := reader.ReadBytes('\n')
-		if errors.Is(err, io.EOF) {
-			return nil
+		if last = errors.Is(err, io.EOF); last {
+			if !json.Valid(text) {
+				return nil
+			}
+			err = nil
 		}
 		var line Line
 		if err == nil {
@@ -43,4 +46,5 @@ func Each[Line any](path string, visit func(*Line)) error {
 		}
 		visit(&line)
 	}
+	return nil
 }

@@ -164,18 +164,19 @@ func newIndex(path string, parts int) (index, error) {
 	}
 	defer file.Close()
 	reader := bufio.NewReaderSize(file, 4<<20)
-	for offset := int64(0); ; {
+	for offset, last := int64(0), false; !last; {
 		line, err := reader.ReadSlice('\n')
-		if errors.Is(err, io.EOF) {
-			return x, nil
+		if last = errors.Is(err, io.EOF); last && !json.Valid(line) {
+			break
 		}
-		if err != nil {
+		if err != nil && !last {
 			return x, fmt.Errorf("%s, byte %d: %w", path, offset, err)
 		}
 		part := xxhash.Sum64(hospitalOf(line)) % uint64(parts)
 		x.parts[part] = append(x.parts[part], extent{offset, int64(len(line))})
 		offset += int64(len(line))
 	}
+	return x, nil
 }
 
 // hospitalOf takes the first hospital that a line names, without parsing it. A line
