@@ -43,6 +43,12 @@ func appendLine(buffer []byte, vote *wire.Vote) []byte {
 	} else {
 		buffer = strconv.AppendQuote(append(buffer, `{"call":`...), vote.Call)
 		buffer = append(append(buffer, `,"request":`...), vote.Request...)
+		// A request that encodes itself may have line ends, which in JSON are only space.
+		for i := len(buffer) - len(vote.Request); i < len(buffer); i++ {
+			if buffer[i] == '\n' || buffer[i] == '\r' {
+				buffer[i] = ' '
+			}
+		}
 	}
 	return append(buffer, "}\n"...)
 }

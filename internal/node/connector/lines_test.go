@@ -136,3 +136,15 @@ func TestABlankLineIsNoReply(t *testing.T) {
 	go io.WriteString(system, "\r\n"+`{"call":"c","reply":{}}`+"\r\n")
 	wantReceived(t, connection, "c {}")
 }
+
+// A request that encodes itself may use json.Encoder, which ends with a newline and can indent.
+func TestARequestOfSeveralLinesIsSentAsOne(t *testing.T) {
+	connection, system := bothEnds(t)
+	connection.Send([]*wire.Vote{{Call: "a:1", Request: []byte(`{}`)}, {Call: "a:2", Request: []byte("{\r\n\"text\":\"a\\nb\"}\n")}})
+	reader := bufio.NewReader(system)
+	for _, want := range []string{`{"call":"a:1","request":{}}`, `{"call":"a:2","request":{  "text":"a\nb"} }`} {
+		if got, err := reader.ReadString('\n'); got != want+"\n" {
+			t.Fatalf("the system read %q (%v), want %s", got, err, want)
+		}
+	}
+}
