@@ -19,3 +19,6 @@ encoding to the library decodes each value that it writes. The pharmacy codes it
 
 **Reviewed.** A second engineer read the check against ordinary types: pointers, maps with keys that code themselves, embedded structs, interfaces and quoted numbers. That found
 [N38](N38-own-encoding-that-json-passes-over.md), and no false refusal. `unicode/utf16`, which joined the libraries that the core may import, only computes.
+
+Another engineer stored 19 more kinds of value. NaN, a complex number, an error, an empty `json.Number`, a tag that JSON ignores and 2^62 in an `any` were faults, and the extremes of floats and of `uint64` were stored.
+A pointer to a nil slice, and an embedded pointer whose fields are all left out, are taken on purpose, though JSON reads them back as nil. So is a `json.RawMessage` that is not UTF-8, since it codes itself.

@@ -13,6 +13,7 @@ import (
 	"net/smtp"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -119,6 +120,12 @@ func TestRulesThatAreNotDeterministicAreNamedFromTheirSource(t *testing.T) {
 		}},
 		{"a goroutine", "uses a goroutine", func(t *once.Task, r purchase) error {
 			go func() {}()
+			return sell(t, r)
+		}},
+		{"a goroutine of a group", "uses a goroutine", func(t *once.Task, r purchase) error {
+			var group sync.WaitGroup
+			group.Go(func() {})
+			group.Wait()
 			return sell(t, r)
 		}},
 		{"a global counter", "changes the global variable sales", func(t *once.Task, r purchase) error {

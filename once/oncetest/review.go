@@ -150,6 +150,8 @@ func (r *review) problemOfCalling(function *types.Func, stack []ast.Node) string
 	switch {
 	case is("time", "Now Since Until Sleep After Tick NewTimer NewTicker") && !isMethod:
 		return "reads the clock" + with + "Use Task.AdmittedAt."
+	case is("sync", "Go"):
+		return useStart
 	case is("time", "Local"):
 		return localZone
 	case is("math/rand math/rand/v2", "") && !isMethod && !strings.HasPrefix(name, "New"),
