@@ -10,8 +10,16 @@ It was then reproduced on a quiet machine, with 50 orders a second and a deadlin
 | 20 ms | 1.0 s and 2.5 s, in two runs |
 | 50 ms, 100 ms | None in the 25 s until the links were mended, and then at once. About 1,700 orders failed as `cabinet_unavailable` in each run. |
 
-**Cause.** This is read from the code, and fits those runs. On probation the oldest order that waits makes the next call (`runWoken` in internal/core/engine/engine.go). Once the probation has outlasted the deadline, and while orders keep coming,
-that one is always just before its deadline. Its call reaches the shim too late and is handed back (`takeBackLate`), and the turn goes to the next oldest, which has no more time. So the cabinet is never asked, and the probation never ends.
-With a call in doubt at the cabinet, it did end: `settle` has no deadline.
+The simulator then showed the same of the register and the formulary, with one bin, one patient or many, and under `total`.
 
-**Test.** `outsider/run slow-return` breaks `bystander` at fb4d109, with the seed 370427. With links of 1 ms it holds.
+**Cause.** On probation the oldest order that waits makes the next call (`runWoken` in internal/core/engine/engine.go). Once the probation has outlasted the deadline, and while orders keep coming,
+that one is always just before its deadline. Its call reaches the shim too late and is handed back (`takeBackLate`), and the turn goes to the next oldest, which has no more time. So the cabinet is never asked, and the probation never ends.
+With a call in doubt at the cabinet, it did end: `settle` has no deadline. The formulary's probe did leave, but its order had failed before the reply came, and that reply was ignored.
+
+**Fix.** When a probe is handed back at its deadline, the next must have twice as much time left, and 200 ms more, up to a quarter of the deadline. An order whose turn comes with less fails there and then, as `SYSTEM_unavailable`.
+To pass it over would not do, since under `total`, or for one bin or patient, the others wait behind it. And the reply to a harmless call that was dropped ends its system's probation. See `engine/lateprobe.go`.
+
+**Test.** `TestASystemThatReturnsOverSlowLinksIsUsedWhileOrdersKeepComing` fails in each of its cases without the fix, and `lateprobe_test.go` has the engine's steps.
+`outsider/run slow-return` breaks `bystander` at fb4d109, with the seed 370427. With links of 1 ms it holds.
+
+**Cost.** Once an outage has outlasted the deadline, an order may fail a little before its own: by a few round trips, and at most a quarter of it. Each system's health has one more field, so the format is 11.

@@ -70,12 +70,18 @@ func (s *system) forgetCall(c *call) {
 func (e *Engine) hear(call *call) {
 	s, b := call.system, call.Binding
 	fresh := b.OnProbation || s.Open && (b.Nonce == s.Nonce || b.SettleEpoch == s.Number)
-	if h := s.Health; fresh || !h.Probation {
-		if h.Probation {
-			h.BackTick = e.state.Ticks
-		}
-		h.Probation, h.Probe, h.Probes, h.TurnsGivenUp, h.Unheard, h.Staked, h.Spared = false, 0, 0, 0, 0, 0, 0
+	if fresh || !s.Health.Probation {
+		e.hearSystem(s)
 	}
+}
+
+func (e *Engine) hearSystem(s *system) {
+	h := s.Health
+	if h.Probation {
+		h.BackTick = e.state.Ticks
+	}
+	h.Probation, h.Probe, h.Probes, h.TurnsGivenUp, h.ProbeNeedsMs = false, 0, 0, 0, 0
+	h.Unheard, h.Staked, h.Spared = 0, 0, 0
 }
 
 // hearVoid takes a void as no sign of work: a system may settle calls and yet perform none.

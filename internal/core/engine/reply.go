@@ -62,6 +62,7 @@ func entitled(shim string, void bool, attempt heardBy) bool {
 func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	attempt, made := e.findAttempt(reply.Call)
 	if !made {
+		e.hearDropped(attempt, reply)
 		return Accepted
 	}
 	if settled := attempt.settled(); settled != nil {

@@ -201,7 +201,7 @@ func (t *Task) mayBind(call *call) bool {
 			return false
 		}
 	}
-	return true
+	return !t.giveUpIfTooLateToProbe(call)
 }
 
 // reachable reports whether the call's system takes calls and its lane is

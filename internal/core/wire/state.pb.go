@@ -912,7 +912,9 @@ type SystemHealth struct {
 	TurnTick     uint64 `protobuf:"varint,13,opt,name=turn_tick,json=turnTick,proto3" json:"turn_tick,omitempty"`
 	TurnsGivenUp uint32 `protobuf:"varint,14,opt,name=turns_given_up,json=turnsGivenUp,proto3" json:"turns_given_up,omitempty"`
 	// The system has restarted since the probe called it, or has gone on to other calls, and can't settle that one.
-	ProbeLost     bool `protobuf:"varint,15,opt,name=probe_lost,json=probeLost,proto3" json:"probe_lost,omitempty"`
+	ProbeLost bool `protobuf:"varint,15,opt,name=probe_lost,json=probeLost,proto3" json:"probe_lost,omitempty"`
+	// A task must have more than this left of its deadline to be the next probe. See engine/lateprobe.go.
+	ProbeNeedsMs  int64 `protobuf:"varint,16,opt,name=probe_needs_ms,json=probeNeedsMs,proto3" json:"probe_needs_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1120,6 +1122,13 @@ func (x *SystemHealth) GetProbeLost() bool {
 		return x.ProbeLost
 	}
 	return false
+}
+
+func (x *SystemHealth) GetProbeNeedsMs() int64 {
+	if x != nil {
+		return x.ProbeNeedsMs
+	}
+	return 0
 }
 
 // Vote asks a shim to send a call, or, with no request, to settle it.
@@ -2723,7 +2732,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06system\"\xfa\x05\n" +
+	" \x01(\tR\x06system\"\xa0\x06\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -2755,7 +2764,8 @@ const file_state_proto_rawDesc = "" +
 	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
 	"\x0eturns_given_up\x18\x0e \x01(\rR\fturnsGivenUp\x12\x1d\n" +
 	"\n" +
-	"probe_lost\x18\x0f \x01(\bR\tprobeLost\"\x86\x01\n" +
+	"probe_lost\x18\x0f \x01(\bR\tprobeLost\x12$\n" +
+	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\"\x86\x01\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +

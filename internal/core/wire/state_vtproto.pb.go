@@ -446,6 +446,9 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.ProbeLost != that.ProbeLost {
 		return false
 	}
+	if this.ProbeNeedsMs != that.ProbeNeedsMs {
+		return false
+	}
 	if this.Probes != that.Probes {
 		return false
 	}
@@ -1966,6 +1969,13 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ProbeNeedsMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeNeedsMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ProbeLost {
 		i--
@@ -3775,6 +3785,9 @@ func (m *SystemHealth) SizeVT() (n int) {
 	}
 	if m.ProbeLost {
 		n += 2
+	}
+	if m.ProbeNeedsMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeNeedsMs))
 	}
 	if m.Probes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Probes))
@@ -6516,6 +6529,25 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ProbeLost = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeNeedsMs", wireType)
+			}
+			m.ProbeNeedsMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeNeedsMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probes", wireType)
@@ -12619,6 +12651,25 @@ func (m *SystemHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ProbeLost = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeNeedsMs", wireType)
+			}
+			m.ProbeNeedsMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeNeedsMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probes", wireType)

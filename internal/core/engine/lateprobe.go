@@ -1,0 +1,46 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// The oldest task that waits is the next to probe. Once a probation has outlasted the deadline, and
+// while tasks keep coming, that one has almost no time left. If it has less than a message takes, then
+// so has every probe after it, and a system that is back would never be found to be.
+
+// noteLateProbe is for a call that was handed back at its deadline, of which hadMS was left when it was bound.
+// The next probe must have twice as long. But a call that had much time was held up by some other fault.
+func (c *call) noteLateProbe(hadMS int64) {
+	t, mostMS := c.task, c.task.engine.state.Settings.DeadlineMs/4
+	if hadMS >= mostMS {
+		return
+	}
+	for i := range t.calls {
+		if h := t.calls[i].system.Health; h.Probation && t.calls[i].isStakedBy(c) {
+			h.ProbeNeedsMs = max(h.ProbeNeedsMs, min(2*hadMS+2*tickMS, mostMS))
+		}
+	}
+}
+
+// giveUpIfTooLateToProbe finds a task hopeless whose turn has come to stake itself on the call. Were it to wait
+// for its deadline instead, those behind it in its lanes would have no more time than it has.
+func (t *Task) giveUpIfTooLateToProbe(call *call) bool {
+	e := t.engine
+	for i := range t.calls {
+		other := &t.calls[i]
+		if needsMS := other.system.Health.ProbeNeedsMs; needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
+			t.hopeless = other.system
+			return true
+		}
+	}
+	return false
+}
+
+// hearDropped takes the reply to a probe whose task has meanwhile failed. Only a harmless call is dropped
+// so, and nothing is at stake if the reply is in truth an old one.
+func (e *Engine) hearDropped(a attempt, reply *wire.Reply) {
+	if a.spec == nil || a.call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
+		return
+	}
+	if s := a.spec.system; s.Health.Probation && s.harmless && !e.mayDefer(s) && s.Open && s.Shim == reply.Shim {
+		e.hearSystem(s)
+	}
+}

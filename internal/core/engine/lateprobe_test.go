@@ -1,0 +1,63 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+)
+
+// loseSystem closes the system's epoch for long enough to put it on probation.
+func loseSystem(c *et.Cell, system string) {
+	c.Close(system)
+	c.TimeOut()
+}
+
+func TestAfterAProbeThatWasTooLateTheTurnGoesToAnOrderWithTime(t *testing.T) {
+	c := et.New(t)
+	loseSystem(c, "cabinet")
+	for _, id := range []string{"first", "second", "third", "fourth"} {
+		c.Place(c.Order(id, id, "d"), et.Free)
+		c.Tick(200 * time.Millisecond)
+	}
+	c.Tick(et.Deadline - 900*time.Millisecond)
+	c.Open("cabinet", et.Ordered|et.Settle)
+	c.WantSent("cabinet", "first")
+	handBackLate(c, "first", 1)
+	c.Want("second", "failed cabinet_unavailable")
+	c.WantSent("cabinet", "third")
+	c.Reply("cabinet", "third", et.Released)
+	c.WantSent("cabinet", "fourth")
+	if needs := c.Epoch("cabinet").Health.ProbeNeedsMs; needs != 0 {
+		t.Errorf("after the probation an order still needs %d ms", needs)
+	}
+}
+
+func TestAProbeThatAPausedShimHeldUpCostsNoOtherOrderItsTurn(t *testing.T) {
+	c := et.New(t)
+	loseSystem(c, "cabinet")
+	c.Open("cabinet", et.Ordered|et.Settle)
+	c.Place(c.Order("first", "ann", "d"), et.Free)
+	c.Tick(200 * time.Millisecond)
+	c.Place(c.Order("second", "bob", "d"), et.Free)
+	c.WantSent("cabinet", "first")
+	c.Tick(et.Deadline - 300*time.Millisecond)
+	handBackLate(c, "first", 1)
+	c.WantSent("cabinet", "second")
+}
+
+func TestTheFormularysReplyToAProbeThatHasFailedEndsItsProbation(t *testing.T) {
+	c := et.New(t)
+	loseSystem(c, "formulary")
+	c.Offer(c.Order("o", "p", "d"))
+	c.Tick(et.Deadline - 100*time.Millisecond)
+	c.Open("formulary", et.Ordered|et.Settle)
+	call := c.Call("formulary", "o", 1)
+	if c.Tick(100 * time.Millisecond); !c.Epoch("formulary").Health.Probation {
+		t.Fatal("the formulary is not on probation")
+	}
+	c.ReplyTo(call, et.Free)
+	if c.Epoch("formulary").Health.Probation {
+		t.Error("the formulary has answered, and is still on probation")
+	}
+}
