@@ -9,3 +9,5 @@
 **Test.** The case "a goroutine of a group" of `TestRulesThatAreNotDeterministicAreNamedFromTheirSource`.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer saw the test fail without the fix. By reading, no other name in `sync` starts with `Go`, so nothing else is newly refused. No further case was played. No test was replaced.
