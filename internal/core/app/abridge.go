@@ -3,6 +3,7 @@ package app
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
@@ -11,6 +12,12 @@ import (
 
 // maxKeptBytes is the longest value that an abridged reply keeps.
 const maxKeptBytes = 256
+
+// ReadsRef reports whether the named call's reply declares a ref. Case makes no difference, since
+// a reply that has both "Ref" and "ref" is refused.
+func (a *Definition) ReadsRef(callName string) bool {
+	return slices.ContainsFunc(a.Recovery.ReplyFields[callName], func(field string) bool { return strings.EqualFold(field, "ref") })
+}
 
 // Abridge cuts a reply that is too long, or can't be read as it is, down to the fields that
 // the call declares. It is plain only if all of those could be kept: the rules would take a
@@ -28,7 +35,7 @@ func (a *Definition) Abridge(call string, whole []byte, maxBytes int) (reply []b
 	}
 	declared := a.Recovery.ReplyFields[engine.CallName(call)]
 	names := declared
-	if !slices.Contains(declared, "ref") {
+	if !a.ReadsRef(engine.CallName(call)) {
 		names = append(slices.Clip(declared), "ref")
 	}
 	values := make([][]byte, len(names))

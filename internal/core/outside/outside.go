@@ -44,7 +44,7 @@ type Action struct {
 // WithRef begins a reply with a reference of its own, as a real system's receipt has. It
 // tells two performances of one call apart.
 func WithRef(reply []byte, ref string) []byte {
-	if bytes.Contains(reply, []byte(`"ref":`)) {
+	if bytes.Contains(bytes.ToLower(reply), []byte(`"ref":`)) {
 		return reply
 	}
 	members := reply[len("{"):]

@@ -40,9 +40,18 @@ var bank = &once.App[struct{}]{
 	}}},
 }
 
+// post has a reply whose field has no JSON tag.
+var post = &once.App[struct{}]{
+	Name:  "post",
+	Calls: []once.AnyCall{once.NewCall[posting, struct{ Ref string }]("mail")},
+	Run:   func(*once.Task, struct{}) error { return nil },
+}
+
 func decode[T any](encoded []byte) (value T) {
 	_ = json.Unmarshal(encoded, &value)
 	return value
 }
 
-func init() { operator.Pharmacy, operator.Bank = pharmacy.Definition, bank.Definition() }
+func init() {
+	operator.Pharmacy, operator.Bank, operator.Post = pharmacy.Definition, bank.Definition(), post.Definition()
+}

@@ -15,9 +15,9 @@ import (
 	"larchfield.example/unidose/once/onceclient"
 )
 
-// Pharmacy and Bank are the applications of these tests. They are set in apps_test.go,
+// Pharmacy, Bank and Post are the applications of these tests. They are set in apps_test.go,
 // because an application imports package once, and that imports this package.
-var Pharmacy, Bank *app.Definition
+var Pharmacy, Bank, Post *app.Definition
 
 // fakeService has cabinet calls in doubt at positions 1, 2, 3...
 type fakeService struct {

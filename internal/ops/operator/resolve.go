@@ -74,7 +74,7 @@ func (f Finding) reply(a *app.Definition) ([]byte, error) {
 	case a.Rules.Calls()[index].Harmless:
 		return nil, fmt.Errorf("a %s call changes nothing: settle it as never performed, and it is made again", name)
 	}
-	reply, err := markAsManual(fields, f.Call, slices.Contains(a.Recovery.ReplyFields[name], "ref"))
+	reply, err := markAsManual(fields, f.Call, a.ReadsRef(name))
 	if err == nil {
 		err = a.Rules.CheckReply(index, reply)
 	}
@@ -106,9 +106,12 @@ func (f Finding) fields(recovery app.Recovery, callName string) ([]byte, error) 
 // markAsManual begins a compact JSON object with a ref which shows that a person made it.
 // If the rules read the ref themselves, it is the person's to give, and is left alone.
 func markAsManual(object []byte, call string, rulesReadRef bool) ([]byte, error) {
+	if rulesReadRef {
+		return object, nil
+	}
 	var ref [1][]byte
 	switch err := strictjson.Members(object, []string{"ref"}, ref[:]); {
-	case err != nil || rulesReadRef:
+	case err != nil:
 		return object, err
 	case ref[0] != nil:
 		return nil, errors.New("it must leave out ref")
