@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -111,9 +112,13 @@ func (s *Store) path(name ...string) string {
 func (s *Store) load() (saved replica.Saved, err error) {
 	if why, err := os.ReadFile(s.path(divergedFile)); err == nil {
 		return saved, fmt.Errorf("%s; keep %s for study, and start again with an empty folder", why, s.Dir)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return saved, err
 	}
 	if why, err := os.ReadFile(s.path(damagedFile)); err == nil {
 		return saved, fmt.Errorf("%w, as found earlier: %s", replica.ErrDamaged, why)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return saved, err
 	}
 	if err := s.checkLabel(); err != nil {
 		return saved, err

@@ -163,6 +163,20 @@ func TestADamagedDiskIsSetAsideAndADivergedOneRefused(t *testing.T) {
 	}
 }
 
+func TestANoteThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
+	for _, note := range []string{"DIVERGED", "DAMAGED"} {
+		d := newDisk(t)
+		d.writeLog(1, 0, 1, 1)
+		must(t, os.Mkdir(filepath.Join(d.options.Dir, note), 0o700)) // Even root can't read a folder as a file.
+		if d.open() == nil {
+			t.Errorf("a disk with the note %s was opened", note)
+		}
+		must(t, os.Remove(filepath.Join(d.options.Dir, note)))
+		d.reopen()
+		d.wantLog("1@1")
+	}
+}
+
 func TestADiskThatIsSetAsideDoesNotDestroyTheOneBefore(t *testing.T) {
 	d := newDisk(t)
 	d.writeLog(1, 0, 1, 1)
