@@ -27,13 +27,31 @@ So the 30 are put down to starved processes. A record can't prove that, since a 
 The saved check met the same at a27ebfd, with the seed 253428, while the host took 40% and the load average passed 400. It was stopped after nine of its 61 scenarios. `stuck`, `standby` and `tangles` held, and `retention` gave no verdict.
 `clerk`, `hung`, `bad-table`, `torn-upgrade` and `slow-disks` broke only rules of time: `finishes`, `recovery`, `responsive`, `load`, `fair-failure`, `serves` and `slow`. The four replicas that were not ready in 40 s were trusted,
 and their logs have hundreds of lines of stalls and of leaders lost and found. The rest was not traced.
+Those six were played once more at fb4d109, with that seed and less running beside them. All held, with 98,098 orders.
 
-**Cause.** Most likely the machine, as in [N117](N117-check-on-starved-cores.md), but for the last row. No cause was found in the product.
+It met the same a third time at fb4d109, with the seed 370427. For its first seven minutes the host took 37% on average, and the load average passed 390. Of the first nine scenarios two held, five broke and two gave no verdict.
+The other 52 were then started fewer at a time, each on cores of its own. Only `mayhem`, one of the first of those, broke a rule of time.
+
+| scenario | stolen | rule | what its record shows |
+| --- | --: | --- | --- |
+| `bad-table` | 38% | `finishes`, `load`, `fair-failure` | The cell fell behind before its fault, and reached its 72nd term. Turns took up to 3.9 s. But for 55 s it did not call the cabinet at all, and **that was the product's doing**: [N177](N177-probe-is-always-late.md). The 1,697 failures were not each traced. |
+| `short` | 38% | `fair-failure` | 21 orders for the ward's two crowded cabinets failed. They were admitted during one short outage or just after it, and their deadline came during the next or just after it. Between the two the lead changed three times, and the cabinet got no call for 8 s. |
+| `voids` | 38% | `fair-failure` | Two orders for one patient and bin waited out their 10 s behind others, while turns took up to 2.3 s and the lead kept changing. |
+| `slow-disks` | 37% | `serves`, `recovery`, `finishes` | With `strace` on all five, turns took up to 3 s, and the lead kept changing. The scenario broke off when `unidose doubts` timed out. |
+| `clerk` | 32% | `finishes` | Six orders. The three that were read had got only 307 or AR, and the ward ran out of patience before it sent them again. |
+| `mayhem` | 21% | `finishes`, `load` | The lead changed eight times after all was mended, and the cell was still working off its backlog when the load's 30 s ran out. |
+| `retention` | about 38% | no verdict | Records expired before the checker had read them. |
+| `lost-bare` | about 37% | no verdict | It had not ended in 420 s. |
+
+In the four that broke `finishes`, every cabinet call belongs to an order that ended, and none was made twice.
+
+**Cause.** Most likely the machine, as in [N117](N117-check-on-starved-cores.md), but for the first table's last row, and for N177, which a starved cell brought to light. No other cause was found in the product.
 
 **Fix.** The relay has a longer queue, and those two scenarios have 64 sockets. No rule has changed. The starved runs show nothing either way about time.
 
 **Test.** Those scenarios and seeds, on a quiet machine. With more of a share, both `hung-disks`, `foreign-unfence`, `lost-http` and `endless-http` held.
-`foreign`, `foreign-bare`, `foreign-mixed`, `unfence`, `unfence-blank` and `barrage-total` have yet to be played so. So have `barrage-bare-heavy` and `barrage-person-heavy`. `barrage-bare` held afterwards, but with a lighter load, which shows nothing about the run that broke.
+At fb4d109, while the host took 2% at most, so did `foreign`, `foreign-bare`, `foreign-mixed`, `unfence`, `unfence-blank`, `barrage-total`, `barrage-bare-heavy` and `barrage-person-heavy`, with the seed 717491 and 149,133 orders, and again with the seed 370427.
+The eight of the second table were each played once more with their seed, and held, with 118,014 orders. All of these runs at fb4d109 had their disks in memory. They stand beside the first results, and not in their place.
 
 **Cost.** None.
 
@@ -41,7 +59,7 @@ and their logs have hundreds of lines of stalls and of leaders lost and found. T
 
 **Reviewed.** The lighter load does not stand as a replacement. Nothing was wrong with the first one: 100 orders a second is what most scenarios send, and others send 300. A fault test that breaks or overruns is not to be made easier.
 So the lighter scenarios stay only as additions. `barrage-bare-heavy` has the three faults of 20 s and the rate of the run that broke. Its record does not give the ward's rate, but the ward sent as much as at the usual 120, which it now has.
-`barrage-person-heavy` has the rate of 300 again. Neither has been played since. `barrage-minority` had not been played before its rate was lowered.
+`barrage-person-heavy` has the rate of 300 again. `barrage-minority` had not been played before its rate was lowered.
 
 The `needless-fence` alarm had been given two exemptions for a restored spare cell. That of the cell's own replicas stands: they must say that they are fenced, the other cells' replicas are still held to it, and no older scenario has a spare.
 That of every shim was needless, since no shim logs the word, and is gone.
