@@ -42,8 +42,21 @@ Other work kept the rest of the machine busy, so the two cores served far less t
 | 15 | **10** | **83,519** |
 
 At those rates the storm's 135,000 orders can't all be served within their minute of patience. But that does not explain why it got only 38% and 65% of what `overload` did.
-So a storm still seems to cost much once it is six or more times the capacity. That was not traced, and the test has yet to run on a quiet machine.
+So a storm still seems to cost much once it is six or more times the capacity.
 `storm-of-resends.py` itself gave no verdict that day, since it needs twelve cores. The storms above are its command.
+
+The script now also has the floor that its review proposes below, 52.2% of 5,000. It was run once at 9946813, with no processor time withheld, and **it failed**:
+`overload` was served at 69% and the storm at **31%**, with no order unserved. The storm alone was then played five times with profiles, on two cores that other work used as well. Every audit was clean.
+
+| Build | The storm, % of 5,000 | Never served |
+| --- | --- | --- |
+| 9946813 | 66, 53, 39 | 0, 0, 0 |
+| 275780e, as a control | 62, 42 | 0, **363** while the host withheld some time |
+
+So the figure varies widely, in the older build too. In the runs at 66% and 39% both cores were busy throughout, and the replicas took the same 30 s to apply the log.
+But reading and parsing the streams' lines took 6.6 s in one and 10.7 s in the other, whose lead never moved. It is the refusals that cost, and the slower a cell is, the more of them a client with no manners asks for.
+The throttle allows each replica a tenth of its cores for those, and here five replicas each take the same two cores for their own. No fix was tried:
+a tighter throttle leaves connections unread for longer, which is how this bug began, and would slow the refusals of replicas that have their own machines.
 
 **Reviewed.** A second engineer struck one of three fake replicas while it held an order, with and without a recent 429, and with the budget whole and spent. Every order ended, and new ones avoided that replica at once.
 A dead replica was left within 0.2 s, and so was a frozen one, unless the cell was overloaded and the budget spent as well. Then it took the full 5.6 s, and an overload is just when the budget is spent.
@@ -54,6 +67,6 @@ They proposed the test against `overload`, which came after their review.
 **Tests checked.** A third engineer compared them with their text at 89678f9. `load/player_test.go` only shares its setup. The two tests that left `patience_test.go` drove a counter that is gone.
 What they stood for is still demanded: the least patience by default, 16 times that at most, and the least again after a calm. That a frozen replica earns none is given up, which is the cost above.
 
-**The relative test, reviewed.** A second engineer read `scripts/storm-on-two-cores`, and did not run it. It demands a clean audit and no order unserved, and the first two rows of the table above would fail it on both of its figures.
+**The relative test, reviewed.** A second engineer read `storm-against-overload.py` before it had a floor, and did not run it. It demands a clean audit and no order unserved, and the first two rows of the table above would fail it on both of its figures.
 It is not as strict as `storm-of-resends.py`. Its bar is 90% of `overload`, which is about 41% of the rate, so the storm could lose a third of what it now serves and pass. It has no floor either, so it passes if both rows collapse together.
 A stricter bar that these cores can meet is 90% of the 2,900 a second that they serve to a client which keeps to its budget.

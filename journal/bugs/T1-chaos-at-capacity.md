@@ -61,12 +61,27 @@ and its host withheld a share of all its processor time, so the rate was far abo
 | 7179241 | about 15% | | | | | **6.9** |
 | 4658067 | about 11% | **6,593** | **132,385** | 700,849 | **1,311** | 3.5 |
 
-The first had 402,000 orders acknowledged in its first 91 s, and only 82,000 in the next 181. The others never had much over 1,000 a second while the faults went on. That fall is far larger than the share withheld, and it was not traced.
+The first had 402,000 orders acknowledged in its first 91 s, and only 82,000 in the next 181. The others never had much over 1,000 a second while the faults went on. That fall is far larger than the share withheld. It is looked into below.
 The second stopped at that doubt, after 150 faults. Two replicas had lost power and two were taking snapshots at that healing, and the cell changed its leader twice more within 8 s.
 That run voided no third attempt at any call.
 
-**Still open:** the unchanged command fails, as it must on those cores. On a machine that is short of processor time `--overload` fails too, and a doubt can outlast a healing by over 5 s.
-The doubt of 5.3 s was not traced, and a third attempt's 6 s can do the same. No run with all five fixes has been made on a quiet machine.
+**That fall was no regression.** These are all the later runs with `--overload`, in order, on the same 8 cores. The share withheld is of those cores. Every audit was clean, and no order failed.
+
+| Seed | Build | Withheld | Admitted, and not ended | Never sent | Slowest, s | Between faults, a second | Longest doubt, s | Verdict |
+| --- | --- | --- | --: | --: | --: | --: | --: | --- |
+| 4658067 | fb4d109 | about half | | | | | **13.4** | failed at the first healing |
+| 4658067 | 275780e, as a control | 49% | | | | | 2.4 | stopped by hand after 150 faults |
+| 4658067 | 9946813 | none | 0 | 225,514 | 115 | 5,966 | 2.4 | passed |
+| 7179241 | 9946813 | none | 0 | 105,820 | 143 | 7,370 | 2.5 | passed |
+| 9167249 | 9946813 | up to 29% for a minute, else none | 0 | 234,960 | 128 | 5,279 | 1.8 | passed |
+
+The control has the four fixes that had passed on that seed, and starved it had 625 orders acknowledged a second. In the first run the host gave the cores back for five seconds, while 180,000 orders waited.
+The formulary's calls rose at once from under 1,000 a second to over 7,000. So the fall does not feed itself. It is probably so steep because each of an order's many hops must wait for a core that the host has taken.
+
+The doubt of 13.4 s was traced, and is [N171](N171-lost-questions-go-sixteen-at-a-time.md), whose fix is in 9946813. No starved run was made with it.
+
+**Still open:** the unchanged command fails, as it must on those cores. `--overload` fails too if the host withholds much of their time.
+A doubt can still outlast a healing by over 5 s: a third attempt is left alone for 6 s, and questions that were lost between a shim and its system are repeated only 16 at a time. The doubts of 5.3 and 6.9 s were not traced.
 
 **Reviewed.** A second engineer read the changes to the test, and did not run it at capacity. Its load, faults, seeds, patience and limits are unchanged, and without `--overload` an unfinished order still fails it.
 The new verdict is strict about admitted orders: it finds them in three ways, counts the patience from when each was due, and fails an order that was sent, or held back by the client, and never answered.
