@@ -20,13 +20,13 @@ the first two machines have jumped by 1.8 s, and the third's round trip is as lo
 Two wrong clocks must expire nothing, so the cell may count only 58.2 s, and it must serve. In the first history it therefore dates doses 1.8 s early. Each of those then either counts for over 24 hours from
 its `admitted_at`, or for less than a true day. The proof does not cover the doses from before the stop.
 
-**Four attempts** failed. They and their tests are on the branch `wip/N140-2`.
+**Four attempts** failed. None is in the code.
 
 | Rule | How it failed |
 | --- | --- |
 | Believe two machines as far as the third's doubt allows. | The known test passes. But in the second history the cell is 1.8 s ahead, so every dose ends that much early. |
 | Leave a debt that a late reading could explain to the slew. | The known test passes. But a dose that was dated during the lag ends early: `TestADoseThatALateReadingDatedCountsForAWholeDay`. |
-| With only three heard, don't tick while a reading has over a second of doubt. | Three replicas on links of 1.2 s serve no order: `TestOrdersAreServedOnVerySlowLinksWhileTwoReplicasAreDown`. With a bound on the wait, that link would outlast it. |
+| With only three heard, don't tick while a reading has over a second of doubt. | Three replicas on links of 1.2 s serve no order in the simulator. With a bound on the wait, that link would outlast it. |
 | Let a correction shelter only what was dated since the debt arose, as far as three uptimes bear out the time since then. | A moved dose ends early, as below. |
 
 The last came closest. The older doses ended on time and the newer kept their day. In 2,000 random histories of two wrong machines and late readings, it ended a dose early in none in which the present code does not.
@@ -36,7 +36,16 @@ the dose had stopped counting before its day was over (`TestADoseThatWasDatedWhi
 That could be mended too, but all that reads a correction takes it to shelter everything before it: moves, the audit, the serial check, and `TestTwoWrongMachinesEndNoDoseEarlyWhoeverComesAndGoes`, which the attempt fails for that reason.
 It takes four new fields of the state, and a first draft ended doses early in 2 of those histories, because it noted a time just before a slew and not just after. That is too much risk for a second or two on the safe side, and the newer doses would remain.
 
-That search reads a machine 1.8 s lower from one tick to the next, while two others go wrong. The present code then ends a dose over 1 s early in 65 histories, over 3 s in 5, and over 5 s in none. They were not traced,
-nor played with real readings. [N63](N63-fast-leader-speaks-for-a-peer.md) is the known error of wrong counters and slow links together.
+That search reads a machine 1.8 s lower from one tick to the next, while two others go wrong. The present code then ends a dose over 1 s early in 65 histories, over 3 s in 5, and over 5 s in none. Some were traced later, and none is
+[N63](N63-fast-leader-speaks-for-a-peer.md), since that search never reads a right machine too high. In each of those, a right machine's reading was too low by its delay, and that much was later taken for time that had passed.
+
+- In 18 of the 65 the dose had been dated to within a second. One way to that needs no reading to fall, and real readings do it: see [N193](N193-two-jumps-as-a-link-mends.md). An attempt at that bug left 13 of the 18.
+  Those that were read have readings that fall. Under one leader with a right clock a real reading does not fall when its link turns slow. It can when the leader changes, and that was not played with real readings.
+- In the other 47 the dose had been dated while the cell lagged by over a second. In the simplest, a slow machine held the cell back for a minute, in a tick that also read a right one 1.8 s low. The cell noted a debt of 58 s,
+  and took the other 2 s for new time when the silent machines returned. That dose lost 2 s of its true day, though it counted for 58 s more than a day from its `admitted_at`. Real readings are that low after a stop, as above,
+  but this was not played with them either.
 
 **Reviewed.** A second engineer found by reading that a debt which is left to the slew can't fail `checkTime`, which allows a thousandth of the time for which the cell has run.
+
+Another read the fourth attempt's code and the account of the other three, ran none of them, and sees no small fix left. The newer doses can't be mended, as the two histories show. The older ones can be only by a correction that
+shelters some doses and not others, which is the fourth attempt, and every reader of corrections would have to learn of it. The error is a second or two on the safe side.

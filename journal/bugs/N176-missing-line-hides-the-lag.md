@@ -5,8 +5,10 @@ were resumed, and the dose left before any witness had spoken. The cabinet's log
 
 **Cause.** Only lines show how far the cell was behind. All that were left were from before the snapshot, so the ten hours aged this dose too. A bill would have shown the lag, but it had none.
 
-**Fix.** If a log lacks an act that was sent after every call which it has, and no line follows that act, the cell is shown it as a line with no time (`showUnseen` in operator/lag.go). See [N92](N92-untimed-line-hides-the-lag.md) for those.
+**Fix.** If a log lacks an act, and no line follows that act, the cell is shown it as a line with no time (`showUnseen` in operator/lag.go). See [N92](N92-untimed-line-hides-the-lag.md) for those.
 
 **Test.** `TestAFreeDoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughItsLineIsMissing`. `TestAPromptBillShowsThatADoseWhoseLineIsMissingLeftBeforeTheLostTime` checks that a bill still bounds it.
 
 **Cost.** If that dose did leave before the snapshot, doses count for longer by the lost time. N50 shows that nothing can tell the two apart.
+
+**Reviewed.** A second engineer saw the first test fail without the fix. At first the fix covered only an act that was stamped after every call which the log has, and one wrong clock defeated that: see [N192](N192-fast-stamp-hides-a-missing-line.md).

@@ -28,7 +28,7 @@ as far behind as the cell. The format is 10, for the engine's part below.
 
 Another is [N88](N88-nothing-to-replay.md).
 
-**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases, and as the cost of [N185](N185-release-found-while-behind.md).
+**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases, and as the cost of [N185](N185-release-found-while-behind.md), [N191](N191-second-replay-hides-the-lag.md) and [N192](N192-fast-stamp-hides-a-missing-line.md).
 
 One is that `--despite` names a dose's own order, and its bill came late, or it was the last dose and has no bill. If the dose's line is missing, no rule can mend that. Say that the dose left just before the snapshot,
 and its bill was made ten hours later, once the machines were resumed. Or say that both were made then, with the wall clocks still as the snapshot had them. The cell's state and the remaining lines are the same,
@@ -42,7 +42,7 @@ With whole logs that ended the day on time, both for a moved dose and for a cell
 A moved dose that had left while both cells were ten hours behind then stopped counting early, which is the worse mistake. `TestAMovedDoseThatLeftWhileBothCellsWereBehindCountsForAWholeDayAfterAReplay` has that trap.
 That also shows that no rule can cut unless it has checked each moved dose against a line: if the line is missing, the cell's state and the logs are the same whether or not both cells were behind.
 
-**A second attempt** did check them, and is on the branch `wip/N50-2`. A cell listed the calls of moved records too. If the logs had no call of its own, the command showed it the moved line with the greatest lag, and a line with no time if one was missing.
+**A second attempt** did check them. A cell listed the calls of moved records too. If the logs had no call of its own, the command showed it the moved line with the greatest lag, and a line with no time if one was missing.
 That passed `moved_dose_test.go` and the trap above. But a dose may be in no record. While both cells were ten hours behind, the source was told of a second release, and dated it by its own time. It was put right, served another order,
 and handed the hospital over. Every listed line then showed no lag, and that dose stopped counting early (`TestAMovedIncidentsDoseThatWasFoundWhileBothCellsWereBehindCountsForAWholeDay`, which passes without the attempt).
 Incidents could be checked as well, and by reading so must the tasks that moved while they were parked. Each kind that is overlooked ends a dose early, and every `reconcile` would be sent every moved call.
@@ -56,3 +56,10 @@ A third made the two later fixes, and saw the first and the last of their three 
 A fourth read `showsLag` against calls resolved by hand, moved orders and repeated ids, found nothing, and made the attempt above.
 
 Another read those two against a second replay, a dose that left before the fence and a call that follows a harmless one. A step that had gone too far ended a replayed dose early: see [N156](N156-step-too-far-ages-a-replayed-dose.md).
+
+**Reviewed again.** Another engineer saw the tests of the last two cases fail with each fix taken out, and the trap's test fail without `hasDatedNoEntry`. Those tests restore the engine from its saved state before every entry.
+By reading, whether `table.keys` finds a key does not depend on which writes have reached the disk, and no other key begins as a history's part does, so the replicas agree. A second run of `unfence` ended doses early
+([N191](N191-second-replay-hides-the-lag.md)), and so did a fast leader's stamps ([N192](N192-fast-stamp-hides-a-missing-line.md)). Both came from the first fix, and are fixed.
+
+That engineer read the second attempt at the moved dose, did not run it, and sees no small fix left. Only the source knew how far behind it was when it dated each entry, and a move does not carry that. To carry it changes what a move sends
+and what a cell keeps. To work it out from the logs takes a line for every kind of entry, and one that is overlooked lets an overdose through. What is open errs on the safe side.

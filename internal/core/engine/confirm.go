@@ -93,6 +93,9 @@ func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 	for _, line := range latest {
 		tenant, id, _ := ParseCall(line.GetCall())
 		if task := e.held(tenant, id); task != nil {
+			if callNamed(task, CallName(line.GetCall())).GetLoggedAttempt() != 0 {
+				return // An earlier replay brought it back and dated it by its line, so it shows no lag, and hides the cell's own calls.
+			}
 			lagMS, admittedMS = max(lagMS, e.timeOf(line)-task.AdmittedMs), max(admittedMS, task.AdmittedMs)
 		}
 	}

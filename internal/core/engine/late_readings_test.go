@@ -109,3 +109,18 @@ func TestADoseThatALateReadingDatedCountsForAWholeDay(t *testing.T) {
 	}
 	wantStillCounts(t, c, day-2001*time.Second-500*time.Millisecond)
 }
+
+// Only two readings have stayed as sure, and every clock is right.
+func TestALinkThatMendsDuringAStopCostsNoTimeThoughTwoReplicasAreDown(t *testing.T) {
+	c := et.New(t)
+	c.Machines[2].Delay = veryLate
+	c.TickWith(time.Second, rightClocks)
+	c.Machines[3].Down, c.Machines[4].Down = true, true
+	c.TickWith(time.Second, rightClocks)
+	before := c.WindowStartMS(c.NowMS())
+	c.Machines[2].Delay = 0
+	c.TickWith(minute, rightClocks)
+	if lostMS := minute.Milliseconds() - (c.WindowStartMS(c.NowMS()) - before); lostMS > 500 {
+		t.Errorf("doses count for %d ms longer than their day", lostMS)
+	}
+}

@@ -48,8 +48,6 @@ type cellSurvey struct {
 	// answered, the next two are the one that was answered first and the one with the lowest epoch.
 	lacking                     []string
 	firstLacking, oldestLacking *onceclient.CallAttempt
-	// newestLacking is the last of them all to be sent.
-	newestLacking *onceclient.CallAttempt
 	// onWord has the calls that a person said were performed, and that the log lacks.
 	onWord []onceclient.CallAttempt
 	// unfinished has the tasks that have not ended, by hashOfTask. firstInFlight is the lowest
@@ -176,9 +174,6 @@ func (c *cellSurvey) isRecent(action *outside.Action) bool {
 func (c *cellSurvey) lacks(attempt onceclient.CallAttempt) {
 	if len(c.lacking) < maxLacking {
 		c.lacking = append(c.lacking, attempt.Call)
-	}
-	if c.newestLacking == nil || attempt.SentUS >= c.newestLacking.SentUS {
-		c.newestLacking = &attempt
 	}
 	if attempt.Stage != onceclient.Answered {
 		return

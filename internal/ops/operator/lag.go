@@ -27,11 +27,13 @@ func (s *search) showsLag(call string) bool {
 	return !s.followsAnAct(call) || slices.ContainsFunc(s.Despite, func(named string) bool { return taskOf(named) == taskOf(call) })
 }
 
-// noteUnseen follows the survey of a log.
+// noteUnseen follows the survey of a log. Any act that it lacks may be the cell's last, since the
+// stamps that would put them in order are by the leaders' clocks, one of which may have been wrong.
 func (s *search) noteUnseen() {
-	last := s.cell.newestLacking
-	if last != nil && last.SentUS >= s.cell.newest.SentUS && !isHarmless(s.App, last.Call) && !s.followsAnAct(last.Call) {
-		s.unseen = append(s.unseen, last.Call)
+	for _, call := range s.cell.lacking {
+		if !isHarmless(s.App, call) && !s.followsAnAct(call) {
+			s.unseen = append(s.unseen, call)
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ func TestTheLostTimeAgesADoseThoughABillWasLateAndAnotherOrdersLineIsMissing(t *
 	for _, system := range []string{"formulary", "cabinet"} {
 		t.Run(system, func(t *testing.T) {
 			w := newWard(t, deferBilling)
-			w.dispense("other", "ann", et.Free)
+			w.dispense("other", "ann", et.Priced)
 			w.takeBillingAway()
 			w.dispense("owed", "bob", et.Priced)
 			snapshot := w.Backup()
@@ -51,6 +51,25 @@ func TestAFreeDoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughItsL
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
 	w.finish()
+	w.confirmAndUnfence(w.lacking("cabinet", 1, "a:2:h1:waiting:cabinet:1"))
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+}
+
+// The resumed machines' wall clocks go on from the snapshot too, so this dose's stamp is the earlier of the two.
+func TestAFreeDoseWhoseLineIsMissingCountsForAWholeDayThoughAnEarlierLeadersClockWasFast(t *testing.T) {
+	w := newWard(t)
+	w.Now, w.lead = w.Now.Add(time.Minute), -time.Minute
+	w.dispense("kept", "ann", et.Free)
+	w.Now, w.lead = w.Now.Add(-time.Minute), 0
+	w.Tick(time.Second)
+	w.Offer(w.Order("waiting", "bob", "saline"))
+	w.answer("formulary", et.Free)
+	w.lead = 10 * time.Hour
+	w.finish()
+	behind := w.Backup()
+	w.Now, w.lead = w.Now.Add(10*time.Hour), 0
+	w.resume(behind)
 	w.confirmAndUnfence(w.lacking("cabinet", 1, "a:2:h1:waiting:cabinet:1"))
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
@@ -109,14 +128,18 @@ func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCellI
 	w.wantCounted("bob", 1, 0)
 }
 
+// secondRelease returns the line of another attempt, made now, at the cabinet's first call, which was made then.
+func (w *ward) secondRelease(then time.Time) string {
+	return strings.NewReplacer("cabinet:1", "cabinet:2", `"cabinet0"`, `"again"`, `"remaining":96`, `"remaining":95`,
+		fmt.Sprint(then.UnixMicro()), fmt.Sprint(w.Now.UnixMicro())).Replace(w.logs["cabinet"][0])
+}
+
 func TestASecondReleaseThatWasFoundWhileTheCellsTimeWasBehindCountsForAWholeDay(t *testing.T) {
 	w := newWard(t)
 	w.dispense("o", "ann", et.Free)
 	snapshot := w.Backup()
 	w.Tick(10 * time.Hour)
-	again := strings.NewReplacer("cabinet:1", "cabinet:2", `"cabinet0"`, `"again"`, `"remaining":96`, `"remaining":95`,
-		fmt.Sprint(snapshot.Now.UnixMicro()), fmt.Sprint(w.Now.UnixMicro()))
-	w.logs["cabinet"] = append(w.logs["cabinet"], again.Replace(w.logs["cabinet"][0]))
+	w.logs["cabinet"] = append(w.logs["cabinet"], w.secondRelease(snapshot.Now))
 	w.resume(snapshot)
 	w.reconcile("cabinet")
 	w.wantCounted("ann", 2, 1)

@@ -58,7 +58,7 @@ type search struct {
 	firstUS map[string]int64
 	// latest has each log's last line of a call that the cell remembers, or of a task that it has not finished.
 	latest []*wire.Evidence
-	// unseen has the first acts that their logs lack, and that were sent after every call which those have.
+	// unseen has the first acts that their logs lack.
 	unseen []string
 	// signs are those that a log is not whole.
 	signs []error

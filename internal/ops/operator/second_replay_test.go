@@ -1,0 +1,77 @@
+package operator_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+)
+
+// diesBeforeTheLift takes the place of the last step of a replay.
+type diesBeforeTheLift struct{ replaying }
+
+var errDied = errors.New("the command died")
+
+func (diesBeforeTheLift) Act(context.Context, string, *wire.Act) error { return errDied }
+
+// afterAFirstRun has the command die once all its pages are taken, so that the run which follows is a second.
+func (w *ward) afterAFirstRun(r *operator.Replay) {
+	first := *r
+	first.Cells = diesBeforeTheLift{replaying{ward: w}}
+	if err := first.Run(w.t.Context()); !errors.Is(err, errDied) {
+		w.t.Fatalf("the first run ended with %v", err)
+	}
+}
+
+func TestTheLostTimeAgesADoseThoughTheReplayIsRunTwice(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "bob", et.Free)
+	snapshot := w.Backup()
+	w.Tick(time.Minute)
+	w.dispense("lost", "cyd", et.Free)
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.confirmAndUnfence(w.afterAFirstRun)
+	w.wantCountsFor("bob", 13*time.Hour+29*time.Minute)
+}
+
+func TestASecondReplayLeavesAWholeDayToAReleaseThatWasFoundWhileTheCellsTimeWasBehind(t *testing.T) {
+	w := newWard(t)
+	w.dispense("o", "ann", et.Free)
+	snapshot := w.Backup()
+	w.Tick(time.Minute)
+	w.dispense("lost", "cyd", et.Free)
+	w.Tick(10 * time.Hour)
+	again := w.secondRelease(snapshot.Now)
+	lost := w.logs["cabinet"][1]
+	w.logs["cabinet"] = []string{w.logs["cabinet"][0], again}
+	w.resume(snapshot)
+	w.reconcile("cabinet")
+	w.logs["cabinet"] = []string{w.logs["cabinet"][0], lost, again}
+	w.confirmAndUnfence(w.afterAFirstRun)
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("ann", 2, 1)
+}
+
+func TestASecondReplayLeavesAWholeDayToADoseWhoseResendCameWhileTheCellsTimeWasBehind(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	snapshot, resent := w.Backup(), w.Order("resent", "bob", "saline")
+	w.Tick(20 * time.Minute)
+	w.Offer(resent)
+	w.answer("formulary", et.Free)
+	w.finish()
+	w.Tick(time.Second)
+	w.dispense("lost", "cyd", et.Free)
+	w.Tick(10 * time.Hour)
+	snapshot.Close("formulary")
+	snapshot.Offer(resent) // Its wall clocks have gone on from the snapshot too, and no witness has spoken yet.
+	w.resume(snapshot)
+	w.confirmAndUnfence(w.afterAFirstRun)
+	w.Tick(13*time.Hour + 30*time.Minute - 2*time.Second)
+	w.wantCounted("bob", 1, 0)
+}
