@@ -11,3 +11,5 @@ Until there is such a resend, an order with no namespace is still found under an
 **Test.** `TestASearchHoldsAnOrderFromAnotherDoorToItsFirstResend`, which has a real engine and failed without the fix. At a real cell, that search then found nothing, and the other three spellings still found the dose.
 
 **Cost.** The library's `Record` has one more field, `Resends`. Nothing that is stored has changed.
+
+**Reviewed.** A second engineer saw the test fail without the fix, and played the two systems the other way round, for both kinds of resource, with the bar escaped and with a system in another case. Each search agreed with the creates. No test was replaced.

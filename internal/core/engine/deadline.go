@@ -52,13 +52,13 @@ func (t *Task) await(call *call) {
 func (c *call) takeBackLate() {
 	e := c.task.engine
 	c.system.forgetCall(c)
-	hadMS := e.deadlineMS(c.task) - c.Binding.BoundMs
+	boundMS := c.Binding.BoundMs
 	if c.void(); c.Stage != wire.Call_NEEDED || !c.task.canFail() {
 		return
 	}
 	outOfTime := e.late(c.task, e.state.NowMs+2*tickMS)
 	if outOfTime {
-		c.noteLateProbe(hadMS)
+		c.noteLateProbe(boundMS)
 	}
 	tooLate := c.Overtaken || outOfTime
 	if c.HandedBack = tooLate || c.canBeOvertaken(); tooLate {

@@ -6,16 +6,18 @@ import "larchfield.example/unidose/internal/core/wire"
 // while tasks keep coming, that one has almost no time left. If it has less than a message takes, then
 // so has every probe after it, and a system that is back would never be found to be.
 
-// noteLateProbe is for a call that was handed back at its deadline, of which hadMS was left when it was bound.
-// The next probe must have twice as long. But a call that had much time was held up by some other fault.
-func (c *call) noteLateProbe(hadMS int64) {
-	t, mostMS := c.task, c.task.engine.state.Settings.DeadlineMs/4
-	if hadMS >= mostMS {
+// noteLateProbe is for a call that was bound at boundMS, and has been handed back at its deadline. The next probe must
+// have twice as long as it had, and as long as it took to come back. But a call that had much time was held up by some other fault.
+func (c *call) noteLateProbe(boundMS int64) {
+	t, e := c.task, c.task.engine
+	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.state.Settings.DeadlineMs
+	if hadMS >= wholeMS/4 {
 		return
 	}
+	needsMS := min(max(2*hadMS, e.state.NowMs-boundMS)+2*tickMS, wholeMS/2)
 	for i := range t.calls {
 		if h := t.calls[i].system.Health; h.Probation && t.calls[i].isStakedBy(c) {
-			h.ProbeNeedsMs = max(h.ProbeNeedsMs, min(2*hadMS+2*tickMS, mostMS))
+			h.ProbeNeedsMs = max(h.ProbeNeedsMs, needsMS)
 		}
 	}
 }

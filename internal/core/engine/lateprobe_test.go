@@ -33,6 +33,21 @@ func TestAfterAProbeThatWasTooLateTheTurnGoesToAnOrderWithTime(t *testing.T) {
 	}
 }
 
+func TestTheNextProbeNeedsAsLongAsTheLastTookToComeBackUpToHalfTheDeadline(t *testing.T) {
+	for took, want := range map[time.Duration]time.Duration{3 * time.Second: 3200 * time.Millisecond, et.Deadline: et.Deadline / 2} {
+		c := et.New(t)
+		loseSystem(c, "cabinet")
+		c.Place(c.Order("o", "p", "d"), et.Free)
+		c.Tick(et.Deadline - 100*time.Millisecond)
+		c.Open("cabinet", et.Ordered|et.Settle)
+		c.Tick(took)
+		handBackLate(c, "o", 1)
+		if needs := c.Epoch("cabinet").Health.ProbeNeedsMs; needs != want.Milliseconds() {
+			t.Errorf("after a probe that took %v the next needs %d ms, want %v", took, needs, want)
+		}
+	}
+}
+
 func TestAProbeThatAPausedShimHeldUpCostsNoOtherOrderItsTurn(t *testing.T) {
 	c := et.New(t)
 	loseSystem(c, "cabinet")

@@ -47,3 +47,26 @@ func TestASystemThatReturnsOverSlowLinksIsUsedWhileOrdersKeepComing(t *testing.T
 		})
 	}
 }
+
+// Over these links a call needs more than a quarter of the deadline to reach its shim, and yet orders are served.
+func TestASystemThatReturnsOverVerySlowLinksIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	setup := defaultSetup()
+	setup.deadline, setup.patientClients = 10*time.Second, true
+	s := atRest(t, setup)
+	keepOrdering := func(span time.Duration) {
+		for end := s.now + span; s.now < end; s.wait(200 * ms) {
+			s.place(s.newOrder(0, fmt.Sprint("p", len(s.jobs)), fmt.Sprint("c", len(s.jobs)), plainDrug))
+		}
+	}
+	for _, p := range s.processes {
+		p.drag.late = 700 * ms
+	}
+	s.wait(10 * time.Second)
+	cabinet := s.system("cabinet")
+	cabinet.shims[0].crash()
+	keepOrdering(setup.deadline + 5*time.Second)
+	cabinet.shims[0].start()
+	keepOrdering(2 * setup.deadline)
+	s.expect(len(cabinet.log) > 1, "the cabinet has performed %d calls", len(cabinet.log))
+}
