@@ -12,3 +12,6 @@ When the relay let the first two through, the cabinet ignored both, as it must, 
 With the old relay, `lost` broke so once more with that seed, on a quiet machine: again an order that was alone in its bin, and whose first attempt was void. With the new one it held.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer saw the test fail without the fix. By reading, the rule is as strict for every call that can still be performed: the void is read from the system's own line, before the relay spoils it,
+and counts for that one attempt. A call also stops being out if the relay then loses its void, as it always did on its own connection.
