@@ -80,6 +80,9 @@ The formulary's calls rose at once from under 1,000 a second to over 7,000. So t
 
 The doubt of 13.4 s was traced, and is [N171](N171-lost-questions-go-sixteen-at-a-time.md), whose fix is in 9946813. No starved run was made with it.
 
+The unchanged command was then run once at 9946813, on seed 9167249, with under 5% withheld. **It failed**, with 368,965 orders unfinished, none of which the load had sent.
+Its audit was clean, and its longest doubt 1.7 s. Judged as an overload it passed, with 5,368 a second between faults.
+
 **Still open:** the unchanged command fails, as it must on those cores. `--overload` fails too if the host withholds much of their time.
 A doubt can still outlast a healing by over 5 s: a third attempt is left alone for 6 s, and questions that were lost between a shim and its system are repeated only 16 at a time. The doubts of 5.3 and 6.9 s were not traced.
 
