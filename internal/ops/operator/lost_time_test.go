@@ -20,10 +20,10 @@ func (w *ward) lacking(system string, line int, call string) func(*operator.Repl
 }
 
 func TestTheLostTimeAgesADoseThoughABillWasLateAndAnotherOrdersLineIsMissing(t *testing.T) {
-	for _, system := range []string{"formulary", "cabinet"} {
+	for system, listing := range map[string]string{"formulary": et.Free, "cabinet": et.Priced} {
 		t.Run(system, func(t *testing.T) {
 			w := newWard(t, deferBilling)
-			w.dispense("other", "ann", et.Priced)
+			w.dispense("other", "ann", listing)
 			w.takeBillingAway()
 			w.dispense("owed", "bob", et.Priced)
 			snapshot := w.Backup()
@@ -89,25 +89,23 @@ func TestAPromptBillShowsThatADoseWhoseLineIsMissingLeftBeforeTheLostTime(t *tes
 }
 
 func TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall(t *testing.T) {
-	for name, waited := range map[string]time.Duration{"its order had failed": et.Deadline + time.Second, "its order was waiting": 0} {
-		t.Run(name, func(t *testing.T) {
-			w := newWard(t)
-			w.Close("formulary")
-			w.Offer(w.Order("failed", "bob", "saline"))
-			w.Tick(waited)
-			snapshot := w.Backup()
-			w.Tick(time.Minute)
-			w.Open("formulary", et.Ordered|et.Settle)
-			w.dispense("lost", "ann", et.Free)
-			w.Tick(10 * time.Hour)
-			w.resume(snapshot)
-			w.confirmAndUnfence()
-			w.Tick(13*time.Hour + 30*time.Minute - time.Second)
-			w.wantCounted("ann", 1, 0)
-			w.Tick(2 * time.Second)
-			w.wantCounted("ann", 0, 0)
-		})
-	}
+	wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall(t, et.Deadline+time.Second)
+}
+
+// wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall takes the snapshot once its only order has waited that long.
+func wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall(t *testing.T, waited time.Duration) {
+	w := newWard(t)
+	w.Close("formulary")
+	w.Offer(w.Order("failed", "bob", "saline"))
+	w.Tick(waited)
+	snapshot := w.Backup()
+	w.Tick(time.Minute)
+	w.Open("formulary", et.Ordered|et.Settle)
+	w.dispense("lost", "ann", et.Free)
+	w.Tick(10 * time.Hour)
+	w.resume(snapshot)
+	w.confirmAndUnfence()
+	w.wantCountsFor("ann", 13*time.Hour+30*time.Minute)
 }
 
 func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCellIsShownNoLineOfItsOwn(t *testing.T) {

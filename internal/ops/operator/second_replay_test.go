@@ -75,3 +75,39 @@ func TestASecondReplayLeavesAWholeDayToADoseWhoseResendCameWhileTheCellsTimeWasB
 	w.Tick(13*time.Hour + 30*time.Minute - 2*time.Second)
 	w.wantCounted("bob", 1, 0)
 }
+
+func TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedItAndTheCellHadMadeNoCall(t *testing.T) {
+	newWard(t).wantAWholeDayForAResentDoseThatTheFirstRunsLogsLack()
+}
+
+// wantAWholeDayForAResentDoseThatTheFirstRunsLogsLack has a dose leave at the end of the lost time, and its resend
+// come while the cell is behind. The first run's logs were copied before it left, and give no sign of that.
+func (w *ward) wantAWholeDayForAResentDoseThatTheFirstRunsLogsLack() {
+	snapshot, resent := w.Backup(), w.Order("resent", "bob", "saline")
+	w.dispense("lost", "cyd", et.Free)
+	copiedTooEarly := w.newReplay()
+	w.Tick(10 * time.Hour)
+	w.Offer(resent)
+	w.answer("formulary", et.Free)
+	w.finish()
+	snapshot.Close("formulary")
+	snapshot.Offer(resent)
+	w.resume(snapshot)
+	w.confirmAndUnfence(func(*operator.Replay) { w.afterAFirstRun(&copiedTooEarly) })
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
+}
+
+func TestAnOrderThatWasWaitingInTheBackupKeepsItsDateAfterAReplay(t *testing.T) {
+	w := newWard(t)
+	w.Offer(w.Order("waiting", "bob", "saline"))
+	backup, admitted := w.Backup(), w.Lookup("waiting").AdmittedAt
+	w.Tick(time.Second)
+	w.answer("formulary", et.Free)
+	w.finish()
+	w.restore(backup)
+	w.unfence()
+	if now := w.Lookup("waiting").AdmittedAt; !now.Equal(admitted) {
+		t.Errorf("its admitted_at was %v, and is now %v", admitted, now)
+	}
+}
