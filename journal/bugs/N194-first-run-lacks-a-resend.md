@@ -19,3 +19,5 @@ With one run the resend fails, and `reconcile` later dates the dose by its line.
 **An attempt** dated the order by the later of its own date and its line's. The known test passed, but a replay then changed the `admitted_at` of an order that was waiting in the backup, which a client may have seen
 (`TestAnOrderThatWasWaitingInTheBackupKeepsItsDateAfterAReplay`, which passes without the attempt). To take nothing back while any order is suspended would undo N50 for nearly every busy cell.
 What is left to try is to take the correction back only as the fence is lifted. The cell would have to keep the lag in its state until then, and that was not tried.
+
+**Reviewed.** A second engineer saw the test fail with `hasDatedNoEntry` as it was, and pass with the fix, which can only make a dose count for longer. The moved case has the same steps and bounds, and passed before the fix.
