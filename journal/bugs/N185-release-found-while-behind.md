@@ -5,7 +5,7 @@ release of an order that the cell remembered, from the end of the lost time. Aft
 
 **Cause.** Evidence is dated no later than the cell's time, so the dose was dated ten hours early. Only the cell's own calls showed how far it had been behind, and the replay took the correction back.
 
-**Fix.** An incident that is dated as of when it was raised, and no earlier than the latest call, counts like a line with no time (`shortenCorrections` in engine/confirm.go).
+**Fix.** An incident that is dated as of when it was raised, and no earlier than the latest call, counts like a line with no time (`measureLag` in engine/confirm.go).
 
 **Test.** `TestASecondReleaseThatWasFoundWhileTheCellsTimeWasBehindCountsForAWholeDay`.
 

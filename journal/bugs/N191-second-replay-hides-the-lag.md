@@ -6,7 +6,7 @@ correction, but died before it lifted the fence, and was run again. The dose the
 **Cause.** [N50](N50-replayed-dose-counts-from-confirm-time.md)'s first fix goes by each log's last line of a call that the cell remembers. By the second run the cell remembers the orders that the first brought back.
 Those are dated by their lines, so they show no lag, and they took the place of the calls that did.
 
-**Fix.** If one of those lines is of a call that the cell took from a log, no correction is shortened (`shortenCorrections` in engine/confirm.go). The first run's first page has already done that, before it brought anything back.
+**Fix.** If one of those lines is of a call that the cell took from a log, no correction is marked to be shortened (`measureLag` in engine/confirm.go). The first run's first page has already done that, before it brought anything back.
 
 **Test.** `TestASecondReplayLeavesAWholeDayToAReleaseThatWasFoundWhileTheCellsTimeWasBehind` and `TestASecondReplayLeavesAWholeDayToADoseWhoseResendCameWhileTheCellsTimeWasBehind`.
 `TestTheLostTimeAgesADoseThoughTheReplayIsRunTwice` checks that the lost time still ages doses.

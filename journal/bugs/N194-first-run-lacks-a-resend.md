@@ -6,18 +6,22 @@ the cell was behind. `unfence` was given logs that had been copied before the do
 **Cause.** No line showed how far behind the cell was when the resend came, so the first run took the correction back. The second found the resend's lines, and the order kept the date that the cell had given it (`takeOver` in engine/trace.go).
 With one run the resend fails, and `reconcile` later dates the dose by its line.
 
-**Fix.** A cell that remembers no call takes nothing back while it holds any task (`hasDatedNoEntry` in engine/confirm.go). It used to overlook the suspended ones. That case was new since fb4d109.
+One run with whole logs could do the same on a small scale. Of two resends that came 20 seconds apart, the last line was the later one's, and the earlier dose ended 20 seconds early.
 
-**Test.** `TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedItAndTheCellHadMadeNoCall` fails without the fix, and passes at fb4d109.
+**Fix.** A page only marks each correction with the lag that its lines show (`noteLag` in engine/confirm.go), and the cut is made as the fence is lifted. Until then the mark can only grow, and each task that keeps its own date
+raises it to its own lag (`allowForLag`). The mark is on the correction, so a run does not cut one that was made after its last page. An earlier fix kept a cell that remembers no call from cutting while it held any task.
 
-**Cost.** If such a cell had an order waiting, doses count for longer by the lost time, as they did at fb4d109. That case of N50 is open again. It is part of format 11.
+**Test.** `TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedIt` and `TestTheEarlierOfTwoResendsThatCameWhileTheCellsTimeWasBehindCountsForAWholeDay` fail without the fix.
+`TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedItAndTheCellHadMadeNoCall` failed without the earlier one. The traps are `TestAReplayedDoseCountsForAWholeDayThoughTheTimeWasPutRightBetweenTwoRuns` and
+`TestALoggedDoseIsWithinItsLimitThoughTheTimeWasConfirmedOverTheLostTimeAndTheSystemsClocksAreFast`.
 
-**Tests replaced.** The waiting order's case of `TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall` demanded the cut that is unsafe. It is now the known bug `waiting_order_test.go`, with the same steps and bounds.
+**Cost.** A correction has one more field, which is part of format 11. While the pages run, a task whose line has no time, or one later than `confirm-time`, sees a window that is longer by the lost time.
+The pharmacy's rules don't check an order again whose release is logged. Rules that don't ask `Call.Logged` may fail to reach such a call, which raises an incident.
+If a cell that remembers no call had an order waiting, doses count for longer by the lost time, as they did at fb4d109. That case of N50 is open again.
 
-**Still open:** the same in a cell that remembers a call, as at fb4d109. `first_run_lacks_a_resend_test.go` shows it. It takes logs that are not whole, though the operator has attested that they are, and a run that dies after its first page.
+**Tests replaced.** The waiting order's case of `TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall` is now the known bug `waiting_order_test.go`, with the same steps and bounds.
 
-**An attempt** dated the order by the later of its own date and its line's. The known test passed, but a replay then changed the `admitted_at` of an order that was waiting in the backup, which a client may have seen
-(`TestAnOrderThatWasWaitingInTheBackupKeepsItsDateAfterAReplay`, which passes without the attempt). To take nothing back while any order is suspended would undo N50 for nearly every busy cell.
-What is left to try is to take the correction back only as the fence is lifted. The cell would have to keep the lag in its state until then, and that was not tried.
+**An attempt** dated the order by the later of its own date and its line's. But a replay then changed the `admitted_at` of an order that was waiting in the backup, which a client may have seen
+(`TestAnOrderThatWasWaitingInTheBackupKeepsItsDateAfterAReplay`).
 
-**Reviewed.** A second engineer saw the test fail with `hasDatedNoEntry` as it was, and pass with the fix, which can only make a dose count for longer. The moved case has the same steps and bounds, and passed before the fix.
+**Reviewed.** A second engineer saw the earlier fix's test fail without it, and checked the moved case's steps and bounds. That engineer then made the fix above.

@@ -68,4 +68,4 @@ and what a cell keeps. To work it out from the logs takes a line for every kind 
 
 **Reviewed for missing lines.** Another engineer played a resend that came while the cell was behind, with its formulary's line, its cabinet's, both or all missing from the logs, here and at fb4d109. The snapshot had no order,
 a failed one or a dose, and the resend had failed, was waiting or had got as far as the cabinet. In some 1,900 such histories, no dose ended early after one run of `unfence` and a `reconcile`, or after two runs with the same logs.
-But if the first run died and the second had whole logs, `hasDatedNoEntry` ended a dose ten hours early, which fb4d109 did not. It now allows no task in flight: see [N194](N194-first-run-lacks-a-resend.md), of which an older case is open.
+But if the first run died and the second had whole logs, `hasDatedNoEntry` ended a dose ten hours early, which fb4d109 did not. It now allows no task in flight: see [N194](N194-first-run-lacks-a-resend.md).

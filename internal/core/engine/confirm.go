@@ -85,10 +85,10 @@ func (e *Engine) correct(byMS int64) {
 	moveAgainstClocks(k, byMS)
 }
 
-// shortenCorrections is for a replay. Machines that are restored with their memory go on from the
+// measureLag is for a replay. Machines that are restored with their memory go on from the
 // snapshot's time, so all the lost time is taken for an error, and ages nothing. But the lines of
 // the cell's latest calls show how far behind it was at most when it made them. The rest has passed.
-func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
+func (e *Engine) measureLag(latest []*wire.Evidence) {
 	var lagMS, admittedMS int64
 	for _, line := range latest {
 		tenant, id, _ := ParseCall(line.GetCall())
@@ -106,7 +106,7 @@ func (e *Engine) shortenCorrections(latest []*wire.Evidence) {
 		}
 	}
 	if admittedMS != 0 || len(latest) == 0 && e.hasDatedNoEntry() {
-		e.cutCorrections(admittedMS, lagMS)
+		e.noteLag(admittedMS, lagMS)
 	}
 }
 
@@ -117,22 +117,41 @@ func (e *Engine) hasDatedNoEntry() bool {
 	return len(e.state.Tenants)+len(e.state.Incidents)+e.InFlight()+e.Parked() == 0 && len(e.table.keys(string(partPrefix), string(partPrefix+1), 1)) == 0
 }
 
-// cutCorrections shortens those since sinceMS to lagMS. A step may have gone too far, on an operator's
+// noteLag marks the corrections since sinceMS to be cut to lagMS. The cut waits for the fence to be
+// lifted, since the command may die, and the next run's logs may show more lag.
+func (e *Engine) noteLag(sinceMS, lagMS int64) {
+	for _, c := range e.state.Timekeeping.Corrections {
+		if !c.Slewed && sinceMS <= c.FromMs {
+			needMS := max(c.GetLagMs(), lagMS)
+			c.LagMs = &needMS
+		}
+	}
+}
+
+// allowForLag is for a task that keeps a date which is lagMS before its line's.
+func (e *Engine) allowForLag(lagMS int64) {
+	for _, c := range e.state.Timekeeping.Corrections {
+		if c.LagMs != nil {
+			*c.LagMs = max(*c.LagMs, lagMS)
+		}
+	}
+}
+
+// cutCorrections shortens each marked one to its lag. A step may have gone too far, on an operator's
 // word. So each also keeps what three clocks don't bear out. That part is its end, since what the
 // replay dates within the lost time needs it too.
-func (e *Engine) cutCorrections(sinceMS, lagMS int64) {
+func (e *Engine) cutCorrections() {
 	k := e.state.Timekeeping
 	offsets := heardOffsetsMS(k)
-	if len(offsets) < majority {
-		return
-	}
-	aheadMS := max(0, -offsets[len(offsets)-majority])
 	var kept []*wire.Correction
 	for _, c := range k.Corrections {
-		if !c.Slewed && sinceMS <= c.FromMs && lagMS+aheadMS < c.ToMs-c.FromMs {
-			kept = append(kept, &wire.Correction{FromMs: c.FromMs, ToMs: c.FromMs + lagMS})
-			c.FromMs = c.ToMs - aheadMS
+		if c.LagMs != nil && len(offsets) >= majority {
+			if aheadMS := max(0, -offsets[len(offsets)-majority]); *c.LagMs+aheadMS < c.ToMs-c.FromMs {
+				kept = append(kept, &wire.Correction{FromMs: c.FromMs, ToMs: c.FromMs + *c.LagMs})
+				c.FromMs = c.ToMs - aheadMS
+			}
 		}
+		c.LagMs = nil
 		kept = append(kept, c)
 	}
 	k.Corrections = slices.DeleteFunc(kept, func(c *wire.Correction) bool { return c.ToMs <= c.FromMs })

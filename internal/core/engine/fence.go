@@ -106,6 +106,7 @@ func (e *Engine) liftFence(incarnation uint64, lifted *wire.Fence) error {
 		queue.BeforeFence = queue.Tail
 	}
 	e.state.GoneMs = max(e.state.GoneMs, e.expiredMS()) // The replay may have passed over anything older.
+	e.cutCorrections()
 	e.holdBackArrivals(lifted.Unasked)
 	lifted.Position, lifted.Testimonies = fence.Position, fence.Testimonies
 	e.state.Fence, e.state.Replay, e.state.Incarnation = nil, nil, incarnation

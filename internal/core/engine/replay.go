@@ -16,7 +16,7 @@ import (
 //  2. Pages of traces. Each task takes its logged replies, and its rules run as far as those
 //     take them: see trace.go. No call is bound meanwhile.
 //  3. Lift the fence. A task that is still suspended fails, and the others make the calls that
-//     the logs lack: see fence.go.
+//     the logs lack: see fence.go. Lost time that was taken for an error now counts: see confirm.go.
 //
 // The operator attests that the systems were restarted after the cell was fenced, and before
 // their logs were read. Only the last step relies on that.
@@ -93,7 +93,8 @@ func (e *Engine) beginReplay(step *wire.ReplayStep) error {
 	e.state.Replay = &wire.Replay{Run: run}
 	e.fileAct(&wire.Act{By: step.By, Why: "began to show the cell the action logs", Kind: &wire.Act_Replay{Replay: &wire.ReplayStep{Homes: step.Homes}}})
 	if e.InFlight()+e.Parked()+len(e.state.Incidents) == 0 && e.state.ExpiredSlot == e.state.LastSlot {
-		e.cutCorrections(0, 0) // The cell holds nothing that it dated by a wrong time.
+		e.noteLag(0, 0) // The cell holds nothing that it dated by a wrong time.
+		e.cutCorrections()
 	}
 	for _, home := range step.Homes {
 		e.recallHome(home)
@@ -130,7 +131,7 @@ func (e *Engine) replayPage(step *wire.ReplayStep) error {
 	if err := e.checkReplay(step.After); err != nil {
 		return err
 	}
-	e.shortenCorrections(step.Latest)
+	e.measureLag(step.Latest)
 	for _, trace := range step.Traces {
 		if len(e.state.Incidents) >= maxIncidentsInReplay {
 			return errors.New("the logs have too many calls that no record explains, or can be rebuilt for")

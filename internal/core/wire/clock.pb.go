@@ -468,7 +468,10 @@ type Correction struct {
 	FromMs int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	ToMs   int64                  `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// It is no step, but a span in which the time was slewed. Only a thousandth of it did not pass.
-	Slewed        bool `protobuf:"varint,110,opt,name=slewed,proto3" json:"slewed,omitempty"`
+	Slewed bool `protobuf:"varint,110,opt,name=slewed,proto3" json:"slewed,omitempty"`
+	// Only during a replay: how much of it the action logs have shown to be needed so far. The rest is
+	// taken back as the fence is lifted.
+	LagMs         *int64 `protobuf:"varint,111,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +525,13 @@ func (x *Correction) GetSlewed() bool {
 		return x.Slewed
 	}
 	return false
+}
+
+func (x *Correction) GetLagMs() int64 {
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
+	}
+	return 0
 }
 
 // ConfirmTime is an operator's word for what the time is.
@@ -610,12 +620,14 @@ const file_clock_proto_rawDesc = "" +
 	"\toverruled\x18\x04 \x01(\bR\toverruled\x12\x18\n" +
 	"\aguessed\x18\x05 \x01(\bR\aguessed\x12\"\n" +
 	"\runseen_lag_ms\x18\x06 \x01(\x03R\vunseenLagMs\x12\x19\n" +
-	"\bdoubt_ms\x18\a \x01(\x03R\adoubtMs\"R\n" +
+	"\bdoubt_ms\x18\a \x01(\x03R\adoubtMs\"y\n" +
 	"\n" +
 	"Correction\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\x12\x16\n" +
-	"\x06slewed\x18n \x01(\bR\x06slewed\"&\n" +
+	"\x06slewed\x18n \x01(\bR\x06slewed\x12\x1a\n" +
+	"\x06lag_ms\x18o \x01(\x03H\x00R\x05lagMs\x88\x01\x01B\t\n" +
+	"\a_lag_ms\"&\n" +
 	"\vConfirmTime\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
@@ -659,6 +671,7 @@ func file_clock_proto_init() {
 	if File_clock_proto != nil {
 		return
 	}
+	file_clock_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

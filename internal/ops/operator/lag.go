@@ -8,7 +8,7 @@ import (
 )
 
 // The lines of a cell's latest calls show how far its time was behind when it made them. The rest
-// of a later correction has really passed: see shortenCorrections in package engine.
+// of a later correction has really passed: see measureLag in package engine.
 
 // followsAnAct reports whether a call comes after its task has changed something outside.
 func (s *search) followsAnAct(call string) bool {

@@ -145,3 +145,46 @@ func TestASecondReleaseThatWasFoundWhileTheCellsTimeWasBehindCountsForAWholeDay(
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("ann", 2, 1) // The first has the same date, so it lasts as long.
 }
+
+// The line is dated as of the replay, which is after the correction, so its window reaches over the lost time.
+func TestALoggedDoseIsWithinItsLimitThoughTheTimeWasConfirmedOverTheLostTimeAndTheSystemsClocksAreFast(t *testing.T) {
+	w := newWard(t)
+	w.lead = 40 * time.Minute
+	for _, id := range []string{"1", "2", "3", "4"} {
+		w.dispense(id, "bob", et.Free)
+	}
+	w.Tick(15 * time.Hour)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.dispense("lost", "bob", et.Free)
+	state := w.Lookup("lost").State
+	w.resume(snapshot)
+	w.confirmAndUnfence()
+	if now := w.Lookup("lost").State; now != state || w.OpenIncidents() != 0 {
+		t.Errorf("it was %s, and is now %s, with the incidents %v", state, now, w.Incidents())
+	}
+}
+
+// The last line is the later resend's, which shows less lag than the earlier one needs.
+func TestTheEarlierOfTwoResendsThatCameWhileTheCellsTimeWasBehindCountsForAWholeDay(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	snapshot := w.Backup()
+	first, second := w.Order("first", "bob", "saline"), w.Order("second", "cyd", "saline")
+	w.Tick(10 * time.Hour)
+	w.Offer(first)
+	w.answer("formulary", et.Free)
+	w.finish()
+	w.Offer(second)
+	w.answer("formulary", et.Free)
+	w.finish()
+	snapshot.Close("formulary")
+	snapshot.Offer(first)
+	snapshot.Tick(20 * time.Second)
+	snapshot.Offer(second)
+	w.Tick(20 * time.Second)
+	w.resume(snapshot)
+	w.confirmAndUnfence()
+	w.Tick(23*time.Hour + 30*time.Minute - 21*time.Second)
+	w.wantCounted("bob", 1, 0)
+}

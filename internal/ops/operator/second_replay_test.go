@@ -80,6 +80,13 @@ func TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedItAndTheCellHa
 	newWard(t).wantAWholeDayForAResentDoseThatTheFirstRunsLogsLack()
 }
 
+// The cell's own dose shows no lag, so the first run finds no need for the correction that the resend's date rests on.
+func TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedIt(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	w.wantAWholeDayForAResentDoseThatTheFirstRunsLogsLack()
+}
+
 // wantAWholeDayForAResentDoseThatTheFirstRunsLogsLack has a dose leave at the end of the lost time, and its resend
 // come while the cell is behind. The first run's logs were copied before it left, and give no sign of that.
 func (w *ward) wantAWholeDayForAResentDoseThatTheFirstRunsLogsLack() {
@@ -110,4 +117,21 @@ func TestAnOrderThatWasWaitingInTheBackupKeepsItsDateAfterAReplay(t *testing.T) 
 	if now := w.Lookup("waiting").AdmittedAt; !now.Equal(admitted) {
 		t.Errorf("its admitted_at was %v, and is now %v", admitted, now)
 	}
+}
+
+// The first run dates the dose by the cell's time, which is still behind, so the later correction must stay whole.
+func TestAReplayedDoseCountsForAWholeDayThoughTheTimeWasPutRightBetweenTwoRuns(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	snapshot := w.Backup()
+	w.Tick(10 * time.Hour)
+	w.dispense("lost", "bob", et.Free)
+	now, first := w.Now, w.newReplay()
+	w.Cell = snapshot // Its wall clocks go on from the snapshot too.
+	w.restore(snapshot)
+	w.afterAFirstRun(&first)
+	snapshot.Now, snapshot.MonotonicError = now, -10*time.Hour
+	w.confirmAndUnfence()
+	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
+	w.wantCounted("bob", 1, 0)
 }
