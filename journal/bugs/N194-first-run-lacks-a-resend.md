@@ -9,17 +9,16 @@ With one run the resend fails, and `reconcile` later dates the dose by its line.
 One run with whole logs could do the same on a small scale. Of two resends that came 20 seconds apart, the last line was the later one's, and the earlier dose ended 20 seconds early.
 
 **Fix.** A page only marks each correction with the lag that its lines show (`noteLag` in engine/confirm.go), and the cut is made as the fence is lifted. Until then the mark can only grow, and each task that keeps its own date
-raises it to its own lag (`allowForLag`). The mark is on the correction, so a run does not cut one that was made after its last page. An earlier fix kept a cell that remembers no call from cutting while it held any task.
+raises it to its own lag (`allowForLag`). The mark is on the correction, so a run does not cut one that was made after its last page. An earlier fix kept a cell that remembers no call from cutting while it held any task. That reopened a case of N50, and is no longer needed.
 
 **Test.** `TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedIt` and `TestTheEarlierOfTwoResendsThatCameWhileTheCellsTimeWasBehindCountsForAWholeDay` fail without the fix.
-`TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedItAndTheCellHadMadeNoCall` failed without the earlier one. The traps are `TestAReplayedDoseCountsForAWholeDayThoughTheTimeWasPutRightBetweenTwoRuns` and
+`TestAResentDoseCountsForAWholeDayThoughTheFirstRunsLogsLackedItAndTheCellHadMadeNoCall` fails if both fixes are taken out. The traps are `TestAReplayedDoseCountsForAWholeDayThoughTheTimeWasPutRightBetweenTwoRuns` and
 `TestALoggedDoseIsWithinItsLimitThoughTheTimeWasConfirmedOverTheLostTimeAndTheSystemsClocksAreFast`.
 
 **Cost.** A correction has one more field, which is part of format 11. While the pages run, a task whose line has no time, or one later than `confirm-time`, sees a window that is longer by the lost time.
-The pharmacy's rules don't check an order again whose release is logged. Rules that don't ask `Call.Logged` may fail to reach such a call, which raises an incident.
-If a cell that remembers no call had an order waiting, doses count for longer by the lost time, as they did at fb4d109. That case of N50 is open again.
+The pharmacy's rules don't check an order again whose release is logged. Rules that don't ask `Call.Logged` may not reach such a call: with that check taken out, the last test's order ends as `unexplained` with an incident, which it did not before this fix.
 
-**Tests replaced.** The waiting order's case of `TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall` is now the known bug `waiting_order_test.go`, with the same steps and bounds.
+**Tests replaced.** The waiting order's case of `TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall` is now `TestTheLostTimeAgesADoseThoughTheSnapshotsOnlyOrderWasWaiting`, with the same steps and bounds.
 
 **An attempt** dated the order by the later of its own date and its line's. But a replay then changed the `admitted_at` of an order that was waiting in the backup, which a client may have seen
 (`TestAnOrderThatWasWaitingInTheBackupKeepsItsDateAfterAReplay`).

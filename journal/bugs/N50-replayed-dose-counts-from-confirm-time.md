@@ -22,21 +22,19 @@ as far behind as the cell. The format is 10, for the engine's part below.
   begins therefore cuts its corrections to what three clocks don't bear out. See `TestTheLostTimeAgesADoseThoughTheSnapshotHadNoOrder`.
 - *A bill was late, and `unfence` was given `--despite`.* Every bill was then used. But to go on without an act's line, the operator must name a call of that very task, so only the bills of the named tasks are used now
   (`showsLag` in operator/lag.go). See `TestTheLostTimeAgesADoseThoughABillWasLateAndAnotherOrdersLineIsMissing`. That work found [N176](N176-missing-line-hides-the-lag.md).
-- *The snapshot's orders had ended with no call.* If a page brings no latest line, the cell cuts its corrections as an empty one does, provided that no history has an entry, it holds no task, no incident is open and it has been in no move
+- *The snapshot's orders had ended with no call.* If a page brings no latest line, the cell cuts its corrections as an empty one does, provided that no history has an entry, every task that it holds is suspended, no incident is open and it has been in no move
   (`hasDatedNoEntry` in engine/confirm.go). To ask the histories themselves needs no new field, and covers an application that adds to one with no call. The record of an order that failed while the cell was behind is then kept
   for seven days by its own date, which is less by a true clock. See `TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall`, and `TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCellIsShownNoLineOfItsOwn` for the trap.
 
 Another is [N88](N88-nothing-to-replay.md).
 
-**Still open:** doses count for longer than their day, by up to the lost time, in three narrow cases, and as the cost of [N185](N185-release-found-while-behind.md), [N191](N191-second-replay-hides-the-lag.md) and [N192](N192-fast-stamp-hides-a-missing-line.md).
+**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases, and as the cost of [N185](N185-release-found-while-behind.md), [N191](N191-second-replay-hides-the-lag.md) and [N192](N192-fast-stamp-hides-a-missing-line.md).
 
 One is that `--despite` names a dose's own order, and its bill came late, or it was the last dose and has no bill. If the dose's line is missing, no rule can mend that. Say that the dose left just before the snapshot,
 and its bill was made ten hours later, once the machines were resumed. Or say that both were made then, with the wall clocks still as the snapshot had them. The cell's state and the remaining lines are the same,
 and in the second history the dose has its whole day to run. The same holds with no bill at all.
 
-Another is a cell that has made no call, and has an order waiting. `waiting_order_test.go` shows it. To cut there ended a dose early: see [N194](N194-first-run-lacks-a-resend.md).
-
-The last is a cell that has been in a move and has made no call of its own, as just after its first hospital has come. `moved_dose_test.go` shows it.
+The other is a cell that has been in a move and has made no call of its own, as just after its first hospital has come. `moved_dose_test.go` shows it.
 A moved dose was dated by another cell, which may have been as far behind, and its latest line hides that if it was put right in between. So the cell needs the time of every line.
 
 **An attempt** at that case failed. A replay shows the cell the lines of moved orders anyway. So the cell kept the greatest lag among them, and if it had been shown no call of its own, it cut its corrections to that when the fence was lifted.
@@ -68,4 +66,4 @@ and what a cell keeps. To work it out from the logs takes a line for every kind 
 
 **Reviewed for missing lines.** Another engineer played a resend that came while the cell was behind, with its formulary's line, its cabinet's, both or all missing from the logs, here and at fb4d109. The snapshot had no order,
 a failed one or a dose, and the resend had failed, was waiting or had got as far as the cabinet. In some 1,900 such histories, no dose ended early after one run of `unfence` and a `reconcile`, or after two runs with the same logs.
-But if the first run died and the second had whole logs, `hasDatedNoEntry` ended a dose ten hours early, which fb4d109 did not. It now allows no task in flight: see [N194](N194-first-run-lacks-a-resend.md).
+But if the first run died and the second had whole logs, `hasDatedNoEntry` ended a dose ten hours early, which fb4d109 did not. The cut now waits for the fence to be lifted: see [N194](N194-first-run-lacks-a-resend.md).

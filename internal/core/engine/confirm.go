@@ -111,10 +111,14 @@ func (e *Engine) measureLag(latest []*wire.Evidence) {
 }
 
 // hasDatedNoEntry is for a cell that remembers no call. It reports whether no history has an entry, nor can get
-// one from a task that it holds. Even a suspended task keeps its date if a later run's logs show that it acted.
-// A move may have brought tasks that another cell dated by a wrong time.
+// one from a task that has acted. A move may have brought tasks that another cell dated by a wrong time.
 func (e *Engine) hasDatedNoEntry() bool {
-	return len(e.state.Tenants)+len(e.state.Incidents)+e.InFlight()+e.Parked() == 0 && len(e.table.keys(string(partPrefix), string(partPrefix+1), 1)) == 0
+	for task := range e.tasks.all() {
+		if !task.Suspended {
+			return false
+		}
+	}
+	return len(e.state.Tenants)+len(e.state.Incidents)+e.Parked() == 0 && len(e.table.keys(string(partPrefix), string(partPrefix+1), 1)) == 0
 }
 
 // noteLag marks the corrections since sinceMS to be cut to lagMS. The cut waits for the fence to be

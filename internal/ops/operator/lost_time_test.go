@@ -92,6 +92,11 @@ func TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall(t *testing.T) {
 	wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall(t, et.Deadline+time.Second)
 }
 
+// The snapshot's only order is in flight, and no line shows how far behind the cell was when it came.
+func TestTheLostTimeAgesADoseThoughTheSnapshotsOnlyOrderWasWaiting(t *testing.T) {
+	wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall(t, 0)
+}
+
 // wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall takes the snapshot once its only order has waited that long.
 func wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall(t *testing.T, waited time.Duration) {
 	w := newWard(t)
