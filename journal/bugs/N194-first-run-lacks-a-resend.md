@@ -30,7 +30,7 @@ logs that were copied too early, `confirm-time` forward and back between runs, a
 and no mark outlived the fence. Each dose was looked for at five times, from three hours to three seconds before the end of its day. None was missed where 4a0cfc73 still counted it, and 38 that ended early there no longer do.
 
 154 doses ended early in both, all in histories with an outage of the whole cell after it was resumed. In those that were read, the cell first heard right clocks after that outage, so it took its lag for time that it had been off.
-Those are clocks that gain during an outage, which [it can't tell](../../docs/promises.md), and the promises now name the case.
+That is [N197](N197-reboot-while-behind.md), which is open.
 
 The uncut window of a source whose run died made no new wait: once it has taken a page, such a cell refuses the copy until its fence is lifted, as it did at 4a0cfc73. But two cells can wait for each other, with or without this fix: see [N195](N195-swapped-hospitals-wait-for-each-other.md).
 The cost to rules that don't ask `Call.Logged` was read, and not played. That method already asks rules not to turn a logged task down, the call is not made again, and an incident is raised, so it is not listed as a bug. The library's guide now says what to do.

@@ -11,3 +11,9 @@ A fix would have to show each cell its latest lines, and cut, before the copy, a
 
 **A way out** is `unfence --risk-two-owners` for one cell, which goes on without its copy. With the engine's steps of that played for cell a, cell b's copy was then taken. The hospital that a awaits gets 503
 until `move` is run for it, which fences a again, as the runbook says. That last step was not played here.
+
+**Reviewed.** A second engineer read the test and the copy's checks, and sees no small, safe fix. Three were weighed, and none was written:
+
+- To compare with the destination's corrected window would let this test's copy through, as both cells have the same correction. But the destination's replay then cuts that by its own lines, and a dose that the source dated while it was behind would end early.
+- To let through only what the source dated before it was resumed needs the moment of that, which no entry shows ([N197](N197-reboot-while-behind.md)).
+- To have the destination take on the source's correction, and never cut it, looks safe. But it changes pages and the cut, and all of that cell's doses would count for longer by the lost time, so it trades a stop for wrong rejections.
