@@ -70,3 +70,5 @@ What they stood for is still demanded: the least patience by default, 16 times t
 **The relative test, reviewed.** A second engineer read `storm-against-overload.py` before it had a floor, and did not run it. It demands a clean audit and no order unserved, and the first two rows of the table above would fail it on both of its figures.
 It is not as strict as `storm-of-resends.py`. Its bar is 90% of `overload`, which is about 41% of the rate, so the storm could lose a third of what it now serves and pass. It has no floor either, so it passes if both rows collapse together.
 A stricter bar that these cores can meet is 90% of the 2,900 a second that they serve to a client which keeps to its budget.
+
+**The floor, checked.** Another engineer read the change that added it. It only raises the bar, and keeps both older demands.
