@@ -15,3 +15,5 @@ By reading, the default of 24 MiB needs that much to be written during the snaps
 **Test.** `testdata/known-bugs/disks/second_snapshot_test.go` is expected to fail. It counts snapshots in the simulator, and does not time the stop. Without its two crashes it passes.
 
 **Cost.** None.
+
+**Reviewed.** A second engineer read the test and this account, and sees no small fix. Every follower could keep 192 MiB whatever the setting, which would leave the setting no meaning. Anything less needs a new message.
