@@ -10,6 +10,10 @@ import (
 )
 
 // cannotTrace skips a test, except in CI, where nobody would notice.
+//
+// The variable CI turns that skip into a failure, which is no measured gain. It is unset so that the
+// tests pass on a machine without strace. Set it wherever a pass must mean that every test ran, as
+// .ci/run does. See journal/bugs/T5-skipped-sync-tests.md.
 func cannotTrace(t *testing.T, why any) {
 	t.Helper()
 	if os.Getenv("CI") != "" {

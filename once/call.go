@@ -46,6 +46,11 @@ type CallOption int
 // ReadOnly says that a call changes nothing that matters in its system. A task can still
 // fail after making it, so a lost reply needs no person. It does need one if the task has
 // already changed something outside and the system can't settle, since no call is sent twice.
+//
+// The gain, that fewer doubts need a person, was not measured. It is off because the library can't
+// tell what a call changes, and a task that has changed something must never fail. Give it to a call
+// that only looks something up. No journal entry is about the default, but
+// journal/bugs/L2-json-changes-values.md notes when a person is still needed.
 const ReadOnly CallOption = 1
 
 // Deferrable says that tasks should go on while the call's system is away, and make the call
@@ -53,6 +58,10 @@ const ReadOnly CallOption = 1
 //
 // Such a task waits on disk, provided that the rules call [Task.Commit], make the call with
 // [Call.Start] and never wait for its reply. A call that is in a lane is never deferred.
+//
+// With the call's system down for 8 s at 6,000 tasks a second, 26,580 tasks failed before deferral was
+// built, and none afterwards. It is off because only the application knows which calls can wait. Give
+// it to one that may be made long after the rest of its task, such as a bill. See journal/deferral.md.
 const Deferrable CallOption = 2
 
 // NewCall declares a call. Its name is that of the outside system, such as "card". Where

@@ -54,21 +54,39 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 	flags.IntVar(&f.Orders, "orders", 14_000_000, "how many orders the row stored preloads")
 	flags.Float64Var(&f.PreloadRate, "preload-rate", 15_000, "how fast it does so, in orders a second")
 	flags.IntVar(&f.Rounds, "rounds", 1, "how often it then measures the peak and wipes a replica")
+	// --turns lets two builds alternate in a row that is too long to repeat, so that both meet the
+	// same noise. No gain was measured. It is off because a lone run has nobody to wait for. Turn it
+	// on to compare builds in the row stored. journal/earlier-benchmarks.md has such a run.
 	flags.StringVar(&f.Turns, "turns", "", "take those rounds in turn with other runs that lock the same `FILE`")
+	// config.Deployment.Ordering says what total ordering gains and why it is off. Turn it on here to
+	// measure its cost, as journal/ordering.md did.
 	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
 	flags.IntVar(&f.Cells, "cells", 1, "how many cells share the rate and the shims, in the rows peak, capacity and overload")
 	flags.Float64Var(&f.Skew, "skew", 0, "Zipf exponent of hospitals and cabinets; 1 is heavy skew (default: 0.5)")
 	flags.IntVar(&f.Connections, "connections", 4, "connections to each replica")
+	// onceclient.Options.OneByOne says why --one-by-one is off and when to turn it on, from
+	// journal/streams.md. No gain was measured.
 	flags.BoolVar(&f.OneByOne, "one-by-one", false, "send each order in a request of its own, and not on a stream")
 	flags.StringVar(&f.Binary, "binary", "", "run the replicas, shims and init from the build at `PATH`")
+	// --profile shows where each node's processor time goes. Neither that gain nor its cost was
+	// measured, and the journal does not say why it is off. Turn it on to look for a bottleneck, as
+	// journal/streams.md did.
 	flags.StringVar(&f.ProfileDir, "profile", "", "write a CPU profile of each node's whole life into `DIR`")
 	flags.StringVar(&f.Dir, "dir", os.TempDir(), "make the deployments in `DIR`, which should be on a real disk")
 	flags.StringVar(&f.ReplicaDir, "replica-dir", "", "put the replicas' data in `DIR`, so that only this need be a real disk")
+	// --keep leaves a good run's logs and data to be read. No gain was measured, and no journal entry
+	// covers it or says why it is off. Turn it on to look into a figure.
 	flags.BoolVar(&f.Keep, "keep", false, "keep the deployments, as is always done after an error")
 	flags.StringVar(&f.plot, "plot", "", "draw the added wait by the second in `FILE`.svg")
 	flags.BoolVar(&f.json, "json", false, "print each row as a line of JSON, and the summary on standard error")
 	flags.BoolVar(&f.brief, "brief", false, "print only a line for each row, with its seed and figures")
+	// --plain shows what a client that is not ours would see. No gain was measured: with a slow leader
+	// its p99 was 18.6 ms, against 16.8 with ours (docs/benchmarks.md). Turn it on if your senders
+	// will go through a balancer. journal/bench.md describes it, but does not say why it is off.
 	flags.BoolVar(&f.Plain, "plain", false, "send plain HTTP requests through a balancer that polls /readyz, in place of the Go client")
+	// --parallel gets several rows done sooner, by how much was not measured. It is 1 because the rows
+	// would share processors and a disk. Raise it if the verdicts matter more than exact figures. See
+	// journal/bench.md.
 	flags.IntVar(&f.parallel, "parallel", 1, "run this many rows at once; they share the machine, so each may slow the others")
 	cmd.MarkFlagsMutuallyExclusive("json", "brief")
 	return cmd

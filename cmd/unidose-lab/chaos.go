@@ -62,13 +62,26 @@ must stay under 1 GiB. It needs about 16,000 file descriptors.`,
 	flags.IntVar(&f.Faults, "count", 50, "how many faults")
 	flags.IntVar(&f.Round, "round", 25, "heal everything after this many faults")
 	flags.DurationVar(&f.Gap, "gap", time.Second, "the mean time from one fault to the next")
+	// --faults replicas adds the demand that no order fails, which is no measured gain. It is off
+	// because it leaves out every other fault. Turn it on to check that the loss of two replicas costs
+	// no order. Run 7 in journal/chaos.md did.
 	flags.StringVar(&f.faults, "faults", "all", "all, or replicas: only two of a cell's replicas at a time")
+	// --overload can judge a run that asks for more than the machine has, which is no measured gain.
+	// It is off because it lets refused orders stay unfinished. Turn it on only if the rate is the
+	// machine's capacity. See journal/bugs/T1-chaos-at-capacity.md.
 	flags.BoolVar(&f.Overload, "overload", false, "let orders be refused for good, but none that was admitted")
+	// --floods checks that no flood keeps an honest client out, which is no measured gain. It is off
+	// because it takes the place of the faults, and needs about 16,000 file descriptors. Turn it on
+	// after a change to a door or to the gate. See journal/floods.md.
 	flags.DurationVar(&f.floods, "floods", 0, "flood every port for this long, in place of faults")
 	flags.StringVar(&f.abilities, "abilities", "both", "of the outside systems: both, ordered, settle or neither")
 	flags.StringVar(&f.Protocol, "protocol", config.ProtocolLines, "of the outside systems: lines, mllp or http, which can't be ordered")
+	// config.Deployment.Ordering says what total ordering gains and why it is off. Turn it on here to
+	// attack that mode, as runs 6 and 8 in journal/chaos.md did.
 	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
 	flags.IntVar(&f.Cells, "cells", 1, "how many cells; with several, hospitals are moved too")
+	// --standby puts a standby's takeover under the faults too, which is no measured gain. Turn it on
+	// if you deploy standbys. journal/chaos.md has such runs, but does not say why it is off.
 	flags.BoolVar(&f.Standby, "standby", false, "give every system a second shim")
 	flags.StringVar(&f.Dir, "dir", "", "run in this new folder, and keep it (default: a temporary one)")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON")

@@ -28,6 +28,11 @@ type Options struct {
 	// requests, and is used only if those before it are full or broken. The default is 2.
 	Connections int
 	// OneByOne sends each task in a request of its own, and not as a line of a stream.
+	//
+	// No gain was measured. It is off because a stream is cheaper: the replicas' door took 71 to 110
+	// µs a task with one, and 188 to 241 without, on a busy machine. Turn it on to measure plain
+	// requests. A proxy that can't pass a stream does not call for it, since the client then sends
+	// those by itself. See journal/streams.md.
 	OneByOne bool
 	// Silence is how long a replica may send nothing, not even the answer to a
 	// ping, before its requests go elsewhere. The default is 350 ms. Keep it
@@ -36,6 +41,10 @@ type Options struct {
 	Silence time.Duration
 	// Stragglers, unless zero, is how long a list of every cell's doubts or incidents waits for
 	// the other cells once one has answered.
+	//
+	// A dead cell then does not hold the list up until the context ends. That gain was not measured,
+	// and the journal does not say why the default is zero. Set it if there are several cells and a
+	// person waits for the list, as the commands do. See journal/bugs/R8-dead-cell-stops-reconcile.md.
 	Stragglers time.Duration
 	// Words are needed only if the application has words of its own.
 	Words Words

@@ -34,6 +34,10 @@ type ChaosOptions struct {
 	// Ordered and Settle are the abilities of the outside systems. Without Settle, Chaos
 	// plays the operator, and reconciles the calls in doubt from the action logs. With it,
 	// no doubt may outlive a healing by 5 s, which a busy machine can fail.
+	//
+	// In runs of 100 faults, 325 tasks failed and 559 calls were reconciled with neither, and none
+	// with both, though that run had a second cell (journal/any-application.md). The journal does not
+	// say why they are off. Turn on those that your real systems have.
 	Ordered, Settle bool
 }
 

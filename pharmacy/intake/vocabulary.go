@@ -28,6 +28,11 @@ type Tables struct {
 	HarmlessPhrases []string `toml:"harmless_phrases,omitempty"`
 	// IgnoreInstructions and IgnoreNotes are the site's word that its senders never put
 	// in that free text anything about the dose that the coded fields lack.
+	//
+	// Each lets in orders whose text is not listed as harmless, a gain that was not measured. They are
+	// off because ignoring the text releases a dose that says "hold if systolic under 100". Turn one
+	// on only if that word is true of every sender, and HarmlessPhrases can't list their texts. See
+	// journal/intake.md.
 	IgnoreInstructions bool `toml:"ignore_instructions,omitempty"`
 	IgnoreNotes        bool `toml:"ignore_notes,omitempty"`
 	// Wards gives the cabinet of each ward. If there are any, no other is accepted.

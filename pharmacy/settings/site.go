@@ -30,6 +30,10 @@ type Site struct {
 	RequireOrderedAt bool `toml:"require_ordered_at"`
 	// ReadsOutcomes is the site's word that it reads each order's record, or learns in some
 	// other way that an order was rejected. Its messages may then ask for no ACK that says so.
+	//
+	// That lets in a sender whose MSH-16 is NE, SU or empty, a gain that was not measured. It is off
+	// because such a sender gets only a CA for a rejected order. Turn it on only if the site's word is
+	// true. See "The doors passed over parts of the fields that they read" in journal/bugs.md.
 	ReadsOutcomes bool `toml:"reads_outcomes"`
 	// Fields has the paths of those fields of an order that are not in the usual place.
 	Fields map[string][]string `toml:"fields"`

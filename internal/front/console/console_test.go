@@ -32,6 +32,7 @@ setInterval(() => { if (found['#banner']) { console.log(words(found['#banner']))
 `
 
 func bannerFor(t *testing.T, report *health.Report) string {
+	// The variable CI forbids this skip. e2e/fsync_linux_test.go says why and when to set it.
 	if _, err := exec.LookPath("node"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("it needs node")
 	}

@@ -32,6 +32,8 @@ leader half way, and audits every answer against what the outside systems did.`,
 	flags := cmd.Flags()
 	flags.Float64Var(&options.Rate, "rate", demo.Rate(runtime.GOMAXPROCS(0)), "orders a second")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "how long to play them for")
+	// --stay leaves a cell to look at. No gain was measured, and no journal entry covers it or says
+	// why it is off. Turn it on to try the console or a client.
 	flags.BoolVar(&options.Stay, "stay", false, "keep the cell up afterwards, under light load, and show how to reach it")
 	return cmd
 }

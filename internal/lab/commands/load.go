@@ -55,8 +55,14 @@ was still unfinished when --patience ran out.`,
 	flags.IntVar(&t.Hospitals, "hospitals", t.Hospitals, "how many hospitals")
 	flags.IntVar(&t.FirstHospital, "first-hospital", t.FirstHospital, "the number of the first hospital")
 	flags.StringSliceVar(&f.cells, "cells", nil, "play only these cells' hospitals, which then share the whole --rate")
+	// --hot-rate shows whether one busy bin slows the other orders, and gains nothing that could be
+	// measured. It is zero because that is not the usual traffic. Set it to play the row hot-bin by
+	// hand. journal/earlier-benchmarks.md has that row, but no entry covers the flag.
 	flags.Float64Var(&t.HotRate, "hot-rate", 0, "extra orders a second, all for one bin")
 	flags.Func("id-prefix", "starts every order id (default: a fresh one)", func(s string) error { t.IDPrefix = s; return nil })
+	// --until-eof lets the program that started the load end it and still get its report, as chaos
+	// does. No gain was measured. It is off because an empty standard input would end the load at
+	// once. Turn it on if the run's length is not known ahead. No journal entry covers the flag.
 	flags.BoolVar(&f.untilEOF, "until-eof", false, "send no more orders once standard input ends")
 	flags.StringVar(&f.trace, "trace", "", "play this trace in place of made-up traffic")
 	flags.StringVar(&f.writeTrace, "write-trace", "", "write the traffic to this file and send nothing")
@@ -64,6 +70,8 @@ was still unfinished when --patience ran out.`,
 	flags.StringToStringVar(&f.logs, "log", nil, "SYSTEM=FILE: the action log of a system that is not a stand-in here")
 	flags.DurationVar(&f.patience, "patience", 2*time.Minute, "give up on an order this long after it was due")
 	flags.IntVar(&f.client.Connections, "connections", 4, "connections to each replica")
+	// onceclient.Options.OneByOne says why --one-by-one is off and when to turn it on, from
+	// journal/streams.md. No gain was measured.
 	flags.BoolVar(&f.client.OneByOne, "one-by-one", false, "send each order in a request of its own, and not on a stream")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON, with a series by the second")
 	for _, name := range []string{"rate", "duration", "seed", "skew", "hospitals", "first-hospital", "cells", "hot-rate", "id-prefix", "write-trace"} {

@@ -17,6 +17,9 @@ import (
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 )
 
+// The flag -plant shows that the simulator still catches each planted bug, which is no measured gain.
+// It is off because it builds the product once for each. Turn it on after a change to a core or to the
+// simulator, as .ci/run does. See journal/simulator.md.
 var plant = flag.Bool("plant", false, "build each planted bug, and see the simulator catch it")
 
 const moduleRoot = "../../.."

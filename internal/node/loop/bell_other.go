@@ -2,6 +2,11 @@
 
 package loop
 
+// The build tag portable selects this fallback, and the others, on Linux too, so that they are run and
+// not only compiled. It gains a deployment nothing, and its cost was not measured. It is off because
+// Linux has the calls that the fallbacks stand in for. Turn it on only to test them, as .ci/run does.
+// See journal/macos.md.
+
 import "os"
 
 // openBell returns the two ends of a pipe. It never fills, since the loop is rung at

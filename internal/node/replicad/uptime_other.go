@@ -2,6 +2,9 @@
 
 package replicad
 
+// The build tag portable selects this fallback on Linux too. internal/node/loop/bell_other.go says why
+// and when to use it, from journal/macos.md.
+
 import "time"
 
 // timeSuspended can't tell here, so a suspension looks like a jump of the wall clock.

@@ -40,6 +40,10 @@ type Tracer struct {
 // FromEnvironment returns nil unless OpenTelemetry's standard variables name an
 // OTLP/HTTP endpoint. The others set headers, TLS, sampling and the size of the
 // queue, past which spans are dropped: a task never waits for the collector.
+//
+// A trace shows which call a task waited for. Neither that gain nor the cost of exporting was
+// measured. Tracing is off because it needs a collector. Turn it on if you run one, and sample at high
+// rates. journal/console.md says how traces are made.
 func FromEnvironment(ctx context.Context, definition *app.Definition, node string) (*Tracer, error) {
 	if os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT") == "" && os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT") == "" {
 		return nil, nil

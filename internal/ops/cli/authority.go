@@ -94,6 +94,9 @@ func (step rotationStep) offerAwaiting(cmd *cobra.Command) func(*config.Deployme
 		return func(*config.Deployment, *keys.Authority) error { return nil }
 	}
 	readToken := offerTokenFile(cmd)
+	// --force lets the step be taken though a node does not answer. That gain was not measured. It is
+	// off because a node that lacks the last step's files is cut off. Turn it on if a thief of the
+	// authority's key has cut nodes off. No journal entry covers the flag.
 	force := cmd.Flags().Bool("force", false, "do not ask the nodes; any that lacks the last step's files is cut off until it has them")
 	patience := cmd.Flags().Duration("patience", 20*time.Second, "how long to wait for the nodes to have the last step's files")
 	return func(d *config.Deployment, authority *keys.Authority) error {

@@ -74,10 +74,17 @@ bundle that holds only its own keys: see docs/cells.md.`,
 	if p.Weights != nil {
 		weigh = p.Weights(flags)
 	}
+	// Total ordering is off by default. config.Deployment.Ordering says what it gains, why it is off
+	// and when to turn it on, from journal/ordering.md.
 	flags.StringVar(&options.Ordering, "ordering", config.OrderingLanes, "lanes or total")
 	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `"+layout.OutsideForm+"`; repeatable")
 	flags.StringVar(&options.Protocol, "standin-protocol", config.ProtocolLines, "what the stand-ins speak: lines, http or mllp")
+	// --standin-tls has the shims use TLS as they would with a real system. No gain was measured, and
+	// no journal entry covers it or says why it is off. Turn it on to rehearse that, or if stand-ins
+	// run on other machines.
 	flags.BoolVar(&options.TLS, "standin-tls", false, "reach the stand-ins over TLS")
+	// config.System.Shims says what a standby gains and when to have one, from journal/patience.md,
+	// which does not say why it is off.
 	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby")
 	flags.StringVar(&hosts, "hosts", "", "a `FILE` of regions, and of the hosts and zones to lay them out over")
 	flags.StringVar(&options.Data, "data", "", "put the nodes' data folders under this `PATH` (default: DIR/data)")

@@ -27,6 +27,10 @@ separate machines, hand out the bundles and then run "{name} revoke" yourself.`,
   {name} keys run shim-{node} --revoke --why "its key was in a support ticket"`,
 		Args: cobra.MinimumNArgs(1),
 	}
+	// --revoke ends the replaced keys at once, and not when they expire. That gain was not measured.
+	// It is off because it cuts their connections, which a daily renewal must not do. With every
+	// node's key revoked, the slowest task took 590 and 804 ms in two runs, against about 580 when
+	// calm. Turn it on if a key may be stolen. See journal/keys.md.
 	revokeToo := cmd.Flags().Bool("revoke", false, "also revoke the keys that these replace")
 	revoke := offerRevoking(cmd, cmd.Flags().String("why", "", "with --revoke, the reason, which each cell records with your token's name"))
 	cmd.MarkFlagsRequiredTogether("revoke", "why")

@@ -8,6 +8,9 @@ import (
 )
 
 // offerProfiling gives every command a --cpuprofile flag.
+//
+// A profile shows where the processor's time goes. Neither that gain nor its cost was measured, and no
+// journal entry covers the flag or says why it is off. Turn it on to find out why a node is busy.
 func offerProfiling(root *cobra.Command) {
 	path := root.PersistentFlags().String("cpuprofile", "", "write a CPU profile to `FILE`, complete once the command ends")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {

@@ -42,6 +42,11 @@ If a cell is out of reach, the others are reconciled, and the command names it a
 	system := cmd.Flags().String("system", "", "the outside system (required)")
 	cell := cmd.Flags().String("cell", "", "where regions have their own systems, any cell that this one serves")
 	logFile := cmd.Flags().String("log", "", "its whole action log (required)")
+	// --void-absent also settles the calls in doubt that the system never got, so their tasks go on.
+	// That gain was not measured. It is off because a call that is still on its way, or that a cut log
+	// lacks, would be performed twice. Give it for a system that can't settle, after the steps that
+	// the help lists. See journal/connectors.md, and "`--void-absent` took a log that had been cut
+	// short" in journal/bugs.md.
 	doubtsFile := cmd.Flags().String("void-absent", "", "the output of doubts --json from before the system's restart")
 	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("system"))

@@ -50,6 +50,9 @@ replicas of a cell, or no shim of a system.`,
 // keys of the named nodes, or with no names those of every node.
 func offerRevoking(cmd *cobra.Command, why *string) func(d *config.Deployment, nodes []string) error {
 	readToken := offerTokenFile(cmd)
+	// --force ends a stolen key without waiting for its replacement to be delivered. That gain was not
+	// measured. It is off because it can stop a cell. Turn it on if a thief is at work.
+	// journal/keys.md speaks of the guard that it passes over, but not of the flag.
 	force := cmd.Flags().Bool("force", false, "revoke even if that stops a cell, or leaves a system with no shim")
 	patience := cmd.Flags().Duration("patience", 20*time.Second, "how long to wait for the nodes to hold their current keys, and for the cells")
 	return func(d *config.Deployment, nodes []string) error {

@@ -50,8 +50,19 @@ is taken for fenced.`,
 	}
 	why, flags := requireWhy(cmd), cmd.Flags()
 	logs := flags.StringArray("log", nil, "a system's action log, as `SYSTEM=FILE`; give every system's, and each file of a rotated one, oldest first")
+	// --despite keeps a false sign of a broken log from leaving the cell fenced. That gain was not
+	// measured. It is off because a call that the log really lacks could be performed twice. Give it
+	// only for a sign that you have checked against the original log. See journal/bugs/R1-replay.md.
 	despite := flags.StringArray("despite", nil, "go on though a log does not look whole at this `CALL`, or other name that the refusal gives, because you know that it is")
+	// --whole-since gets the calls made that forgotten tasks older than retention still owe. That gain
+	// was not measured. It is off because an owed call and one in a missing file leave the same logs,
+	// so a guess could make it twice. Give it if a system had been away for longer than retention, and
+	// you know the logs to be whole. See journal/bugs/N51-old-forgotten-order-is-never-billed.md.
 	since := flags.Time("whole-since", time.Time{}, []string{time.RFC3339}, p.App.Say("you attest that every log is whole from this `TIME` on, so forgotten {task}s older than retention come back too"))
+	// --risk-two-owners lets the cell serve again while another can't be asked. That gain was not
+	// measured. It is off because two cells may then serve one tenant, and each perform the same task.
+	// Turn it on only if the other cell can't be brought back first, or if two restored cells wait for
+	// each other, as in bug N195. See "Two owners are not merged" in journal/moves.md.
 	risk := flags.Bool("risk-two-owners", false, p.App.Say("go on if a cell can't be asked, though a {tenant} that moved there is then served by both"))
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		cell, err := deployment.Cell(flags.Arg(1))

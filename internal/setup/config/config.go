@@ -21,13 +21,22 @@ type Deployment struct {
 	Dir string `toml:"-"`
 
 	// ID is random, and tells this deployment's disks from any other's.
-	ID       string   `toml:"id"`
+	ID string `toml:"id"`
+	// Total ordering puts each outside log in position order as a whole. That gain is a promise, and
+	// was not measured as a figure. It is off because one slow call then stalls every task. In the
+	// quietest of four runs at 3,000 tasks a second, the median added wait was 324 ms against 11 with
+	// lanes, and 4,888 against 18 when one call in 1,000 took 2 s. Turn it on only if you need the
+	// logs in that order. See journal/ordering.md.
 	Ordering string   `toml:"ordering"` // "lanes" or "total"
 	Tasks    Tasks    `toml:"-"`        // The table is named in the application's words.
 	Timing   Timing   `toml:"timing"`
 	Cells    []Cell   `toml:"cell"`
 	Systems  []System `toml:"system"`
-	Issuers  []Issuer `toml:"issuer"`
+	// Issuers let clients in with an identity provider's JWTs, so that they need no token of ours.
+	// That gain was not measured. There is none by default, since the provider and its keys are the
+	// site's own. Add one if your clients already sign in with a provider. journal/access.md has the
+	// cost: over 100 µs to verify a JWT, and 0.46 µs each time after that.
+	Issuers []Issuer `toml:"issuer"`
 	// Sections points to the application's own part of the file, if it has one.
 	Sections any `toml:"-"`
 
@@ -97,8 +106,18 @@ type Replica struct {
 type System struct {
 	Name    string `toml:"name"`
 	Address string `toml:"address"`
-	Ordered bool   `toml:"ordered"`
-	Settle  bool   `toml:"settle"`
+	// Ordered says that the system performs a connection's calls as they arrive, so a lane may have
+	// many calls out at once in place of one. That gain was not measured by itself. It is off, except
+	// for the stand-ins that init writes, because a false claim lets a lane's calls pass each other.
+	// Turn it on if the system truly has the ability. journal/connectors.md says that it can hold over
+	// MLLP. No entry is about the default.
+	Ordered bool `toml:"ordered"`
+	// Settle says that the system can tell whether a call was performed, and void it if not. Doubts
+	// then clear with no person, and a stand-in's lost reply is asked for after 300 to 400 ms, where
+	// otherwise the call goes into doubt after 3 s. It is off, except for the stand-ins that init
+	// writes, because a system that says void and then performs the call would perform it twice. Turn
+	// it on if the system truly has the ability. See journal/patience.md.
+	Settle bool `toml:"settle"`
 	// Cells, if set, are the only ones that call it. The others have their own.
 	Cells []string `toml:"cells"`
 	// Protocol is one of Protocols. Over http, calls are posted to Path, and as many
@@ -107,11 +126,27 @@ type System struct {
 	Path     string `toml:"path"`
 	Sockets  int    `toml:"sockets"`
 	// TLS is set when the system is reached over TLS.
+	//
+	// TLS keeps calls private and replies unforged, and neither that gain nor its cost was measured.
+	// It is off because the system must offer it. Turn it on for any system that is not on loopback,
+	// which is otherwise refused. See the entry in journal/bugs.md on data that went to other machines
+	// in the clear.
 	TLS *TLS `toml:"tls"`
 	// Insecure lets a system that is not on loopback be reached without TLS.
+	//
+	// Its only gain, which was not measured, is to reach a system that has no TLS. It is off because
+	// whoever is on that network can read calls and forge replies. Turn it on only if you trust that
+	// network. The command init does so for stand-ins on other machines that have no TLS. See the same
+	// entry in journal/bugs.md as for TLS.
 	Insecure bool `toml:"insecure"`
 	// Shims beyond the first are standbys. A shim dials the replicas, so it needs
 	// no address of its own.
+	//
+	// A standby takes over from a shim that has failed, after about 140 ms if the system can settle
+	// (journal/patience.md). With one, a frozen shim gave a p99 of 172 ms in the worst second
+	// (freeze-shim in docs/benchmarks.md). That page has no figure for a run without one. The journal
+	// does not say why there is none by default. Add one, on another machine, if calls must go on when
+	// a shim's machine is lost.
 	Shims []Shim `toml:"shim"`
 	// Standin is set when the deployment runs its own stand-in at Address.
 	Standin *Standin `toml:"standin"`
@@ -137,9 +172,16 @@ type Standin struct {
 	MinLatency Duration `toml:"min_latency"`
 	MaxLatency Duration `toml:"max_latency"`
 	// SlowShare of the calls take SlowLatency instead.
+	//
+	// A share above zero shows what a slow call does to the other tasks, and gains nothing that could
+	// be measured. It is zero because it is a fault. Set it in a test, as the row slow-calls does in
+	// journal/ordering.md.
 	SlowShare   float64  `toml:"slow_share"`
 	SlowLatency Duration `toml:"slow_latency"`
 	// LostReplyShare of the calls are performed but never answered.
+	//
+	// A share above zero puts calls in doubt, and gains nothing that could be measured. It is zero
+	// because it is a fault. Set it to rehearse recovery. No journal entry covers this setting.
 	LostReplyShare float64 `toml:"lost_reply_share"`
 	// Settings has a value for each of the application's own keys.
 	Settings outside.Settings `toml:"-"`

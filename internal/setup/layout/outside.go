@@ -20,6 +20,9 @@ type Outside struct {
 }
 
 // OutsideForm is what ParseOutside reads.
+//
+// The words ordered, settle, tls and insecure each turn on the field of that name in config.System,
+// which says what it gains, why it is off and when to turn it on, and names its journal entry.
 const OutsideForm = "SYSTEM=HOST:PORT[,ordered][,settle][,http|mllp][,tls|insecure]"
 
 // ParseOutside reads OutsideForm. Init checks the system and the address.

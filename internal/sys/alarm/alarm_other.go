@@ -2,6 +2,9 @@
 
 package alarm
 
+// The build tag portable selects this fallback on Linux too. internal/node/loop/bell_other.go says why
+// and when to use it, from journal/macos.md.
+
 import (
 	"sync"
 	"time"
