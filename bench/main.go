@@ -39,12 +39,16 @@ func measure(ctx context.Context) error {
 	flag.IntVar(&setup.partitions, "partitions", 10, "Restate's partitions")
 	// One share of the machine is left for the handlers, the stand-ins and the driver.
 	flag.IntVar(&setup.cores, "cores", min(5, runtime.NumCPU()/(nodeCount+1)), "pin each node to this many cores of its own; 0 pins none")
+	// --kill shows what a node's death costs Restate, which is no gain. It is zero because it is a fault.
+	// Set it to compare with the row kill-leader, as journal/earlier-benchmarks.md did.
 	flag.IntVar(&setup.kill, "kill", 0, "kill this `NODE`, 1 to 5, a third of the way in")
 	flag.Float64Var(&options.Rate, "rate", 1000, "new orders a second")
 	flag.DurationVar(&options.Duration, "duration", 30*time.Second, "how long to measure for")
 	flag.DurationVar(&options.WarmUp, "warm-up", 10*time.Second, "how long to play before measuring")
 	flag.Uint64Var(&options.Seed, "seed", 0, "play the trace that unidose-lab bench plays with this seed (default: a fresh one)")
 	flag.StringVar(&options.Dir, "dir", os.TempDir(), "make the deployment in `DIR`, which should be on a real disk")
+	// --keep leaves a good run's logs and data to be read. No gain was measured, and no journal entry
+	// covers it or says why it is off. Turn it on to look into a figure.
 	flag.BoolVar(&options.Keep, "keep", false, "keep the deployment, as is always done after an error")
 	plot := flag.String("plot", "", "draw the added wait by the second in `FILE`.svg")
 	asJSON := flag.Bool("json", false, "print the result as JSON")
