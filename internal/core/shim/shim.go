@@ -92,6 +92,8 @@ type Shim struct {
 	outside     outside
 	questions   questions
 	leaving     bool
+	// unserved has what an earlier incarnation saw of cells that the configuration now lacks. One may come back.
+	unserved []*wire.Testimony
 	// journaled says that the journal is not empty.
 	journaled bool
 	effects   Effects
@@ -118,6 +120,7 @@ func New(config Config, journal []*wire.Journal_Cell) *Shim {
 func (s *Shim) AddCell(name string) {
 	s.Cells = append(slices.Clip(s.Cells), name)
 	s.cells = append(s.cells, &cell{shim: s, index: len(s.cells)})
+	s.Remember(s.unserved)
 }
 
 // Advance gives the time since New. With nothing else to do it should be called,

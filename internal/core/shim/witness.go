@@ -44,8 +44,11 @@ func placeOf(m *wire.ToShim) place {
 
 // Remember gives a new shim the Memory that an earlier incarnation saved, however old it is.
 func (s *Shim) Remember(testimonies []*wire.Testimony) {
+	s.unserved = nil
 	for _, saved := range testimonies {
-		if i := slices.Index(s.Cells, saved.Point.GetCell()); i >= 0 {
+		if i := slices.Index(s.Cells, saved.Point.GetCell()); i < 0 {
+			s.unserved = append(s.unserved, saved)
+		} else {
 			m, point := &s.cells[i].memory, saved.Point
 			m.seen = place{stretch: point.Stretch, index: point.Index, position: point.Position, atMS: point.AtMs, hash: point.Hash}
 			m.saved, m.epoch = m.seen, saved.Epoch
@@ -136,4 +139,5 @@ func (s *Shim) saveMemory() {
 		c.memory.saved = c.memory.seen
 		s.effects.Memory = append(s.effects.Memory, c.testimony())
 	}
+	s.effects.Memory = append(s.effects.Memory, s.unserved...)
 }

@@ -98,3 +98,19 @@ func TestAShimIsStillAWitnessAfterARestart(t *testing.T) {
 	r.wait(heartbeat)
 	r.wantTestimony(true)
 }
+
+func TestAShimStillRemembersACellThatItsConfigurationLackedAtOneStart(t *testing.T) {
+	absent := &wire.Testimony{Epoch: 7, Point: &wire.Point{Cell: "b", Stretch: second, Index: 40, Position: 12}}
+	for _, addedLater := range []bool{false, true} {
+		r := startIncarnation(t, 2, nil, nil)
+		r.Remember([]*wire.Testimony{absent})
+		if addedLater {
+			r.AddCell("b")
+		}
+		r.lineage = wire.Lineage{Stretch: first, Index: 3}
+		r.wait(2 * heartbeat)
+		if len(r.memory) != 2 || !r.memory[1].Point.EqualVT(absent.Point) || r.memory[1].Epoch != absent.Epoch {
+			t.Errorf("with the cell added later (%t), the shim saved %v", addedLater, r.memory)
+		}
+	}
+}

@@ -42,6 +42,9 @@ func IssueKeys(d *config.Deployment, names ...string) error {
 	if err := authority.Note(access.ActNow().By); err != nil {
 		return err
 	}
+	if err := recordNames(d); err != nil {
+		return err
+	}
 	for _, name := range names {
 		var reachedAt []string
 		if cell, id, err := d.Replica(name); err == nil {

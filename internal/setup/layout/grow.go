@@ -69,11 +69,11 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 	if len(g.Hosts) == 0 && !config.IsLoopback(host) {
 		return config.Cell{}, errors.New("this deployment is on other machines: name the new cell's hosts")
 	}
-	index := len(d.Cells)
-	for slices.Contains(d.CellNames(), cellName(index)) {
-		index++
+	name, err := newCellName(d)
+	if err != nil {
+		return config.Cell{}, err
 	}
-	cell := planCell(d.App, d.Dir, cellName(index), cmp.Or(g.BasePort, port-apiOffset+PortsPerCell))
+	cell := planCell(d.App, d.Dir, name, cmp.Or(g.BasePort, port-apiOffset+PortsPerCell))
 	for i := range cell.Replicas {
 		replica := &cell.Replicas[i]
 		replica.Data = filepath.Join(filepath.Dir(last.Replicas[0].Data), replica.Name)
