@@ -5,15 +5,22 @@
 The new leader sent it a second snapshot, which took 11 s. It was one of the only three, so the cell served nothing for 17 s, and then went on by itself. No order failed, and none was lost or doubled.
 One replay with that seed, by itself, kept to the rule. It too took a second snapshot, of 9.8 s.
 
-**Cause.** Only the sender of a snapshot keeps the entries that follow it ([N127](N127-snapshot-after-snapshot.md)). The other replicas keep `keep_log_bytes`.
+**Found by** the independent check.
+
+**Cause.** Only the sender of a snapshot kept the entries that follow it ([N127](N127-snapshot-after-snapshot.md)). The other replicas kept `keep_log_bytes`.
 By reading, the default of 24 MiB needs that much to be written during the snapshot.
 
-**Fix.** None has been tried. Followers would have to learn what the leader is keeping, and for whom.
+**Fix.** A leader's heartbeat says after which entry each such peer needs the log, and the followers keep that too, under the same bound (`followFeeds` in internal/core/replica/snapshot.go). They stop when a leader's heartbeat
+no longer says so, or 30 s after the last that did. One that is elected meanwhile goes on as if it had sent the snapshot.
 
-**Still open:** all of it.
+A follower also keeps what follows its leader's newest checkpoint. Replicas write theirs in turn, so it could otherwise have dropped those entries before the snapshot began. That gap was found by reading: 30 seeds of the simulator's test did not meet it.
 
-**Test.** `testdata/known-bugs/disks/second_snapshot_test.go` is expected to fail. It counts snapshots in the simulator, and does not time the stop. Without its two crashes it passes.
+Both only put off the shortening of a log. A snapshot whose sender dies before it has arrived must still be sent again, as must one during which more than the bound is written.
 
-**Cost.** None.
+**Test.** `TestAReplicaThatHasJustTakenASnapshotNeedsNoOtherWhenItsSenderDies` was the expected failure, and is unchanged. It, `TestFollowersKeepTheLogForAPeersSnapshotOnlyWhileTheirLeaderDoes` and
+`TestFollowersKeepTheLogThatFollowsTheirLeadersCheckpoint` fail without the fix. `TestTheLogThatIsKeptForAPeerIsBoundedAndNeverStopsTheCell` now holds the followers to the bound too. 1,000 fresh seeds of the simulator passed.
 
-**Reviewed.** A second engineer read the test and this account, and sees no small fix. Every follower could keep 192 MiB whatever the setting, which would leave the setting no meaning. Anything less needs a new message.
+**Replayed.** `outsider/run slow-snapshot` was played with the seeds 660622 and 660623. With the fix, the slow replica took one snapshot in each. Without it, it took a second under 660623, and its clients made 179,664 attempts where they
+made 25,121 with the fix. All four runs kept to the rules, so the broken rule itself was not seen again.
+
+**Cost.** While a peer takes a snapshot, or the leader's checkpoints are stuck, every replica may hold as much log as only the leader did: 192 MiB by default, in memory and on disk. A heartbeat has two more fields, which are part of format 11.

@@ -137,6 +137,9 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 		if id == r.status.Lead && !heartbeat.Leading && heartbeat.Term >= r.status.GetTerm() {
 			r.loseLeader()
 		}
+		if id == r.status.Lead && heartbeat.Leading {
+			r.followFeeds(heartbeat.NeedsAfter)
+		}
 	}
 }
 
@@ -182,7 +185,7 @@ func (r *Replica) heartbeat() {
 	r.askToRejoin()
 
 	last, silent, shims, reach := r.log.last(), r.silentEpochs(), r.linkedShims(), r.reach()
-	digests, point := slices.Clone(r.applier.digests), r.engine.Point()
+	digests, point, needsAfter := slices.Clone(r.applier.digests), r.engine.Point(), r.feedsToTell()
 	barred, ready, syncs, cost := r.barredTokens(), r.ready(), encodeRange(r.syncRange()), encodeRange(r.statedCost())
 	for id, peer := range r.others() {
 		if peer.heartbeat.GetProbe() != 0 {
@@ -193,8 +196,8 @@ func (r *Replica) heartbeat() {
 			ClockMs: r.clockUS / 1000, Boot: r.Boot, UptimeMs: r.uptimeMS(r.now), AfterStampUs: peer.heartbeat.GetStampUs(),
 			Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
-			SyncMs: uint32(r.SyncTime().Milliseconds()),
-			Build:  r.Build, Stopping: r.stopping(), Joined: r.joined, Acted: r.notes.acted, AfterTakeover: r.afterTakeover(), Outvoted: r.outvoted(), Point: point,
+			SyncMs: uint32(r.SyncTime().Milliseconds()), SavedIndex: r.log.saved.index, NeedsAfter: needsAfter,
+			Build: r.Build, Stopping: r.stopping(), Joined: r.joined, Acted: r.notes.acted, AfterTakeover: r.afterTakeover(), Outvoted: r.outvoted(), Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), RepeatsLife: r.lives.synced[id], HeardLife: r.heardLife(id), BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
 			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Majority: majority, Flooded: r.flooded(),

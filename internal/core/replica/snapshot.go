@@ -19,7 +19,7 @@ const (
 // A snapshot is just a checkpoint and the stored state under it. Tasks in flight
 // are part of a checkpoint, so it carries their agreed replies too.
 
-// A feed is what a replica knows of the snapshots that it has sent to one peer.
+// A feed is what a replica knows of the snapshots that it, or its leader, has sent to one peer.
 type feed struct {
 	// begun counts them, and sending says that the latest has not ended.
 	begun   uint64
@@ -33,14 +33,45 @@ type feed struct {
 // tendFeeds ends the feeds of peers that have caught up. It returns the last entry that none of the rest needs.
 func (r *Replica) tendFeeds() (unneeded uint64) {
 	unneeded = r.log.saved.index
+	if leader := &r.peers[r.status.Lead]; r.hears(leader) && leader.heartbeat.Leading {
+		// Replicas write a checkpoint in turn, so its next snapshot may be older than ours.
+		unneeded = min(unneeded, leader.heartbeat.SavedIndex)
+	}
 	for id, match := range r.node.Matches() {
 		if f := &r.applier.feeds[id]; match >= r.log.saved.index {
 			f.until = 0
-		} else if f.sending || r.now < f.until {
+		} else if f.open(r.now) {
 			unneeded = min(unneeded, max(f.after, match))
 		}
 	}
 	return unneeded
+}
+
+func (f *feed) open(now time.Duration) bool { return f.sending || now < f.until }
+
+// feedsToTell is for a leader's heartbeat. It is nil unless a feed is open.
+func (r *Replica) feedsToTell() (needsAfter []uint64) {
+	for id := range r.others() {
+		if f := &r.applier.feeds[id]; r.leading() && f.open(r.now) {
+			if needsAfter == nil {
+				needsAfter = make([]uint64, Size+1)
+			}
+			needsAfter[id] = max(f.after, r.node.Matches()[id])
+		}
+	}
+	return needsAfter
+}
+
+// followFeeds has a follower keep what its leader keeps. If it is the next to lead, a peer that
+// has just taken a snapshot can then go on from its log, and needs no other.
+func (r *Replica) followFeeds(needsAfter []uint64) {
+	for id := range r.others() {
+		if f := &r.applier.feeds[id]; id < uint64(len(needsAfter)) && needsAfter[id] != 0 {
+			f.after, f.until = needsAfter[id], r.now+catchUpTime
+		} else {
+			f.until = 0
+		}
+	}
 }
 
 func (r *Replica) sendSnapshot(to uint64) {

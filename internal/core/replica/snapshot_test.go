@@ -94,12 +94,48 @@ func TestTheLogThatIsKeptForAPeerIsBoundedAndNeverStopsTheCell(t *testing.T) {
 	}
 	c.growLog(leader, 180<<20)
 	expectKept(true)
+	c.expectFollowersKeep(leader, needed, true)
 	c.growLog(leader, 20<<20)
 	expectKept(false)
+	c.expectFollowersKeep(leader, needed, false)
 
 	c.replicas[leader].SnapshotSent(c.snapshots[0], false)
 	c.run(2 * time.Second)
 	if head := c.heads[leader]; head.LastIndex-head.BaseIndex > 100 {
 		t.Errorf("it keeps entries that the next snapshot will cover: %v", head)
 	}
+}
+
+// expectFollowersKeep checks the followers that are in touch and up to date.
+func (c *cell) expectFollowersKeep(leader, after uint64, want bool) {
+	c.t.Helper()
+	c.run(2 * time.Second)
+	for id := uint64(1); id <= replica.Size; id++ {
+		if id == leader || id == leader%replica.Size+1 {
+			continue
+		}
+		if status, base := c.replicas[id].Status(), c.heads[id].BaseIndex; base <= after != want || !status.Serving {
+			c.t.Fatalf("the log of replica %d follows entry %d, a snapshot is of %d at the latest, and it has %+v", id, base, after, status)
+		}
+	}
+}
+
+func TestFollowersKeepTheLogForAPeersSnapshotOnlyWhileTheirLeaderDoes(t *testing.T) {
+	c, leader := newCellSendingASnapshot(t)
+	needed := c.replicas[leader].Status().Applied
+	c.growLog(leader, 4<<20)
+	c.expectFollowersKeep(leader, needed, true)
+
+	c.silence(func(from, to uint64) bool { return from == c.snapshots[0].To || to == c.snapshots[0].To })
+	c.replicas[leader].SnapshotSent(c.snapshots[0], false)
+	c.expectFollowersKeep(leader, needed, false)
+}
+
+func TestFollowersKeepTheLogThatFollowsTheirLeadersCheckpoint(t *testing.T) {
+	c := newCell(t)
+	leader := c.leaderID()
+	c.noCheckpoints[leader] = true
+	needed := c.replicas[leader].Status().Applied
+	c.growLog(leader, 2<<20)
+	c.expectFollowersKeep(leader, needed, true)
 }

@@ -288,7 +288,12 @@ type Heartbeat struct {
 	// From a leader that has committed an entry: an index that is after its latest takeover.
 	AfterTakeover uint64 `protobuf:"varint,131,opt,name=after_takeover,json=afterTakeover,proto3" json:"after_takeover,omitempty"`
 	// The sender's state is in doubt, and it should not be made leader. See replica/divergence.go.
-	Outvoted      bool `protobuf:"varint,132,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Outvoted bool `protobuf:"varint,132,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	// The sender's newest checkpoint on disk. No snapshot that it begins can be older.
+	SavedIndex uint64 `protobuf:"varint,144,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
+	// From a leader that keeps entries for a peer's snapshot: by id, the index after which each
+	// replica needs them, or zero. See replica/snapshot.go.
+	NeedsAfter    []uint64 `protobuf:"varint,145,rep,packed,name=needs_after,json=needsAfter,proto3" json:"needs_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +578,20 @@ func (x *Heartbeat) GetOutvoted() bool {
 		return x.Outvoted
 	}
 	return false
+}
+
+func (x *Heartbeat) GetSavedIndex() uint64 {
+	if x != nil {
+		return x.SavedIndex
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetNeedsAfter() []uint64 {
+	if x != nil {
+		return x.NeedsAfter
+	}
+	return nil
 }
 
 // Majority is how slow the quickest two peers of a replica are, as it finds them.
@@ -1310,7 +1329,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xc3\b\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\x87\t\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
@@ -1350,7 +1369,11 @@ const file_messages_proto_rawDesc = "" +
 	"\aflooded\x18@ \x01(\bR\aflooded\x12&\n" +
 	"\x05acted\x18\x82\x01 \x01(\v2\x0f.unidose.DigestR\x05acted\x12&\n" +
 	"\x0eafter_takeover\x18\x83\x01 \x01(\x04R\rafterTakeover\x12\x1b\n" +
-	"\boutvoted\x18\x84\x01 \x01(\bR\boutvoted\">\n" +
+	"\boutvoted\x18\x84\x01 \x01(\bR\boutvoted\x12 \n" +
+	"\vsaved_index\x18\x90\x01 \x01(\x04R\n" +
+	"savedIndex\x12 \n" +
+	"\vneeds_after\x18\x91\x01 \x03(\x04R\n" +
+	"needsAfter\">\n" +
 	"\bMajority\x12\x19\n" +
 	"\blapse_us\x18\x01 \x01(\rR\alapseUs\x12\x17\n" +
 	"\atrip_us\x18\x02 \x01(\rR\x06tripUs\";\n" +
