@@ -31,7 +31,7 @@ func translate(err error) error {
 	if !isProblem {
 		return err
 	}
-	problem := &Problem{}
+	problem := &Problem{Detail: generic.Detail}
 	_ = json.Unmarshal(generic.JSON, problem) // The status alone is still worth reporting.
 	problem.Status = generic.Status
 	return problem

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/exactjson"
 )
 
 // Call is one kind of call to an outside system, with a request of type Q and a reply of
@@ -178,7 +179,7 @@ func (c *Call[Q, A]) send(t *Task, index int, given Q) {
 	if appender, ok := any(request).(jsonAppender); ok {
 		encoded = appender.AppendJSON(make([]byte, 0, usualBytes))
 	} else {
-		encoded, _ = marshal(request) // An error leaves it empty.
+		encoded, _ = exactjson.Marshal(request) // An error leaves it empty.
 	}
 	if len(encoded) == 0 || encoded[0] != '{' || len(encoded) > maxValueBytes {
 		t.task.Misused("the request of " + c.Name() + " is not a JSON object of at most 32 KiB, or JSON would change it")

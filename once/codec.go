@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+
+	"larchfield.example/unidose/internal/core/exactjson"
 )
 
 // maxValueBytes bounds a stored value and a call's request, which are kept in memory
@@ -25,7 +27,7 @@ var errTooLong = errors.New("it takes over 32 KiB")
 func encode(value any) (encoded []byte, err error) {
 	if own, ok := value.(binaryCodec); ok {
 		encoded, err = own.AppendBinary(nil)
-	} else if encoded, err = marshal(value); err == nil {
+	} else if encoded, err = exactjson.Marshal(value); err == nil {
 		err = decodeWhole(encoded, reflect.New(reflect.TypeOf(value).Elem()).Interface())
 	}
 	if err == nil && len(encoded) > maxValueBytes {
@@ -89,8 +91,8 @@ func mustBeStorable[V any]() {
 // mustSuitJSON panics if encoding/json would quietly leave out a field. within has the types
 // that contain this one.
 func mustSuitJSON(kind reflect.Type, within []reflect.Type) {
-	mustEmbedNo(codesItself, kind)
-	if slices.Contains(within, kind) || codesItself(reflect.New(kind).Interface()) {
+	mustEmbedNo(exactjson.CodesItself, kind)
+	if slices.Contains(within, kind) || exactjson.CodesItself(reflect.New(kind).Interface()) {
 		return
 	}
 	within = append(within, kind)
@@ -121,38 +123,9 @@ func isA[I any](value any) bool {
 	return is
 }
 
-func codesItself(value any) bool {
-	return encodesItself(value) || decodesItself(value)
-}
-
-func encodesItself(value any) bool {
-	return isA[json.Marshaler](value) || isA[encoding.TextMarshaler](value)
-}
-
 // mustEmbedNo panics for a struct that has taken on the encoding of one of its several fields.
 func mustEmbedNo(isCoder func(any) bool, kind reflect.Type) {
-	if outer, coder := embeddedCoder(isCoder, kind); outer != nil {
+	if outer, coder := exactjson.EmbeddedCoder(isCoder, kind); outer != nil {
 		panic(fmt.Sprintf("once: the other fields of %v would be lost, because it embeds %v: give that field a name", outer, coder))
 	}
-}
-
-// embeddedCoder finds such a struct, and that field's type. isCoder is given a pointer to each embedded type.
-func embeddedCoder(isCoder func(any) bool, kind reflect.Type) (outer, coder reflect.Type) {
-	if kind.Kind() != reflect.Struct {
-		return nil, nil
-	}
-	for field := range kind.Fields() {
-		inner := field.Type
-		if inner.Kind() == reflect.Pointer {
-			inner = inner.Elem()
-		}
-		switch {
-		case !field.Anonymous || !isCoder(reflect.New(inner).Interface()):
-		case kind.NumField() > 1:
-			return kind, inner
-		case inner != kind:
-			return embeddedCoder(isCoder, inner)
-		}
-	}
-	return nil, nil
 }

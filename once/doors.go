@@ -15,7 +15,8 @@ import (
 
 // Route adds a route to the JSON door. The pattern is a method and a path, as for
 // [http.ServeMux]. The library checks the token first. It then sends what answer returns as
-// JSON, with status 200, or its error as the JSON door's own routes would.
+// JSON, with status 200, or its error as the JSON door's own routes would. An answer that JSON
+// would change is not sent: the client gets 503, and the replica logs an error.
 //
 // Name the path's wildcards with the application's [Words], such as {tenant}, {subject}
 // and {task_id}, and the trail will say what a refused request was about.

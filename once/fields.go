@@ -2,7 +2,6 @@ package once
 
 import (
 	"bytes"
-	"encoding"
 	"encoding/json"
 	"iter"
 	"reflect"
@@ -10,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/exactjson"
 	"larchfield.example/unidose/once/strictjson"
 )
 
@@ -31,13 +31,13 @@ func fieldsOf(object reflect.Type) (fields []jsonField) {
 			inner = inner.Elem()
 		}
 		switch {
-		case embedsStruct(field) && tag[0] == "":
+		case exactjson.EmbedsStruct(field) && tag[0] == "":
 			for _, promoted := range fieldsOf(inner) {
 				promoted.index = slices.Concat(field.Index, promoted.index)
 				fields = append(fields, promoted)
 			}
 			continue
-		case !field.IsExported() && !embedsStruct(field) || field.Tag.Get("json") == "-":
+		case !field.IsExported() && !exactjson.EmbedsStruct(field) || field.Tag.Get("json") == "-":
 			continue
 		case tag[0] == "":
 			tag[0] = field.Name
@@ -48,14 +48,6 @@ func fieldsOf(object reflect.Type) (fields []jsonField) {
 		fields = append(fields, jsonField{tag[0], field.Type, field.Index, optional, quoted})
 	}
 	return fields
-}
-
-func embedsStruct(field reflect.StructField) bool {
-	kind := field.Type
-	if kind.Kind() == reflect.Pointer {
-		kind = kind.Elem()
-	}
-	return field.Anonymous && kind.Kind() == reflect.Struct
 }
 
 // membersIn yields those of a valid object, in the order that they are written.
@@ -121,7 +113,7 @@ func (c checker) value(path string, value []byte, kind reflect.Type, inPath map[
 	}
 	is := func(kinds ...reflect.Kind) bool { return slices.Contains(kinds, kind.Kind()) }
 	switch target := reflect.New(kind).Interface(); {
-	case decodesItself(target):
+	case exactjson.DecodesItself(target):
 	case value[0] == '{' && is(reflect.Struct, reflect.Map, reflect.Interface):
 		return c.object(path, value, kind, inPath)
 	case value[0] == '[' && is(reflect.Slice, reflect.Array, reflect.Interface):
@@ -135,12 +127,6 @@ func (c checker) value(path string, value []byte, kind reflect.Type, inPath map[
 
 func isNullable(kind reflect.Type) bool {
 	return slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface}, kind.Kind())
-}
-
-func decodesItself(target any) bool {
-	_, fromJSON := target.(json.Unmarshaler)
-	_, fromText := target.(encoding.TextUnmarshaler)
-	return fromJSON || fromText
 }
 
 func (c checker) list(path string, list []byte, kind reflect.Type) error {

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/exactjson"
 	"larchfield.example/unidose/once/strictjson"
 )
 
@@ -88,7 +89,7 @@ func requireInside(value []byte, kind reflect.Type) error {
 	for kind.Kind() == reflect.Pointer {
 		kind = kind.Elem()
 	}
-	if value[0] != '{' && value[0] != '[' || decodesItself(reflect.New(kind).Interface()) {
+	if value[0] != '{' && value[0] != '[' || exactjson.DecodesItself(reflect.New(kind).Interface()) {
 		return nil
 	}
 	var items []json.RawMessage

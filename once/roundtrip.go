@@ -3,101 +3,17 @@ package once
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
+	"larchfield.example/unidose/internal/core/exactjson"
 	"larchfield.example/unidose/once/strictjson"
 )
 
-// encoding/json changes what it can't carry, and says nothing: it rounds a number, mends text
-// that is not UTF-8, and drops what has no place to go. No list of such cases is complete. So
-// whatever is decoded is held against its JSON, and whatever is encoded is decoded again.
-// A type that codes itself is trusted.
-
-var errChanged = errors.New("JSON would change a part of it")
-
-// marshal is json.Marshal, but refuses a value that its JSON does not stand for.
-func marshal(value any) ([]byte, error) {
-	encoded, err := json.Marshal(value)
-	if err != nil || value == nil {
-		return encoded, err
-	}
-	before, after := reflect.ValueOf(value), reflect.New(reflect.TypeOf(value)).Elem()
-	// A part that is only ever written may be skipped as of the wrong type, which harms no other part.
-	err = json.Unmarshal(encoded, after.Addr().Interface())
-	if _, skipped := errors.AsType[*json.UnmarshalTypeError](err); err != nil && !skipped {
-		after = before // Most of what JSON loses shows in the value itself.
-	}
-	if !cameBack(before, after) {
-		return nil, errChanged
-	}
-	return encoded, nil
-}
-
-// cameBack reports whether a value is the same after it was encoded and decoded. An empty
-// slice or map may have become nil.
-func cameBack(before, after reflect.Value) bool {
-	if codesItself(reflect.New(before.Type()).Interface()) {
-		return hasOwnEncoding(before)
-	}
-	switch before.Kind() {
-	case reflect.String:
-		return before.Equal(after) && utf8.ValidString(before.String())
-	case reflect.Interface:
-		_, err := marshal(before.Interface()) // JSON keeps no type, so only its contents can come back.
-		return err == nil
-	case reflect.Pointer:
-		return before.IsNil() || !after.IsNil() && cameBack(before.Elem(), after.Elem()) || after.IsNil() && isNull(before)
-	case reflect.Struct:
-		for field, value := range before.Fields() {
-			switch {
-			case field.Tag.Get("json") == "-" || field.Name == "_":
-			case !field.IsExported() && !field.Anonymous && value.IsZero():
-			case !field.IsExported() && !embedsStruct(field), !cameBack(value, after.FieldByIndex(field.Index)):
-				return false
-			}
-		}
-		return true
-	case reflect.Slice, reflect.Array:
-		for i := range min(before.Len(), after.Len()) {
-			if !cameBack(before.Index(i), after.Index(i)) {
-				return false
-			}
-		}
-		return before.Len() == after.Len()
-	case reflect.Map:
-		ownKeys := codesItself(reflect.New(before.Type().Key()).Interface())
-		for key, value := range before.Seq2() {
-			if back := after.MapIndex(key); back.IsValid() && !cameBack(value, back) || !ownKeys && (!back.IsValid() || !cameBack(key, key)) {
-				return false
-			}
-		}
-		return ownKeys || before.Len() == after.Len()
-	}
-	return before.Equal(after)
-}
-
-// hasOwnEncoding is for a value whose type codes itself. It is false if that encoding is an embedded
-// field's, or if encoding/json passes it over: a big.Int in a map or an any is written as {}.
-func hasOwnEncoding(value reflect.Value) bool {
-	kind := value.Type()
-	outer, _ := embeddedCoder(encodesItself, kind)
-	byPointerOnly := encodesItself(reflect.New(kind).Interface()) && !encodesItself(reflect.Zero(kind).Interface())
-	return outer == nil && (value.CanAddr() || !byPointerOnly)
-}
-
-// isNull reports whether a pointer leads to nothing, as one to a nil slice does.
-func isNull(pointer reflect.Value) bool {
-	if inner := pointer.Elem(); inner.Kind() == reflect.Struct {
-		return inner.IsZero() // It is embedded, and all of its fields were left out.
-	}
-	encoded, _ := json.Marshal(pointer.Interface())
-	return string(encoded) == "null"
-}
+// encoding/json changes what it can't carry, and says nothing. So whatever is decoded is held
+// against its JSON here, as package exactjson decodes again whatever is encoded.
 
 // A comparison holds valid JSON against the value that it was decoded into. It passes over
 // a member for which a struct has no field.
@@ -118,7 +34,7 @@ func (c comparison) changed(path string, text []byte, value reflect.Value) (wher
 	switch {
 	case !value.IsValid():
 		return path, true
-	case decodesItself(reflect.New(value.Type()).Interface()), value.Type() == reflect.TypeFor[json.Number]():
+	case exactjson.DecodesItself(reflect.New(value.Type()).Interface()), value.Type() == reflect.TypeFor[json.Number]():
 		return "", false
 	case text[0] == '{' && value.Kind() == reflect.Struct:
 		return c.changedField(path, text, value)
@@ -135,7 +51,7 @@ func (c comparison) changed(path string, text []byte, value reflect.Value) (wher
 		return where, found
 	case value.CanFloat():
 		return path, !c.sameFloat(string(text), value.Float(), value.Type().Bits())
-	case codesItself(reflect.New(value.Type()).Interface()):
+	case exactjson.CodesItself(reflect.New(value.Type()).Interface()):
 		return "", false
 	}
 	again, _ := json.Marshal(value.Interface())
@@ -167,7 +83,7 @@ func (c comparison) changedField(path string, object []byte, value reflect.Value
 
 func (c comparison) changedEntry(path string, object []byte, value reflect.Value) (where string, found bool) {
 	kind, members := value.Type(), 0
-	wholeKeys := kind.Key().Kind() != reflect.String && !decodesItself(reflect.New(kind.Key()).Interface())
+	wholeKeys := kind.Key().Kind() != reflect.String && !exactjson.DecodesItself(reflect.New(kind.Key()).Interface())
 	for name, text := range membersIn(object) {
 		// A key that decodes itself can't be looked up, so each entry is decoded on its own.
 		entry := reflect.New(kind.Elem())

@@ -47,7 +47,7 @@ func NewStandinWithSettings[Q, A any](system string, start func(settings map[str
 				return outside.Request{}, err
 			}
 			return outside.Request{Name: string(text), Perform: func() []byte {
-				reply, err := json.Marshal(perform(request))
+				reply, err := json.Marshal(new(perform(request)))
 				if err != nil || reply[0] != '{' {
 					panic("once: the reply of the stand-in for " + system + " is not a JSON object")
 				}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/exactjson"
 )
 
 // ErrNotYet is what a step returns when it has to wait. Return it, and the rules will
@@ -86,7 +87,7 @@ func (t *Task) Note(name string, value any) {
 	member := append(append(append(make([]byte, 0, 64), '"'), name...), '"', ':')
 	if number, isNumber := value.(int64); isNumber {
 		member = strconv.AppendInt(member, number, 10)
-	} else if encoded, err := marshal(value); err == nil && len(encoded) <= maxValueBytes {
+	} else if encoded, err := exactjson.Marshal(value); err == nil && len(encoded) <= maxValueBytes {
 		member = append(member, encoded...)
 	} else {
 		t.task.Misused("the note " + name + " can't be written as JSON of at most 32 KiB, or JSON would change it")

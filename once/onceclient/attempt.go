@@ -2,13 +2,14 @@ package onceclient
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"time"
 
-	"github.com/segmentio/encoding/json"
+	"larchfield.example/unidose/internal/core/exactjson"
 )
 
 // attemptTimeout is for a replica that answers pings but not the request. A
@@ -56,10 +57,14 @@ type message struct {
 
 func (c *Client) newRequest(method, path string, in any) (m message, err error) {
 	m = message{Method: method, Path: path, Authorization: c.authorization}
-	if in != nil {
-		m.Body, err = json.Marshal(in)
+	if in == nil {
+		return m, nil
 	}
-	return m, err
+	if m.Body, err = exactjson.Marshal(exactjson.PointerTo(in)); err != nil {
+		// It is a Problem, since any other error tells the caller to send the same again.
+		return m, &Problem{Status: http.StatusBadRequest, Detail: "the request was not sent: " + err.Error()}
+	}
+	return m, nil
 }
 
 // decode stores a 2xx answer in out, and turns any other into an error.

@@ -2,8 +2,7 @@ package onceclient
 
 import (
 	"bytes"
-
-	"github.com/segmentio/encoding/json"
+	"encoding/json"
 )
 
 // A record, a doubt and an incident each show their task's request, whose members only

@@ -6,7 +6,8 @@ import (
 	"net/http"
 )
 
-// Problem is an error that a replica answered with (RFC 9457).
+// Problem is an error that a replica answered with (RFC 9457). A request that JSON can't
+// carry unchanged gets one with status 400 from the client itself, and is not sent.
 type Problem struct {
 	Status int    `json:"status"`
 	Type   string `json:"type"`

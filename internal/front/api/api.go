@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/exactjson"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/front/httpdoor"
@@ -109,7 +110,11 @@ func addOwn(routes map[string]methods, own []host.Route) {
 			if err != nil {
 				return err
 			}
-			return writeJSON(w, http.StatusOK, answer)
+			body, err := exactjson.Marshal(exactjson.PointerTo(answer))
+			if err == nil {
+				httpdoor.Write(w, http.StatusOK, "application/json", body)
+			}
+			return err
 		}
 	}
 }

@@ -30,6 +30,7 @@ func hasType(r *http.Request, wanted string) bool {
 	return mediaType == wanted
 }
 
+// writeJSON is for the library's own types. An application's need package exactjson.
 func writeJSON(w http.ResponseWriter, status int, value any) error {
 	body, err := json.Marshal(value)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/exactjson"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/once/strictjson"
@@ -94,7 +95,7 @@ func (f Finding) fields(recovery app.Recovery, callName string) ([]byte, error) 
 		if err != nil {
 			return nil, err
 		}
-		return json.Marshal(reply)
+		return exactjson.Marshal(exactjson.PointerTo(reply))
 	case len(f.Reply) == 0:
 		return []byte("{}"), nil
 	case !f.Performed:
