@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/once/strictjson"
 )
 
 // The value types of OBX-2 that stand for JSON's.
@@ -18,11 +20,17 @@ const (
 	numberType = "NM"
 	yesNoType  = "ID"
 	listType   = "CWE"
+	// dataType, HL7's encapsulated data, holds the JSON of any value that the others can't.
+	dataType = "ED"
 )
 
-var wholeNumber = regexp.MustCompile(`^-?(0|[1-9]\d*)$`)
+// jsonData are the components of an ED before its data. The last says that it is not encoded further.
+var jsonData = []string{"", "AP", "JSON", "A"}
 
-// appendObservations adds an OBX for each field of a flat JSON object, in order.
+var plainNumber = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
+
+// appendObservations adds an OBX for each field of a JSON object, in order. It takes every
+// such object, since a call that can't be sent ends the connection of all the others.
 func appendObservations(message, object []byte) ([]byte, error) {
 	decoder := json.NewDecoder(bytes.NewReader(object))
 	if open, _ := decoder.Token(); open != json.Delim('{') {
@@ -37,34 +45,29 @@ func appendObservations(message, object []byte) ([]byte, error) {
 		if err := decoder.Decode(&raw); err != nil {
 			return nil, err
 		}
-		kind, value, err := observe(raw)
-		if err != nil {
-			return nil, err
-		}
+		kind, value := observe(raw)
 		message = er7.Append(message, "OBX", er7.Field(strconv.Itoa(number)), kind, er7.Text(key.(string)), "", value)
 	}
 	return message, nil
 }
 
-func observe(raw json.RawMessage) (kind, value er7.Field, err error) {
-	switch raw[0] {
-	case 't':
-		return yesNoType, "Y", nil
-	case 'f':
-		return yesNoType, "N", nil
-	case '"':
-		var text string
-		err = json.Unmarshal(raw, &text)
-		return textType, er7.Text(text), err
-	case '[':
-		var list []string
-		err = json.Unmarshal(raw, &list)
-		return listType, er7.Repeat(list...), err
+func observe(raw json.RawMessage) (kind, value er7.Field) {
+	var text string
+	var list []string
+	switch {
+	case raw[0] == 't':
+		return yesNoType, "Y"
+	case raw[0] == 'f':
+		return yesNoType, "N"
+	case plainNumber.Match(raw):
+		return numberType, er7.Field(raw)
+	case raw[0] == '"' && json.Unmarshal(raw, &text) == nil:
+		return textType, er7.Text(text)
+	// In HL7 an empty repetition is the same as none.
+	case raw[0] == '[' && json.Unmarshal(raw, &list) == nil && !slices.Contains(list, ""):
+		return listType, er7.Repeat(list...)
 	}
-	if !wholeNumber.Match(raw) {
-		return "", "", errors.New("a field is not text, a whole number, a boolean or a list of text")
-	}
-	return numberType, er7.Field(raw), nil
+	return dataType, er7.Text(append(slices.Clip(jsonData), string(raw))...)
 }
 
 // unreadableValue stands for a value that could not be read. It is not UTF-8, so no strict
@@ -106,10 +109,24 @@ func readValue(obx er7.Segment) ([]byte, error) {
 		return json.Marshal(text)
 	case kind == listType:
 		return json.Marshal(values)
-	case kind == numberType && wholeNumber.MatchString(text):
+	case kind == numberType && plainNumber.MatchString(text):
 		return []byte(text), nil
 	case kind == yesNoType && (text == "Y" || text == "N"):
 		return json.Marshal(text == "Y")
+	case kind == dataType:
+		return readData(obx)
 	}
-	return nil, errors.New("an OBX is not ST, a whole NM, an ID of Y or N, or CWE")
+	return nil, errors.New("an OBX is not ST, NM, an ID of Y or N, CWE or ED")
+}
+
+func readData(obx er7.Segment) ([]byte, error) {
+	var head []string
+	for i := range jsonData {
+		head = append(head, obx.Component(5, i+1))
+	}
+	data := []byte(obx.Component(5, len(jsonData)+1))
+	if !slices.Equal(head, jsonData) || strictjson.Check(data) != nil {
+		return nil, errors.New("an ED is not one JSON value")
+	}
+	return bytes.TrimSpace(data), nil
 }

@@ -2,6 +2,7 @@ package zcall
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"larchfield.example/unidose/once/er7"
@@ -16,6 +17,35 @@ func TestAReplyComesBackByteForByte(t *testing.T) {
 		ack, _ := er7.Parse(text)
 		if got, err := (Question{Call: "c"}).DecodeAnswer(ack); string(got) != reply {
 			t.Errorf("%s came back as %s, %v", reply, got, err)
+		}
+	}
+}
+
+func TestEveryJSONValueIsCarriedInARequestAndInAReply(t *testing.T) {
+	for _, value := range []string{`null`, `-1.50`, `1e-7`, `[1,2]`, `[""]`, `["a",null]`, `{}`, `{"a":{"b":["x|^~\\&\"\r"]}}`} {
+		object := `{"v":` + value + `}`
+		call, callErr := Question{"c", []byte(object)}.Encode("shop", "card", "1")
+		answer, answerErr := EncodeAnswer(er7.Segment{}, "c", []byte(object))
+		if callErr != nil || answerErr != nil {
+			t.Errorf("%s can't be sent: %v, %v", object, callErr, answerErr)
+			continue
+		}
+		message, _ := er7.Parse(call)
+		if got, err := DecodeQuestion(message); string(got.Request) != object {
+			t.Errorf("the request %s arrived as %s, %v", object, got.Request, err)
+		}
+		ack, _ := er7.Parse(answer)
+		if got, err := (Question{Call: "c"}).DecodeAnswer(ack); string(got) != object {
+			t.Errorf("the reply %s arrived as %s, %v", object, got, err)
+		}
+	}
+}
+
+func TestDataThatIsNotOneJSONValueIsUnreadable(t *testing.T) {
+	for _, data := range []string{`^AP^PDF^Base64^1234`, `^AP^JSON^A^1,"released":true`, `^AP^JSON^A^`, `^AP^JSON^A^1~^AP^JSON^A^2`} {
+		ack, _ := er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\rZCL|c|PERFORMED\rOBX|1|ED|v||" + data))
+		if got, err := (Question{Call: "c"}).DecodeAnswer(ack); !errors.Is(err, ErrUnreadable) {
+			t.Errorf("%s was read as %s, %v", data, got, err)
 		}
 	}
 }

@@ -18,7 +18,7 @@ type hl7Asker struct {
 func (c hl7Asker) answer(a Answer) {
 	ack, err := zcall.EncodeAnswer(c.header, a.Call, a.Reply)
 	if err != nil {
-		slog.Error("HL7 can only carry a reply that is a flat object", "call", a.Call, "error", err)
+		slog.Error("HL7 can only carry a reply that is a JSON object", "call", a.Call, "error", err)
 		return
 	}
 	c.send(mllp.Append(nil, ack))
