@@ -2,8 +2,10 @@ package operator
 
 import (
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -25,6 +27,13 @@ func (s *search) followsAnAct(call string) bool {
 // operator has then had to name a call of its task.
 func (s *search) showsLag(call string) bool {
 	return !s.followsAnAct(call) || slices.ContainsFunc(s.Despite, func(named string) bool { return taskOf(named) == taskOf(call) })
+}
+
+// keepLater takes a line with no time to be later than any before it.
+func keepLater(latest, action *outside.Action) {
+	if action.AtUS >= latest.AtUS || timeOf(action) == 0 {
+		latest.Call, latest.AtUS = strings.Clone(action.Call), action.AtUS
+	}
 }
 
 // noteUnseen follows the survey of a log. Any act that it lacks may be the cell's last, since the

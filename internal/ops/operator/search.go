@@ -58,6 +58,9 @@ type search struct {
 	firstUS map[string]int64
 	// latest has each log's last line of a call that the cell remembers, or of a task that it has not finished.
 	latest []*wire.Evidence
+	// ownShowsLag says that such a line is of a tenant that is still the cell's. The others' lines are not
+	// enough to cut a correction by, since the cell no longer lists their tasks that were unfinished.
+	ownShowsLag bool
 	// unseen has the first acts that their logs lack.
 	unseen []string
 	// signs are those that a log is not whole.
@@ -87,6 +90,9 @@ func (r Replay) search(ctx context.Context) (*search, error) {
 		if err := s.searchLog(ctx, system); err != nil {
 			return nil, err
 		}
+	}
+	if !s.ownShowsLag {
+		s.latest = nil
 	}
 	s.showUnseen()
 	if err := s.findLives(); err != nil {
@@ -207,6 +213,10 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 			s.suspect(action.Call, "the configuration lacks its cell, so nobody has asked what moved there: use the latest, or see --risk-two-owners")
 			return
 		case !s.owned[tenant]:
+			// The cell may have served a tenant that had left, and the records may yet be copied from here.
+			if known && performed(action) && !s.unfinished[taskOf(action.Call)] && cell == s.Cell && s.showsLag(action.Call) {
+				keepLater(&latest, action)
+			}
 			return
 		case !wellFormed || !performed(action):
 			if ours && s.isCovered(action) {
@@ -217,9 +227,9 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 		if sent := s.cell.newest; action.Call == sent.Call && timeOf(action) != 0 {
 			s.slowUS[system] = max(0, sent.SentUS-action.AtUS) // An earlier line with that id is the lost history's.
 		}
-		// A line with no time may be later than any before it.
-		if (known || s.unfinished[taskOf(action.Call)]) && cell == s.Cell && s.showsLag(action.Call) && (action.AtUS >= latest.AtUS || timeOf(action) == 0) {
-			latest.Call, latest.AtUS = strings.Clone(action.Call), action.AtUS
+		if (known || s.unfinished[taskOf(action.Call)]) && cell == s.Cell && s.showsLag(action.Call) {
+			keepLater(&latest, action)
+			s.ownShowsLag = true
 		}
 		// Somebody may have changed a count by hand long ago. Only a gap where a forgotten call would be matters.
 		if skipped(action, known) && (!known && s.isCovered(action) || cell == s.Cell && position > s.cell.firstInFlight) {

@@ -1,0 +1,20 @@
+# N200. A dose that a resumed cell gave to a hospital that had left ends its day early in the new cell
+
+**Showed.** A hospital moved from cell a to cell b in ten hours that both then lost. Both were resumed with their memory. Before it was fenced, cell a released a dose for that hospital, and dated it ten hours early.
+After `confirm-time` and `unfence` for both, the dose counted in cell b for 14 hours. This was played with real engines and the real `unfence`, and not with processes.
+
+**Found by** the engineer who tried to mend [N195](N195-swapped-hospitals-wait-for-each-other.md).
+
+**Cause.** The command passed over every line of a hospital that is no longer the cell's, also when it looked for the lines that show how far behind the cell was. Another hospital's older dose showed no lag, so cell a took its correction back.
+Only that correction keeps cell b from copying records that are dated too early.
+
+**Fix.** The calls of such a hospital's ended orders show the lag too (`findWanted` in operator/search.go). They do not make a cut possible by themselves: a cell with no line of a hospital that it still has keeps its correction, as it did.
+
+**Test.** `TestADoseThatACellGaveWhileBehindToAHospitalThatHadLeftDoesNotEndEarlyInItsNewCell` fails without the fix. The traps are `TestAnUnbilledDoseDoesNotEndEarlyIfItsCellHadServedOnlyTheHospitalThatLeft`, which fails if those lines
+are enough for a cut, and `TestTheLostTimeAgesADoseThoughItsCellsLastCallWasForAHospitalThatHasLeft`.
+
+**Cost.** The case is now like that of a dose which cell a gave to any other hospital while it was behind. Its earlier doses count for longer by the lag, and `unfence` is refused for cell b until a day after `confirm-time`, unless it is given `--risk-two-owners`.
+
+**Still open:** the same dose still counts for 14 hours if its order had not ended when the replay began, as when its bill was out, and no other call shows the lag. `unbilled_dose_of_a_hospital_that_left_test.go` shows it.
+The replay's first step discards such an order and leaves a copy behind ([N90](N90-both-ends-of-a-move-restored.md)), whose calls the cell neither lists nor looks up. No fix of that part was written. To list them would change what every `reconcile` is sent.
+To keep the correction whenever an order is discarded would stop cell b for a day after nearly every such restore of a busy cell. Keeping the senders away, as the [runbook](../../docs/runbook.md#machines-restored-with-their-memory) says, makes it rarer.
