@@ -6,13 +6,31 @@ That ends by itself a day after `confirm-time`. Nothing is lost or released twic
 
 **Cause.** No records are copied from a cell whose window a correction has lengthened, since they may have been dated too early (`TooFarAhead` in engine/copy.go). A replay takes the correction back, but only after the cell has been given the records that it awaits.
 
-**Still open:** all of it. `swapped_hospitals_test.go` shows it. No fix was tried in code, for lack of time. To copy regardless could end a dose's day early, if the source dated it while it was behind.
-A fix would have to show each cell its latest lines, and cut, before the copy, and N194 shows that a cut before the last page is not safe.
+**Still open:** all of it. `swapped_hospitals_test.go` shows it. The attempts below each put a wrong answer in place of the stop, and none was kept.
+
+**Three attempts** were written, all for a copy that is made again:
+
+1. The source's window is compared with the destination's corrected window, and not its plain one. That took 5 lines.
+2. The same, and the destination then keeps as much of its own correction as the source had. That took 8.
+3. A run whose copy is refused for the times still shows its cell the latest lines, which marks the lag and cuts nothing. A source then tells its window as it will be once it is cut. That took about 30.
+
+Each was played with real engines and the real `unfence`, which was run for the two cells in turn, and with the fix of [N200](N200-dose-of-a-hospital-that-left.md), which this work found. Ten hours were lost. Each cell had two hospitals, one of which moved,
+and each hospital had a dose from just before the snapshot. Every dose should count for 24 hours. The table says for how long the worst did. In the second row, cell a keeps its correction under any attempt, which is the cost of N50 and makes its own older doses count for 34 hours too.
+
+| Before it was fenced, cell a released | No fix | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Nothing | both wait | 24 h | **34 h** | 24 h |
+| A dose for the hospital that stayed | both wait | **34 h** | **34 h** | b waits |
+| A dose for the hospital that left | both wait | **14 h** | **34 h** | b waits |
+| The same, and its order had not ended | both wait | **14 h** | **34 h** | **14 h** |
+
+The third came nearest. It mends the case that showed the bug, and makes two cells that swapped behave as two do when only one hospital moved. But so it inherits what is open of N200: where both cells now wait, a dose would end ten hours early.
+It is worth another look once that is mended. It would also have a copy rest on logs that were read before the last run, which [N194](N194-first-run-lacks-a-resend.md) warns of, and that was not played.
 
 **A way out** is `unfence --risk-two-owners` for one cell, which goes on without its copy. With the engine's steps of that played for cell a, cell b's copy was then taken. The hospital that a awaits gets 503
 until `move` is run for it, which fences a again, as the runbook says. That last step was not played here.
 
-**Reviewed.** A second engineer read the test and the copy's checks, and sees no small, safe fix. Three were weighed, and none was written:
+**Reviewed.** A second engineer read the test and the copy's checks, and sees no small, safe fix. Three were weighed before those attempts:
 
 - To compare with the destination's corrected window would let this test's copy through, as both cells have the same correction. But the destination's replay then cuts that by its own lines, and a dose that the source dated while it was behind would end early.
 - To let through only what the source dated before it was resumed needs the moment of that, which no entry shows ([N197](N197-reboot-while-behind.md)).
