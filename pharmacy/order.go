@@ -161,7 +161,7 @@ func (o order) isResentBy(p order) bool {
 	if sameText := o.digest != "" && o.digest == p.digest; sameText || p.isUnread() {
 		return sameText
 	}
-	return o.patient == p.patient && o.cabinet == p.cabinet && o.drug == p.drug &&
+	return o.patient == p.patient && o.cabinet == p.cabinet && o.chartedDrug() == p.chartedDrug() &&
 		o.quantity == p.quantity && (o.rebuilt || o.orderedAtNS == p.orderedAtNS && o.sameOrigin(p))
 }
 

@@ -146,3 +146,15 @@ func TestEverySpellingOfAnNDCHasOneLaneAtItsBin(t *testing.T) {
 	c.Reply("cabinet", "o1", et.Released)
 	c.WantSent("cabinet", "o2")
 }
+
+func TestAResendIsKnownUnderAnySpellingOfItsNDC(t *testing.T) {
+	c := et.New(t)
+	order := c.Order("o1", "ann", "0002-1433-80")
+	c.Dispense(order)
+	for spelling, resend := range map[string]bool{"00002143380": true, "00002-1433-80": true, "0002-1433-81": false} {
+		order.Drug = spelling
+		if got := c.Offer(order); (got.Record != nil) != resend {
+			t.Errorf("as %s it got %+v", spelling, got)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# N204. A resend through another door was refused as `taken` if its drug was an NDC with hyphens
+
+**Showed.** An order for `0002-1433-80` was dispensed through JSON. The same fields got AE through HL7 and 422 through FHIR, as a different order under that id, and so did the other way round. A sender that then ordered anew would get a second dose.
+
+**Found by** the tester of the clients and connectors, with real processes.
+
+**Cause.** HL7 and FHIR keep an NDC as 11 digits, and JSON keeps it as it was sent. The chart and the bin's lane went by the one spelling, but a resend was compared letter by letter.
+
+**Fix.** A resend is compared by the spelling that is charted.
+
+**Test.** `TestAResendIsKnownUnderAnySpellingOfItsNDC` fails without the fix. The tester's script now gets the record at all four pairs of doors.
+
+**Cost.** None.
