@@ -211,3 +211,22 @@ func TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs(t *testing.T) {
 		hung.crash()
 	})
 }
+
+func TestAReplicaThatFoundItsDiskRolledBackStillKnowsThatAfterAReboot(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		r := s.cell.replicas[0]
+		old := r.disk.clone()
+		s.awaitDispensed(s.placed(plainDrug))
+		s.wait(time.Second)
+		r.swapDisk(old)
+		for _, peer := range s.cell.replicas[1:] {
+			peer.crash()
+		}
+		for range 2 {
+			r.start()
+			s.wait(time.Second)
+			s.expect(r.status().DiskLoss == replica.RolledBack, "it has %+v", r.status())
+			r.losePower()
+		}
+	})
+}
