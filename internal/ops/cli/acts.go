@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"text/tabwriter"
 	"time"
@@ -28,21 +29,22 @@ func (p *Program) newActsCommand() *cobra.Command {
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "CELL\tAT\tBY\tACT\tWHY")
 		whole := []map[string]any{}
-		for _, cell := range deployment.Cells {
-			acts, err := operator.Acts(ctx, replicas, &cell)
-			if err != nil {
-				return err
-			}
-			for _, act := range acts {
+		acts := make([][]*wire.Act, len(deployment.Cells))
+		errs := inEachCell(deployment.Cells, func(i int, cell *config.Cell) (err error) {
+			acts[i], err = operator.Acts(ctx, replicas, cell)
+			return err
+		})
+		for i, cell := range deployment.Cells {
+			for _, act := range acts[i] {
 				at := time.UnixMilli(act.AtMs).UTC().Format(time.RFC3339)
 				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%q\n", cell.Name, at, act.By, wire.KindOfAct(act), act.Why)
 				whole = append(whole, map[string]any{"cell": cell.Name, "act": json.RawMessage(protojson.Format(act))})
 			}
 		}
 		if *asJSON {
-			return printIndented(cmd.OutOrStdout(), whole)
+			return errors.Join(append(errs, printIndented(cmd.OutOrStdout(), whole))...)
 		}
-		return table.Flush()
+		return errors.Join(append(errs, table.Flush())...)
 	})
 	return cmd
 }

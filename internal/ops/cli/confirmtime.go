@@ -35,7 +35,7 @@ fails the {task}s in flight that have changed nothing outside, and brings back n
 	only := cmd.Flags().String("cell", "", "tell only this cell")
 	why := requireWhy(cmd)
 	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
-		cells, started := deployment.Cells, time.Now()
+		cells := deployment.Cells
 		if *only != "" {
 			cell, err := deployment.Cell(*only)
 			if err != nil {
@@ -43,12 +43,12 @@ fails the {task}s in flight that have changed nothing outside, and brings back n
 			}
 			cells = []config.Cell{*cell}
 		}
-		var errs []error
-		for _, cell := range cells {
-			// An earlier cell may have taken a while to answer.
-			confirm := &wire.ConfirmTime{TimeMs: stated.Add(time.Since(started)).UnixMilli()}
-			err := operator.Act(ctx, replicas, &cell, &wire.Act{Why: *why, Kind: &wire.Act_ConfirmTime{ConfirmTime: confirm}})
-			if errs = append(errs, err); err == nil {
+		errs := inEachCell(cells, func(_ int, cell *config.Cell) error {
+			confirm := &wire.ConfirmTime{TimeMs: stated.UnixMilli()}
+			return operator.Act(ctx, replicas, cell, &wire.Act{Why: *why, Kind: &wire.Act_ConfirmTime{ConfirmTime: confirm}})
+		})
+		for i, cell := range cells {
+			if errs[i] == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "cell %s has taken the time\n", cell.Name)
 			}
 		}

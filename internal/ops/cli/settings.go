@@ -40,20 +40,21 @@ The deadline and the call's time are shown with the slack that a cell adds to th
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "SOURCE\tORDERING\tWINDOW\tAHEAD\tDEADLINE\tRETENTION\tMAX IN FLIGHT\tCALL\tDEFER\tMAX DEFERRED")
 		printSettings(table, p.App.Say("{name}.toml"), wanted)
-		var errs []error
-		for _, cell := range deployment.Cells {
-			found, err := operator.Settings(ctx, replicas, &cell)
-			if err == nil && *apply && !found.EqualVT(wanted) {
-				found = wanted
-				err = operator.Act(ctx, replicas, &cell, &wire.Act{Why: *why, Kind: &wire.Act_ChangeSettings{ChangeSettings: wanted}})
+		found := make([]*wire.Settings, len(deployment.Cells))
+		errs := inEachCell(deployment.Cells, func(i int, cell *config.Cell) (err error) {
+			if found[i], err = operator.Settings(ctx, replicas, cell); err != nil || !*apply || found[i].EqualVT(wanted) {
+				return err
 			}
-			if err != nil {
-				errs = append(errs, err)
+			found[i] = wanted
+			return operator.Act(ctx, replicas, cell, &wire.Act{Why: *why, Kind: &wire.Act_ChangeSettings{ChangeSettings: wanted}})
+		})
+		for i, cell := range deployment.Cells {
+			if errs[i] != nil {
 				continue
 			}
-			printSettings(table, "cell "+cell.Name, found)
-			if !found.EqualVT(wanted) {
-				errs = append(errs, fmt.Errorf("cell %s does not go by the file's settings", cell.Name))
+			printSettings(table, "cell "+cell.Name, found[i])
+			if !found[i].EqualVT(wanted) {
+				errs[i] = fmt.Errorf("cell %s does not go by the file's settings", cell.Name)
 			}
 		}
 		return errors.Join(append(errs, table.Flush())...)
