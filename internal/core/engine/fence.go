@@ -105,7 +105,9 @@ func (e *Engine) liftFence(incarnation uint64, lifted *wire.Fence) error {
 	for _, queue := range e.state.Parking.Queues {
 		queue.BeforeFence = queue.Tail
 	}
-	e.state.GoneMs = max(e.state.GoneMs, e.expiredMS()) // The replay may have passed over anything older.
+	// The replay may have passed over anything older. Its resend must stay too old if the window is widened.
+	e.state.GoneMs = max(e.state.GoneMs, e.expiredMS())
+	e.state.ForgottenMs = max(e.state.ForgottenMs, e.expiredMS()+e.skewMS()+e.state.Settings.GetAheadMs())
 	e.cutCorrections()
 	e.holdBackArrivals(lifted.Unasked)
 	lifted.Position, lifted.Testimonies = fence.Position, fence.Testimonies

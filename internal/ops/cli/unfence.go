@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
@@ -83,6 +84,9 @@ is taken for fenced.`,
 			defer file.Close()
 			replay.Logs[system] = append(replay.Logs[system], file)
 		}
+		if err := p.checkKeepsEnough(ctx, deployment, replicas, cell, patience); err != nil {
+			return err
+		}
 		if err := replay.Run(ctx); err != nil {
 			return err
 		}
@@ -90,6 +94,21 @@ is taken for fenced.`,
 		return nil
 	})
 	return cmd
+}
+
+// checkKeepsEnough refuses a cell whose settings are from before the file's were lengthened. Its
+// replay would pass over tasks, and entries of histories, that counted in the lost time and still do.
+func (p *Program) checkKeepsEnough(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, cell *config.Cell, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	found, err := operator.Settings(ctx, replicas, cell)
+	if err != nil {
+		return err
+	}
+	if wanted := replicad.Settings(deployment); found.WindowMs < wanted.WindowMs || found.AheadMs < wanted.AheadMs || found.RetentionMs < wanted.RetentionMs {
+		return fmt.Errorf(p.App.Say("cell %s goes by a shorter window, ahead or retention than {name}.toml has: run `{name} settings --apply` first"), cell.Name)
+	}
+	return nil
 }
 
 func (p *Program) printFence(w io.Writer, cell string, fence *onceclient.Fence) {
