@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,8 +45,7 @@ fails the {task}s in flight that have changed nothing outside, and brings back n
 			cells = []config.Cell{*cell}
 		}
 		errs := inEachCell(cells, func(_ int, cell *config.Cell) error {
-			confirm := &wire.ConfirmTime{TimeMs: stated.UnixMilli()}
-			return operator.Act(ctx, replicas, cell, &wire.Act{Why: *why, Kind: &wire.Act_ConfirmTime{ConfirmTime: confirm}})
+			return confirmTime(ctx, *stated, *why, func(ctx context.Context, act *wire.Act) error { return operator.Act(ctx, replicas, cell, act) })
 		})
 		for i, cell := range cells {
 			if errs[i] == nil {
@@ -55,4 +55,22 @@ fails the {task}s in flight that have changed nothing outside, and brings back n
 		return errors.Join(errs...)
 	})
 	return cmd
+}
+
+// restateAfter is how long one statement of the time is resent. It outlasts a slow commit.
+const restateAfter = 20 * time.Second
+
+// confirmTime lets the stated time run on while the cell is away, since a stale one would set the
+// cell back. All its statements are one act, so the cell takes at most one of them.
+func confirmTime(ctx context.Context, stated time.Time, why string, give func(context.Context, *wire.Act) error) error {
+	for id, started := rand.Uint64()|1, time.Now(); ; {
+		confirm := &wire.ConfirmTime{TimeMs: stated.Add(time.Since(started)).UnixMilli()}
+		attempt, cancel := context.WithTimeout(ctx, restateAfter)
+		err := give(attempt, &wire.Act{Id: id, Why: why, Kind: &wire.Act_ConfirmTime{ConfirmTime: confirm}})
+		stale := attempt.Err() != nil
+		cancel()
+		if err == nil || !stale || ctx.Err() != nil {
+			return err
+		}
+	}
 }

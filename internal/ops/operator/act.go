@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,9 +15,9 @@ import (
 	"larchfield.example/unidose/once/onceclient"
 )
 
-// Act gives one cell a command, and returns once it has taken effect.
+// Act gives one cell a command, and returns once it has taken effect. An act with no id gets a new one.
 func Act(ctx context.Context, replicas *onceclient.Client, cell *config.Cell, act *wire.Act) error {
-	act.Id = rand.Uint64() | 1
+	act.Id = cmp.Or(act.Id, rand.Uint64()|1)
 	body, err := protojson.Marshal(act)
 	if err == nil {
 		err = replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodPost, "/v1/acts", json.RawMessage(body), nil)

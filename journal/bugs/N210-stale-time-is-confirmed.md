@@ -1,0 +1,13 @@
+# N210. `confirm-time` resent a stale time while it waited, and set a healthy cell back
+
+**Showed.** The command was given the true time and `--patience 10m` while the cell was down. The replicas started 320 s later, with right clocks, and the cell stepped back by 322 s.
+
+**Found by** the tester of the operator's tools, with real processes.
+
+**Cause.** The act was built once, and its bytes were resent for the whole patience. A cell takes a time that is over five minutes old for a correction.
+
+**Fix.** Every 20 s the command states the time afresh, with what has passed added, under the same act's id.
+
+**Test.** `TestTheStatedTimeRunsOnWhileACellIsAway` fails if one statement is resent for the whole patience.
+
+**Cost.** None.
