@@ -43,6 +43,8 @@ type Doubt struct {
 	// Reply, if there is one, is what the system said, perhaps without its long members. It
 	// proves that the call was performed, and a resolution must agree with it.
 	Reply json.RawMessage `json:"reply,omitempty"`
+	// NeedsNobody says that the call changes nothing, and that its order fails if no reply comes.
+	NeedsNobody bool `json:"needs_nobody,omitempty"`
 	// ListedUS is when the list was made, by the leader's clock.
 	ListedUS int64 `json:"listed_us"`
 }

@@ -710,6 +710,7 @@ components:
         reply:
           type: object
           description: What the system said, perhaps without its long members. It proves that the call was performed, and a resolution must agree with it.
+        needs_nobody: {type: boolean, description: "The call changes nothing, and its order fails if no reply comes."}
         listed_us: {type: integer, description: "When this list was made, in Unix microseconds."}
     Incident:
       type: object

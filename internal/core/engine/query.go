@@ -113,6 +113,8 @@ type Doubt struct {
 	Behind []string
 	// Reply, unless empty, proves that the call was performed. It may be abridged.
 	Reply []byte
+	// NeedsNobody says that the call changes nothing, and that its task can still fail.
+	NeedsNobody bool
 }
 
 // maxBehind keeps a long lane from making the list of doubts quadratic.
@@ -128,7 +130,7 @@ func (e *Engine) Doubts() []Doubt {
 				continue
 			}
 			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
-			doubt.Reply = call.Binding.Heard
+			doubt.Reply, doubt.NeedsNobody = call.Binding.Heard, call.spec.Harmless && task.canFail()
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Tenant == task.Tenant {
 					doubt.Behind = append(doubt.Behind, c.task.Id)

@@ -84,15 +84,10 @@ func serveText(mediaType, text string) http.Handler {
 }
 
 func namesScript(definition *app.Definition) string {
-	words, readOnly := definition.Words, []string{}
-	for _, call := range definition.Rules.Calls() {
-		if call.Harmless {
-			readOnly = append(readOnly, call.Name)
-		}
-	}
+	words := definition.Words
 	names, _ := json.Marshal(map[string]any{ // It holds only text.
 		"app": definition.Name, "tenant": words.Tenant, "task": words.Task, "aTask": definition.Say(" a {task}")[1:],
-		"id": words.Task + "_id", "resolver": words.Resolver, "amended": words.Amended, "done": definition.Done, "readOnly": readOnly,
+		"id": words.Task + "_id", "resolver": words.Resolver, "amended": words.Amended, "done": definition.Done,
 	})
 	return fmt.Sprintf("export const names = %s;\n", names)
 }

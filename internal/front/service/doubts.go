@@ -24,6 +24,8 @@ type Doubt struct {
 	// Reply, if there is one, is what the system said, perhaps without its long members. It
 	// proves that the call was performed, and a resolution must agree with it.
 	Reply json.RawMessage `json:"reply,omitempty"`
+	// NeedsNobody says that the call changes nothing, and that its task fails if no reply comes.
+	NeedsNobody bool `json:"needs_nobody,omitempty"`
 	// ListedUS is when this list was made, by the leader's clock.
 	ListedUS int64 `json:"listed_us"`
 }
@@ -50,7 +52,7 @@ func (s Service) Doubts(ctx context.Context, grant access.Grant, system string) 
 			}
 			shown, err := record.WithRequest(s.App, Doubt{
 				Call: doubt.Call, System: doubt.System, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
-				Behind: append([]string{}, doubt.Behind...), Reply: doubt.Reply, ListedUS: listedUS,
+				Behind: append([]string{}, doubt.Behind...), Reply: doubt.Reply, NeedsNobody: doubt.NeedsNobody, ListedUS: listedUS,
 			}, task.Tenant, task.Id, task.Request)
 			if err != nil {
 				return err

@@ -40,10 +40,10 @@ var bank = &once.App[struct{}]{
 	}}},
 }
 
-// post has a reply whose field has no JSON tag.
+// post has a reply whose field has no JSON tag, and a call that changes nothing.
 var post = &once.App[struct{}]{
 	Name:  "post",
-	Calls: []once.AnyCall{once.NewCall[posting, struct{ Ref string }]("mail")},
+	Calls: []once.AnyCall{once.NewCall[posting, struct{ Ref string }]("mail"), once.NewCall[posting, debited]("track", once.ReadOnly)},
 	Run:   func(*once.Task, struct{}) error { return nil },
 }
 

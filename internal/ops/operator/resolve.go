@@ -69,15 +69,15 @@ func (f Finding) reply(a *app.Definition) ([]byte, error) {
 		return nil, fmt.Errorf("%q is not the id of a call", f.Call)
 	}
 	fields, err := f.fields(a.Recovery, name)
-	switch {
-	case err != nil || !f.Performed:
+	if err != nil || !f.Performed {
 		return nil, err
-	case a.Rules.Calls()[index].Harmless:
-		return nil, fmt.Errorf("a %s call changes nothing: settle it as never performed, and it is made again", name)
 	}
 	reply, err := markAsManual(fields, f.Call, a.ReadsRef(name))
 	if err == nil {
 		err = a.Rules.CheckReply(index, reply)
+	}
+	if err != nil && a.Rules.Calls()[index].Harmless {
+		err = fmt.Errorf("%w; the call changes nothing, so it may be settled as never performed, and is then made again", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("that is no reply to a %s call: %w", name, err)

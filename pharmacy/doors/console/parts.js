@@ -6,6 +6,11 @@ const reply = (fields) => ({ amount }, doubt) => JSON.stringify({ ref: `manual:$
 
 // What can be found out about each system's call.
 const systems = {
+  // This needs a person only for an order that a replay found released.
+  formulary: {
+    question: 'Should the formulary be asked again?',
+    findings: [{ label: 'Ask it again', effect: 'The call is sent to the formulary again. It changes nothing there.' }],
+  },
   cabinet: {
     question: 'Did the cabinet release this dose?',
     findings: [{

@@ -9,7 +9,7 @@ import { callName, sentence } from './words.js';
 const common = [names.tenant, names.id, 'cell', 'admission', 'position'];
 const libraryFields = {
   record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'resolutions'],
-  doubt: [...common, 'call', 'system', 'lane', 'behind', 'reply', 'listed_us'],
+  doubt: [...common, 'call', 'system', 'lane', 'behind', 'reply', 'needs_nobody', 'listed_us'],
   incident: [...common, names.amended, 'id', 'kind', 'call', 'system', 'at', 'believed', 'truth', 'fault', 'taken', 'resolved', 'shim', 'reporter', 'closed'],
 };
 
@@ -27,7 +27,7 @@ export const app = {
 
   filterHint: 'Filter by any field…',
   whileInDoubt: `Until a call is resolved, the later ${names.task}s that share its lane or its state wait and then fail.`,
-  // These two are for a read-only call, which needs nobody.
+  // These two are for a read-only call of a task that can still fail, which needs nobody.
   unanswered: (doubt) => `${sentence(doubt.system)} did not answer`,
   needsNobody: `This needs nobody: it is answered late or its ${names.task} fails.`,
   // More labelled facts of a doubt, and what is already certain about its task.

@@ -5,7 +5,7 @@ import { names } from './names.js';
 import { resolve } from './resolve.js';
 import { ask, poll } from './session.js';
 import { taskLink } from './task.js';
-import { callName, number, plural, sentence } from './words.js';
+import { number, plural, sentence } from './words.js';
 
 const shown = 50;
 // The replica lists no more than this many tasks behind a call.
@@ -41,18 +41,17 @@ function queue({ status, body }, wanted, cell) {
 }
 
 function card(doubt, now) {
-  const harmless = names.readOnly.includes(callName(doubt.call));
   return h('article', { class: 'card doubt' },
     h('div', { class: 'title' },
-      h('h2', null, harmless ? app.unanswered(doubt) : app.question(doubt)),
-      !harmless && h('button', {
+      h('h2', null, doubt.needs_nobody ? app.unanswered(doubt) : app.question(doubt)),
+      !doubt.needs_nobody && h('button', {
         id: `resolve-${doubt.call}`, class: 'primary', 'aria-label': `Resolve the ${doubt.system} call of ${names.task} ${doubt[names.id]}`,
         onclick: () => resolve(doubt, now.user),
       }, 'Resolve…')),
     facts({ ...app.facts(doubt, 'doubt'), [sentence(names.task)]: taskLink(doubt[names.tenant], doubt[names.id], doubt.call), ...app.doubtFacts(doubt) }),
     doubt.reply && h('p', { class: 'note warn' }, `This call was performed. ${sentence(doubt.system)} replied `, h('code', null, JSON.stringify(doubt.reply)), ', and your finding must agree with that.'),
-    h('p', { class: 'behind' }, harmless ? app.needsNobody : behind(doubt, now.total)),
-    !harmless && !doubt.reply && now.systems.find((s) => s.name === doubt.system).settle
+    h('p', { class: 'behind' }, doubt.needs_nobody ? app.needsNobody : behind(doubt, now.total)),
+    !doubt.needs_nobody && !doubt.reply && now.systems.find((s) => s.name === doubt.system).settle
       && h('p', { class: 'behind' }, `${sentence(doubt.system)} can be asked what happened, so this should clear by itself once it is in reach.`));
 }
 
