@@ -106,6 +106,8 @@ func openCounterOf(t *testing.T, app once.App[sale]) *counter {
 
 func (c *counter) Trail() *trail.Recorder { return c.recorder }
 
+func (c *counter) Deployment() *config.Deployment { return &config.Deployment{} }
+
 func (c *counter) NowMS() int64 { return 0 }
 
 func (c *counter) Do(_ context.Context, request *replica.Request, _ time.Duration) (answer replica.Answer) {

@@ -26,7 +26,7 @@ type Attempt struct {
 	Body []byte
 	Err  error
 
-	location, retryAfterSeconds, role string
+	location, retryAfterSeconds, role, cells string
 }
 
 type observerKey struct{}

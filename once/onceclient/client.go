@@ -19,7 +19,7 @@ import (
 // Options says where a deployment is and how to reach it.
 type Options struct {
 	// Cells lists, for one cell or more, the https://HOST:PORT of each replica. The
-	// client learns of the others when it is redirected.
+	// client learns of the others when it is redirected, or asks something of every cell.
 	Cells [][]string
 	Token string
 	// TLS holds the deployment's certificate authority.

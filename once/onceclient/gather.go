@@ -28,19 +28,26 @@ func (e *UnreachedError) Lacks(replicaURL string) bool {
 
 // gather asks every cell for a list, and joins the answers of those that give one. One cell's
 // failure must not hide what the others have.
-func gather[T any](ctx context.Context, c *Client, path string) ([]T, error) {
-	r, err := c.newRequest(http.MethodGet, path, nil)
+func gather[T any](ctx context.Context, c *Client, path string) (list []T, err error) {
+	get, err := c.newRequest(http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}
+	unknown := c.inEveryCell(ctx, get, func(r request, cells []*cell) { list, err = gatherFrom[T](ctx, c, r, cells) })
+	if err == nil && unknown != nil {
+		err = &UnreachedError{first: unknown}
+	}
+	return list, err
+}
+
+func gatherFrom[T any](ctx context.Context, c *Client, r request, cells []*cell) ([]T, error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	cells := c.directory.Load().cells
 	byCell, errs := make([][]T, len(cells)), make([]error, len(cells))
 	var asking sync.WaitGroup
 	for i, cell := range cells {
 		asking.Go(func() {
-			if errs[i] = c.resend(ctx, request{message: r, repeatable: true, cell: cell}, &byCell[i]); errs[i] == nil && c.options.Stragglers > 0 {
+			if errs[i] = c.resend(ctx, r.in(cell), &byCell[i]); errs[i] == nil && c.options.Stragglers > 0 {
 				time.AfterFunc(c.options.Stragglers, giveUp)
 			}
 		})

@@ -2,6 +2,8 @@ package onceclient
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"testing"
 	"time"
 )
@@ -16,5 +18,42 @@ func TestACellThatDoesNotAnswerHidesNoOtherCellsDoubtsOrIncidents(t *testing.T) 
 		if unreached, _ := errors.AsType[*UnreachedError](err); !unreached.Lacks(down.URL) || unreached.Lacks(well.URL) || len(doubts) != 1 || len(incidents) != 1 {
 			t.Errorf("the doubts are %v and the incidents %v, with error %v", doubts, incidents, err)
 		}
+	}
+}
+
+// oneOfTwo is the one cell that a client is given. It has no doubt and no incident.
+func oneOfTwo(t *testing.T, placement http.HandlerFunc) *Client {
+	return connect(t, []*fakeReplica{newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Unidose-Cells", "2")
+		switch r.URL.Path {
+		case "/v1/placement":
+			placement(w, r)
+		case "/v1/incidents/closures":
+			w.WriteHeader(http.StatusConflict)
+		default:
+			fmt.Fprint(w, "[]")
+		}
+	})})
+}
+
+func TestACellThatTheClientWasNotGivenIsAskedToo(t *testing.T) {
+	other := newFakeReplica(t, answer(200, `[{"call":"b:1:t:x:card:1"}]`))
+	placement := answer(200, fmt.Sprintf(`{"cells":{"b":[%q]}}`, other.URL))
+	if doubts, err := oneOfTwo(t, placement).Doubts(t.Context(), ""); err != nil || len(doubts) != 1 {
+		t.Errorf("the doubts are %v, with error %v", doubts, err)
+	}
+	if err := oneOfTwo(t, placement).CloseIncidents(t.Context(), "b:1:t:x:card:1", "seen"); err != nil {
+		t.Errorf("closing got %v", err)
+	}
+}
+
+func TestAListSaysThatItLacksACellWhichCannotBeFound(t *testing.T) {
+	c := oneOfTwo(t, answer(503, `{}`))
+	_, err := c.Incidents(t.Context(), false)
+	if _, unreached := errors.AsType[*UnreachedError](err); !unreached {
+		t.Errorf("the list came with error %v", err)
+	}
+	if err := c.CloseIncidents(t.Context(), "b:1:t:x:card:1", "seen"); err == nil || errors.Is(err, ErrNoIncident) {
+		t.Errorf("closing got %v", err)
 	}
 }

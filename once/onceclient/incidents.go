@@ -1,6 +1,7 @@
 package onceclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -68,15 +69,20 @@ var ErrNoIncident = errors.New("that call has no incident")
 // CloseIncidents closes a call's incidents, in every cell that has any, in the name of
 // the client's token. It is safe to repeat: the first closure is the one that is kept.
 func (c *Client) CloseIncidents(ctx context.Context, call, why string) error {
-	r, err := c.newRequest(http.MethodPost, "/v1/incidents/closures", map[string]string{"call": call, "why": why})
+	post, err := c.newRequest(http.MethodPost, "/v1/incidents/closures", map[string]string{"call": call, "why": why})
 	if err != nil {
 		return err
 	}
+	unknown := c.inEveryCell(ctx, post, func(r request, cells []*cell) { err = c.closeIn(ctx, r, cells) })
+	return cmp.Or(unknown, err)
+}
+
+func (c *Client) closeIn(ctx context.Context, r request, cells []*cell) error {
 	var found atomic.Bool
 	var closing errgroup.Group
-	for _, cell := range c.directory.Load().cells {
+	for _, cell := range cells {
 		closing.Go(func() error {
-			err := c.resend(ctx, request{message: r, repeatable: true, cell: cell}, nil)
+			err := c.resend(ctx, r.in(cell), nil)
 			if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusConflict {
 				return nil
 			}

@@ -41,6 +41,8 @@ type request struct {
 	cell *cell
 	// task is nil unless the request submits one.
 	task *progress
+	// census is nil unless the request goes to every cell.
+	census *census
 }
 
 func (c *Client) resend(ctx context.Context, r request, out any) error {
@@ -68,6 +70,7 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 			if r.task != nil {
 				r.task.deferred = last.defers()
 			}
+			r.census.note(last)
 			return last.decode(out)
 		}
 		home := cmp.Or(r.cell, c.home(tenant, 0))

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"strconv"
 
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
@@ -24,6 +25,15 @@ func (a *api) redirect(err error) (replicaURL string, _ error) {
 		return "", &problem{Status: http.StatusServiceUnavailable, Detail: elsewhere.Error() + ", which this replica's configuration lacks"}
 	}
 	return replicaURL, &problem{Status: http.StatusTemporaryRedirect, Detail: elsewhere.Error()}
+}
+
+// countingCells is for a route at which a client must ask every cell. None of those redirects, so
+// it says how many cells there are. The placement would too, but a halted cell does not give it.
+func (a *api) countingCells(handle httpdoor.Handler) httpdoor.Handler {
+	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+		w.Header().Set("Unidose-Cells", strconv.Itoa(len(a.node.Deployment().Cells)))
+		return handle(w, r, grant)
+	}
 }
 
 func (a *api) getPlacement(w http.ResponseWriter, r *http.Request, grant access.Grant) error {

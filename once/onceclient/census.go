@@ -1,0 +1,46 @@
+package onceclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+)
+
+// A census is the most cells that any answer to a request says there are. A client may have
+// been given only some, and a request for every cell must not pass over the rest in silence.
+type census struct {
+	mu    sync.Mutex
+	cells int
+}
+
+// note does nothing for a nil census.
+func (s *census) note(answer Attempt) {
+	if s == nil {
+		return
+	}
+	cells, _ := strconv.Atoi(answer.cells) // An answer that does not say counts none.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cells = max(s.cells, cells)
+}
+
+// inEveryCell calls ask with the cells that the client knows. If their answers show that
+// there are more, it learns of those and calls ask again. It returns an error if it can't.
+func (c *Client) inEveryCell(ctx context.Context, m message, ask func(r request, cells []*cell)) error {
+	for {
+		cells, said := c.directory.Load().cells, new(census)
+		if ask(request{message: m, repeatable: true, census: said}, cells); said.cells <= len(cells) {
+			return nil
+		}
+		if err := c.LearnPlacement(ctx); c.Cells() == len(cells) {
+			return fmt.Errorf("the client knows only %d of %d cells: %w", len(cells), said.cells, cmp.Or(err, errUnavailable))
+		}
+	}
+}
+
+func (r request) in(cell *cell) request {
+	r.cell = cell
+	return r
+}
