@@ -154,7 +154,9 @@ func resourceID(order string) string {
 		return id
 	}
 	sum := sha256.Sum256([]byte(order))
-	return hex.EncodeToString(sum[:])
+	return "digest." + hex.EncodeToString(sum[:28])
 }
+
+var digestID = regexp.MustCompile(`^digest\.[0-9a-f]{56}$`)
 
 func orderID(resource string) string { return strings.ReplaceAll(resource, ".-", "_") }

@@ -48,7 +48,7 @@ func (d *door) show(v view, record *pharmacy.Record) any {
 
 func (d *door) read(v view) once.Handler {
 	return func(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
-		record, err := d.service.Get(r.Context(), grant, r.PathValue("hospital"), orderID(r.PathValue("id")))
+		record, err := d.get(r.Context(), grant, r.PathValue("hospital"), orderID(r.PathValue("id")))
 		if err != nil {
 			return err
 		}
@@ -118,8 +118,17 @@ func (v view) parseSearch(rawQuery string) (by parameter, value string, err erro
 	return by, "", refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "a search takes one value of just one of: "+strings.Join(known, ", "))
 }
 
-func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital, id string) ([]*pharmacy.Record, error) {
+// get does not say of a digest that there is no such order, since it can't look one up.
+func (d *door) get(ctx context.Context, grant once.Grant, hospital, id string) (*pharmacy.Record, error) {
 	record, err := d.service.Get(ctx, grant, hospital, id)
+	if errors.Is(err, once.ErrNotFound) && digestID.MatchString(id) {
+		return nil, errDigest
+	}
+	return record, err
+}
+
+func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital, id string) ([]*pharmacy.Record, error) {
+	record, err := d.get(ctx, grant, hospital, id)
 	if errors.Is(err, once.ErrNotFound) {
 		return nil, nil
 	}

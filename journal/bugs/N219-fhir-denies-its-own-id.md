@@ -1,0 +1,16 @@
+# N219. FHIR said that a dispensed order does not exist, when asked by the id that it gave out
+
+**Showed.** An order came through JSON with an id that FHIR can't spell: it held `.-`, or passed 64 characters once each `_` counted twice. A search by patient showed
+its dispense under a digest. A read of that gave 404, and a search by its `prescription` found nothing.
+
+**Found by** the tester of the doors.
+
+**Cause.** The door took the digest for an order's id, and reported that no order has it.
+
+**Fix.** A digest now begins with `digest.`, and a read or a search by one gets 400, which says that the order may have dispensed and how to find it. There are more ids
+of orders than FHIR has ids, so no spelling can be undone for all of them. To show no id at all would break FHIR's rule that a stored resource has one.
+
+**Test.** `TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith`. On real processes both requests now get 400. The tester's script asks for 200, and so still fails.
+
+**Cost.** The FHIR ids of such orders have changed. They are still found only by `identifier` or `patient`: to read them by id would take an index of digests that moves and
+is restored with the records, which was not tried. `MedicationDispense/a.-b` is still the order `a_b`, as its `identifier` says.
