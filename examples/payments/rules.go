@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -55,7 +56,11 @@ var app = &once.App[payment]{
 }
 
 func check(p payment) error {
-	if p.Payer == "" || p.Payee == "" || p.Payer == p.Payee || p.Cents < 1 || p.Cents > maxOwed {
+	// Names are bounded, so that no call can turn out too long once the card has been charged.
+	if err := cmp.Or(once.CheckName("payer", p.Payer), once.CheckName("payee", p.Payee)); err != nil {
+		return err
+	}
+	if p.Payer == p.Payee || p.Cents < 1 || p.Cents > maxOwed {
 		return errors.New("a payment needs two different accounts, and 1 to 50,000 cents")
 	}
 	return nil

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"larchfield.example/unidose/once/oncetest"
@@ -20,4 +21,12 @@ func TestPaymentsKeepThePromisesThroughFaults(t *testing.T) {
 // For a long run, add -once.faults=100.
 func TestPaymentsKeepThePromisesWithRealProcesses(t *testing.T) {
 	oncetest.Chaos(t, app, aPayment, oncetest.ChaosOptions{})
+}
+
+// A name that only just fits the request would not fit a later call, which would leave a charged payment stuck.
+func TestALongNameIsRefusedBeforeTheCardIsCharged(t *testing.T) {
+	long := strings.Repeat("x", 32_690)
+	if check(payment{Payer: "ann", Payee: long, Cents: 1}) == nil || check(payment{Payer: long, Payee: "bob", Cents: 1}) == nil {
+		t.Error("it was taken")
+	}
 }
