@@ -16,7 +16,8 @@ With real processes, 2,000 such orders came in the first second, and the cabinet
 
 **Cost.** New fields in the state. Under `total`, a burst of over 35 or so orders for one patient and drug meets 429, though most would be rejected at once.
 
-**Still open:** a flood of different drugs that interact is admitted, and may reach its deadline, if all of it comes before the formulary has answered for any. `first_flood_test.go` shows it.
+**Still open:** a flood of different drugs that interact is admitted, and may reach its deadline, if all of it comes before the formulary has answered for any. `first_flood_test.go` shows it,
+and that the same holds in lanes if the flood goes to and fro between a few bins ([N208](N208-waits-chain-through-a-bin.md)).
 Until that answer it can't be told from ordinary traffic, in which a patient's orders also come together and do not conflict. We tried counting any two orders for a patient as a conflict. That
 closed this, but the usual 3,000 orders a second then met 49,441 answers of 429 in 10 s.
 

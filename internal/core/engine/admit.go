@@ -71,7 +71,7 @@ const (
 	CauseCell = "cell_full"
 	// CauseDeferred: the parked tasks fill their room, or the tenant's share of it.
 	CauseDeferred = "deferred_full"
-	// CauseLane: one of the task's lanes is full.
+	// CauseLane: one of the task's lanes is full, or it would wait there for too many rounds.
 	CauseLane = "lane_full"
 	// CauseOverload: the cell is offered more than it can do, so the replica has shortened its queue.
 	CauseOverload = "overload"
@@ -85,8 +85,8 @@ const (
 	// maxStateLane bounds the lane of a stored value. It is small because a task that leaves
 	// such a lane may wake all that are behind it.
 	maxStateLane = 256
-	// maxSteppedLane is for calls that go one at a time, and for claims with the same tag, whose
-	// tasks do. The last of them is still answered well within the deadline.
+	// maxSteppedLane is for calls that go one at a time, for claims with the same tag, whose tasks
+	// do, and for the rounds of a chain. The last of them is still answered well within the deadline.
 	maxSteppedLane   = 64
 	maxPipelinedLane = 2048
 
@@ -125,8 +125,12 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if receipt := e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)); receipt.Refusal != Accepted {
 		return receipt
 	}
-	if cause := e.lacksRoom(admit.Tenant); cause != "" || e.anyLaneFull(admit.Tenant, plan) {
-		return Receipt{Refusal: Overloaded, Why: cmp.Or(cause, CauseLane)}
+	if cause := e.lacksRoom(admit.Tenant); cause != "" {
+		return Receipt{Refusal: Overloaded, Why: cause}
+	}
+	wait, full := e.surveyLanes(admit.Tenant, plan)
+	if full {
+		return Receipt{Refusal: Overloaded, Why: CauseLane}
 	}
 
 	e.state.LastAdmission++
@@ -143,6 +147,8 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.state.Settings.GetTotal() {
 		task.takePosition()
 		task.foreseeRound()
+	} else {
+		task.takeRounds(wait.placed, wait.unplaced())
 	}
 	return Receipt{Admission: task.Admission, Created: true}
 }
@@ -183,14 +189,20 @@ func (e *Engine) lacksRoom(tenant string) (cause string) {
 	return ""
 }
 
-func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
+// surveyLanes returns what a new task would wait for in its lanes, and whether that is too much.
+func (e *Engine) surveyLanes(tenant string, plan *Plan) (wait outlook, full bool) {
 	for _, claim := range plan.Claims {
-		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil && set.lanes[0].isFullFor(claim.Tag) {
-			return true
+		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil {
+			l := &set.lanes[0]
+			if l.isFullFor(claim.Tag) {
+				return wait, true
+			}
+			wait.addPlaced(l.lastWith(claim.Tag), true)
+			wait.addReserved(l.newestWith(claim.Tag), true)
 		}
 	}
 	if e.state.Settings.Total {
-		return false // Its one lane belongs to all tenants, and isBacklogged shares it out.
+		return wait, false // Its one lane belongs to all tenants, and isBacklogged shares it out.
 	}
 	var set *laneSet
 	var looked string
@@ -205,12 +217,14 @@ func (e *Engine) anyLaneFull(tenant string, plan *Plan) bool {
 		if set == nil {
 			continue
 		}
-		length, stepped := set.lanes[spec.system.index].claims, spec.system.isStepped()
-		if stepped && length >= maxSteppedLane || length >= maxPipelinedLane {
-			return true
+		l, stepped := &set.lanes[spec.system.index], spec.system.isStepped()
+		if stepped && l.claims >= maxSteppedLane || l.claims >= maxPipelinedLane {
+			return wait, true
 		}
+		wait.addPlaced(l.last, stepped)
+		wait.addReserved(l.newest, stepped)
 	}
-	return false
+	return wait, e.isChainTooLong(wait)
 }
 
 // isFullFor is for the lane of a stored value. A claim that is only reserved may have any tag,
@@ -263,6 +277,7 @@ func (e *Engine) enter(task *Task, program Program) {
 	if task.OpensRound {
 		e.rounds.add(task)
 	}
+	e.chains.count(task, +1)
 
 	task.claims = append(task.claims, make([]claim, len(plan.Claims))...)
 	for i := 0; task.HoldsClaims && i < len(plan.Claims); i++ {

@@ -48,6 +48,7 @@ type Engine struct {
 	lanes    nameIndex[laneSet]
 	share    fair.Share
 	rounds   rounds
+	chains   chains
 	// stuck counts the calls that resumed tasks can't make, because they have a fault.
 	stuck fair.Share
 	// woken is sorted by number. wokenSpace is its memory, unless it is long.

@@ -10,6 +10,8 @@ import (
 type lane struct {
 	set         *laneSet
 	first, last *claim
+	// newest is the latest of the claims that have only reserved room.
+	newest *claim
 	// claims counts the reserved ones too.
 	claims int
 	// unsure counts the calls that are in doubt or belong to a closed epoch.
@@ -34,7 +36,9 @@ type laneSet struct {
 type claim struct {
 	lane          *lane
 	ahead, behind *claim
-	task          *Task
+	// older and newer link the claims that have only reserved room, in order of admission.
+	older, newer *claim
+	task         *Task
 	// call is nil in a stored value's lane, where tag is that of the plan's Claim.
 	call *call
 	tag  string
@@ -90,10 +94,45 @@ func (l *lane) all() iter.Seq[*claim] {
 	}
 }
 
+// lastWith returns the last claim in the queue that has the tag, or nil.
+func (l *lane) lastWith(tag string) *claim {
+	c := l.last
+	for c != nil && c.tag != tag {
+		c = c.ahead
+	}
+	return c
+}
+
+// newestWith is lastWith for the claims that have only reserved room.
+func (l *lane) newestWith(tag string) *claim {
+	c := l.newest
+	for c != nil && c.tag != tag {
+		c = c.older
+	}
+	return c
+}
+
 func (l *lane) reserve(c *claim, task *Task, call *call) {
-	*c = claim{lane: l, task: task, call: call}
+	*c = claim{lane: l, task: task, call: call, older: l.newest}
+	if l.newest != nil {
+		l.newest.newer = c
+	}
+	l.newest = c
 	l.claims++
 	l.set.claims++
+}
+
+// endReservation does nothing if the claim has joined its lane.
+func (c *claim) endReservation() {
+	if c.lane.newest == c {
+		c.lane.newest = c.older
+	} else if c.newer != nil {
+		c.newer.older = c.older
+	}
+	if c.older != nil {
+		c.older.newer = c.newer
+	}
+	c.older, c.newer = nil, nil
 }
 
 // join puts the claim in the lane where it has reserved room, if it has any. Its place is the
@@ -103,6 +142,7 @@ func (c *claim) join() {
 	if l == nil {
 		return
 	}
+	c.endReservation()
 	for c.ahead = l.last; c.ahead != nil && c.ahead.task.Position > c.task.Position; {
 		c.ahead, c.behind = c.ahead.ahead, c.ahead
 	}
@@ -135,6 +175,7 @@ func (e *Engine) leave(c *claim) {
 		return
 	}
 	e.wakeBehind(c)
+	c.endReservation()
 	if l.first == c {
 		l.first = c.behind
 	} else if c.ahead != nil {

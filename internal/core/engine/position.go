@@ -21,6 +21,7 @@ func (t *Task) takePosition() {
 	e.state.LastPosition++
 	t.Position = e.state.LastPosition
 	e.table.digest.addNumber(t.Admission)
+	t.placeInChain()
 	t.joinLanes()
 }
 

@@ -8,7 +8,7 @@ import (
 
 // Under total ordering, a task that waits for a stored value stalls every task behind it. So the
 // line moves in rounds. The tasks of one round run side by side, and the first that must wait for
-// one of them opens the next.
+// one of them opens the next. In lanes there are many such lines, which chain.go tells apart.
 //
 // A wait for a claim with the same tag is foreseen at admission. Which other tags a task will read
 // shows only when it does, so until then it counts as recent tasks have turned out.
@@ -41,7 +41,9 @@ func (t *Task) foreseeRound() {
 
 // findRound follows a task's first wait for a stored value.
 func (t *Task) findRound(ahead *Task) {
-	if state := t.engine.state; state.Settings.Total && t.openRoundBehind(ahead) {
+	if state := t.engine.state; !state.Settings.Total {
+		t.chainBehind(ahead)
+	} else if t.openRoundBehind(ahead) {
 		state.FoundRoundsPpm = min(state.FoundRoundsPpm+million/foundSamples, million)
 	}
 }
@@ -68,6 +70,7 @@ func (t *Task) leaveRound() {
 		e.rounds.openers.Delete(t.number)
 		e.rounds.Release(t.Tenant)
 	}
+	t.takeRounds(place{}, place{})
 }
 
 // isLineTooLong reports whether a new task of the tenant would wait for too many rounds.
@@ -85,10 +88,12 @@ func (e *Engine) isLineTooLong(tenant string) bool {
 	return e.exceeds(likelyWork, e.rounds.Total()+likely(unread), held, 1, e.roundUS())
 }
 
-// roundUS is a turn of each system that tasks call while they hold a value, or of the slowest
-// system until one has been seen to be. It is half as long again, since a round may have to wait
-// for the slowest of many calls.
-func (e *Engine) roundUS() int64 {
+// roundUS is half as long again as a lone task's round, since it may have to wait for the slowest of many calls.
+func (e *Engine) roundUS() int64 { return e.loneRoundUS() * 3 / 2 }
+
+// loneRoundUS is a turn of each system that tasks call while they hold a value, or of the slowest
+// system until one has been seen to be.
+func (e *Engine) loneRoundUS() int64 {
 	var sum, slowest int64
 	for _, s := range e.systems {
 		if slowest = max(slowest, e.turnUS(s)); s.Health.InRound {
@@ -98,5 +103,5 @@ func (e *Engine) roundUS() int64 {
 	if sum == 0 {
 		sum = slowest
 	}
-	return sum * 3 / 2
+	return sum
 }

@@ -16,7 +16,7 @@ import (
 func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
 	e := &Engine{
 		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{Trail: &wire.TrailState{}, Lineage: &wire.Lineage{}},
-		byName: newNameIndex[Task](), lanes: newNameIndex[laneSet](),
+		byName: newNameIndex[Task](), lanes: newNameIndex[laneSet](), chains: chains{},
 	}
 	e.table.openLayer(0)
 	if err := e.state.UnmarshalVT(saved); err != nil {

@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"maps"
+	"slices"
+
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
@@ -35,6 +38,7 @@ func (e *Engine) Verify() {
 func (e *Engine) verifyTasks() {
 	var share, rounds fair.Share
 	var last, unplaced uint64
+	chained := chains{}
 	for task := range e.tasks.all() {
 		e.assert(last < task.number && (task.Admission <= e.state.LastAdmission || task.Inherited), "tasks are in order of admission")
 		e.assert(task.Position <= e.state.LastPosition || task.Inherited, "a task's position has been given out")
@@ -50,6 +54,13 @@ func (e *Engine) verifyTasks() {
 			rounds.Take(task.Tenant)
 			e.assert(task.HoldsClaims && e.rounds.openers.Contains(task.number), "a task that opens a round is among the openers")
 		}
+		e.assert(task.PlacedRound == nil || task.HoldsClaims, "a task is in a chain only while it holds its claims")
+		e.assert(task.UnplacedRound == nil || task.Position == 0, "a task with a position is in no chain of those that have none")
+		chained.count(task, +1)
+	}
+	e.assert(len(chained) == len(e.chains), "chains hold only tasks in flight")
+	for _, chain := range slices.Sorted(maps.Keys(chained)) {
+		e.assert(slices.Equal(chained[chain], e.chains[chain]), "a chain's rounds equal a recount")
 	}
 	e.assert(e.state.LastAdmission == e.state.LastPosition+unplaced || e.state.Replay != nil, "every task that was admitted takes one position")
 	e.assert(share.Total() == e.tasks.Len() && share.Total() == e.byName.len(), "the count of tasks equals a recount")
@@ -130,6 +141,13 @@ func (e *Engine) verifyLane(l *lane, claims, joined int) {
 		}
 		ahead, length = c, length+1
 	}
+	reserved := 0
+	for c := l.newest; c != nil; c = c.older {
+		e.assert(c.lane == l && c.task.Position == 0 && (c.older == nil || c.older.newer == c && c.older.task.number <= c.task.number),
+			"a lane's reservations are in order of admission")
+		reserved++
+	}
+	e.assert(reserved == claims-joined, "a claim is either in its lane or among its reservations")
 	for i := range l.set.lanes {
 		inSet += l.set.lanes[i].claims
 	}

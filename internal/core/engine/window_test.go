@@ -94,10 +94,13 @@ func (r *rush) open(windows map[string]uint32) {
 
 // offer reports whether the order was admitted. Each is for a bin of its own.
 func (r *rush) offer(hospital, patient string) bool {
+	return r.offerAt(hospital, patient, fmt.Sprint(r.orders+1), r.drugs[len(r.admitted)%len(r.drugs)])
+}
+
+func (r *rush) offerAt(hospital, patient, cabinet, drug string) bool {
 	r.orders++
 	id := fmt.Sprint(r.orders)
-	drug := r.drugs[len(r.admitted)%len(r.drugs)]
-	order := pharmacy.Order{Hospital: hospital, OrderID: id, Patient: patient, Cabinet: id, Drug: drug, Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"}
+	order := pharmacy.Order{Hospital: hospital, OrderID: id, Patient: patient, Cabinet: cabinet, Drug: drug, Quantity: 1, OrderedAt: "2027-01-04T08:00:00Z"}
 	admit, _ := pharmacytest.Admit(order)
 	r.Begin(&wire.Entry{})
 	receipt := r.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})

@@ -281,8 +281,10 @@ type EngineState struct {
 	// Under total ordering, how many of each million recent tasks opened a round that was not
 	// foreseen. See engine/round.go.
 	FoundRoundsPpm int64 `protobuf:"varint,133,opt,name=found_rounds_ppm,json=foundRoundsPpm,proto3" json:"found_rounds_ppm,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of the latest chain of rounds. See engine/chain.go.
+	LastChain     uint64 `protobuf:"varint,134,opt,name=last_chain,json=lastChain,proto3" json:"last_chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EngineState) Reset() {
@@ -521,6 +523,13 @@ func (x *EngineState) GetParking() *Parking {
 func (x *EngineState) GetFoundRoundsPpm() int64 {
 	if x != nil {
 		return x.FoundRoundsPpm
+	}
+	return 0
+}
+
+func (x *EngineState) GetLastChain() uint64 {
+	if x != nil {
+		return x.LastChain
 	}
 	return 0
 }
@@ -1263,6 +1272,10 @@ type Task struct {
 	OpensRound bool `protobuf:"varint,131,opt,name=opens_round,json=opensRound,proto3" json:"opens_round,omitempty"`
 	// It has waited for a claim with another tag than its own, or been waited for by one, and still holds its claims.
 	WaitedAcrossTags bool `protobuf:"varint,132,opt,name=waited_across_tags,json=waitedAcrossTags,proto3" json:"waited_across_tags,omitempty"`
+	// While it holds its claims, its round behind the tasks that have a position and, until it has one
+	// too, among those that have none. Either is absent if it waits for nothing. See engine/chain.go.
+	PlacedRound   *Round `protobuf:"bytes,133,opt,name=placed_round,json=placedRound,proto3" json:"placed_round,omitempty"`
+	UnplacedRound *Round `protobuf:"bytes,134,opt,name=unplaced_round,json=unplacedRound,proto3" json:"unplaced_round,omitempty"`
 	// It waits on the disk to make its deferred calls.
 	Parked bool `protobuf:"varint,30,opt,name=parked,proto3" json:"parked,omitempty"`
 	// Unless zero, it was parked, and is back in memory under this number.
@@ -1509,6 +1522,20 @@ func (x *Task) GetWaitedAcrossTags() bool {
 		return x.WaitedAcrossTags
 	}
 	return false
+}
+
+func (x *Task) GetPlacedRound() *Round {
+	if x != nil {
+		return x.PlacedRound
+	}
+	return nil
+}
+
+func (x *Task) GetUnplacedRound() *Round {
+	if x != nil {
+		return x.UnplacedRound
+	}
+	return nil
 }
 
 func (x *Task) GetParked() bool {
@@ -2593,6 +2620,59 @@ func (x *Marker) GetVouched() bool {
 	return false
 }
 
+// A Round is one of those that the tasks of a chain go in. See engine/chain.go.
+type Round struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chain         uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Round) Reset() {
+	*x = Round{}
+	mi := &file_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Round) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Round) ProtoMessage() {}
+
+func (x *Round) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Round.ProtoReflect.Descriptor instead.
+func (*Round) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Round) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Round) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type LogFrame_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -2604,7 +2684,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2696,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2746,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xfa\b\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x9a\t\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -2698,7 +2778,9 @@ const file_state_proto_rawDesc = "" +
 	"\x0ecompared_index\x18\x0e \x01(\x04R\rcomparedIndex\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12*\n" +
 	"\aparking\x18\x1e \x01(\v2\x10.unidose.ParkingR\aparking\x12)\n" +
-	"\x10found_rounds_ppm\x18\x85\x01 \x01(\x03R\x0efoundRoundsPpmJ\x06\b\x82\x01\x10\x85\x01\"\xb2\x01\n" +
+	"\x10found_rounds_ppm\x18\x85\x01 \x01(\x03R\x0efoundRoundsPpm\x12\x1e\n" +
+	"\n" +
+	"last_chain\x18\x86\x01 \x01(\x04R\tlastChainJ\x06\b\x82\x01\x10\x85\x01\"\xb2\x01\n" +
 	"\aParking\x12,\n" +
 	"\x06queues\x18\x01 \x03(\v2\x14.unidose.ParkedQueueR\x06queues\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x16\n" +
@@ -2772,7 +2854,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x19\n" +
-	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\x9b\b\n" +
+	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\x87\t\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2808,7 +2890,9 @@ const file_state_proto_rawDesc = "" +
 	"\tcommitted\x18\x82\x01 \x01(\bR\tcommitted\x12 \n" +
 	"\vopens_round\x18\x83\x01 \x01(\bR\n" +
 	"opensRound\x12-\n" +
-	"\x12waited_across_tags\x18\x84\x01 \x01(\bR\x10waitedAcrossTags\x12\x16\n" +
+	"\x12waited_across_tags\x18\x84\x01 \x01(\bR\x10waitedAcrossTags\x122\n" +
+	"\fplaced_round\x18\x85\x01 \x01(\v2\x0e.unidose.RoundR\vplacedRound\x126\n" +
+	"\x0eunplaced_round\x18\x86\x01 \x01(\v2\x0e.unidose.RoundR\runplacedRound\x12\x16\n" +
 	"\x06parked\x18\x1e \x01(\bR\x06parked\x12\x18\n" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
 	"\tinherited\x18  \x01(\bR\tinherited\x12#\n" +
@@ -2929,7 +3013,10 @@ const file_state_proto_rawDesc = "" +
 	"\x06Marker\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\x12\x18\n" +
-	"\avouched\x18\x03 \x01(\bR\avouchedB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\avouched\x18\x03 \x01(\bR\avouched\"5\n" +
+	"\x05Round\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once
@@ -2944,7 +3031,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -2966,52 +3053,55 @@ var file_state_proto_goTypes = []any{
 	(*LogHead)(nil),        // 17: unidose.LogHead
 	(*LogFrame)(nil),       // 18: unidose.LogFrame
 	(*Marker)(nil),         // 19: unidose.Marker
-	(*LogFrame_Entry)(nil), // 20: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 21: unidose.Settings
-	(*Timekeeping)(nil),    // 22: unidose.Timekeeping
-	(*Tenancy)(nil),        // 23: unidose.Tenancy
-	(*TrailState)(nil),     // 24: unidose.TrailState
-	(*Lineage)(nil),        // 25: unidose.Lineage
-	(*RollCall)(nil),       // 26: unidose.RollCall
-	(*Fence)(nil),          // 27: unidose.Fence
-	(*Replay)(nil),         // 28: unidose.Replay
-	(*Incident)(nil),       // 29: unidose.Incident
-	(*Resolve)(nil),        // 30: unidose.Resolve
+	(*Round)(nil),          // 20: unidose.Round
+	(*LogFrame_Entry)(nil), // 21: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 22: unidose.Settings
+	(*Timekeeping)(nil),    // 23: unidose.Timekeeping
+	(*Tenancy)(nil),        // 24: unidose.Tenancy
+	(*TrailState)(nil),     // 25: unidose.TrailState
+	(*Lineage)(nil),        // 26: unidose.Lineage
+	(*RollCall)(nil),       // 27: unidose.RollCall
+	(*Fence)(nil),          // 28: unidose.Fence
+	(*Replay)(nil),         // 29: unidose.Replay
+	(*Incident)(nil),       // 30: unidose.Incident
+	(*Resolve)(nil),        // 31: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
-	21, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	22, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	22, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	23, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
 	6,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	9,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	23, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	24, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
-	25, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	26, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	27, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	28, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
-	29, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
+	24, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	25, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
+	26, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	27, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	28, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
+	29, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
+	30, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
 	4,  // 11: unidose.EngineState.parking:type_name -> unidose.Parking
 	5,  // 12: unidose.Parking.queues:type_name -> unidose.ParkedQueue
 	8,  // 13: unidose.Epoch.stream:type_name -> unidose.Vote
 	7,  // 14: unidose.Epoch.health:type_name -> unidose.SystemHealth
 	15, // 15: unidose.Task.calls:type_name -> unidose.Call
-	30, // 16: unidose.Task.resolutions:type_name -> unidose.Resolve
+	31, // 16: unidose.Task.resolutions:type_name -> unidose.Resolve
 	14, // 17: unidose.Task.settled:type_name -> unidose.Settled
-	11, // 18: unidose.Task.waits:type_name -> unidose.Wait
-	10, // 19: unidose.Task.resends:type_name -> unidose.Sending
-	0,  // 20: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	13, // 21: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 22: unidose.Call.stage:type_name -> unidose.Call.Stage
-	16, // 23: unidose.Call.binding:type_name -> unidose.Binding
-	19, // 24: unidose.LogHead.marker:type_name -> unidose.Marker
-	19, // 25: unidose.LogHead.inherited:type_name -> unidose.Marker
-	17, // 26: unidose.LogFrame.head:type_name -> unidose.LogHead
-	20, // 27: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 18: unidose.Task.placed_round:type_name -> unidose.Round
+	20, // 19: unidose.Task.unplaced_round:type_name -> unidose.Round
+	11, // 20: unidose.Task.waits:type_name -> unidose.Wait
+	10, // 21: unidose.Task.resends:type_name -> unidose.Sending
+	0,  // 22: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	13, // 23: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 24: unidose.Call.stage:type_name -> unidose.Call.Stage
+	16, // 25: unidose.Call.binding:type_name -> unidose.Binding
+	19, // 26: unidose.LogHead.marker:type_name -> unidose.Marker
+	19, // 27: unidose.LogHead.inherited:type_name -> unidose.Marker
+	17, // 28: unidose.LogFrame.head:type_name -> unidose.LogHead
+	21, // 29: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3032,7 +3122,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,3 +10,12 @@ func TestAFloodOfInteractingDrugsThatComesAtOnceIsRefusedOrServed(t *testing.T) 
 	r.flood(1, 1000)
 	r.wantServed(1)
 }
+
+// In lanes, such a flood must also go to and fro between the same few bins.
+func TestAFloodOfInteractingDrugsThatComesAtOnceToTwoBinsIsRefusedOrServed(t *testing.T) {
+	r := interactingInLanes(t)
+	for range 1000 {
+		r.offerZigzag()
+	}
+	r.wantServed(1)
+}
