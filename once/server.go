@@ -101,7 +101,7 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 	}
 	r := &Record[R]{
 		Tenant: kept.Tenant, ID: kept.Id, Cell: kept.Cell, Position: kept.Position, Moves: kept.Moves, AdmittedAt: kept.AdmittedAt(),
-		PlacedBy: kept.PlacedBy, State: kept.State(), Reason: kept.Reason, Fault: kept.Fault, Created: kept.Created,
+		PlacedBy: kept.PlacedBy, State: kept.State(), Reason: kept.FinalReason(), Fault: kept.Fault, Created: kept.Created,
 		kept: kept,
 	}
 	if err := decodeWhole(kept.Request, &r.Request); err != nil {

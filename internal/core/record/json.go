@@ -41,7 +41,7 @@ func (r *Record) AppendJSON(to []byte) ([]byte, error) {
 	to = append(r.AdmittedAt().AppendFormat(append(to, `"admitted_at":"`...), time.RFC3339Nano), '"', ',')
 	to = appendText(to, "placed_by", r.PlacedBy)
 	to = appendText(to, "state", r.State())
-	to = appendText(to, "reason", r.Reason)
+	to = appendText(to, "reason", r.FinalReason())
 	to = appendText(to, "fault", r.Fault)
 	if r.Parked {
 		to = appendText(to, "deferred", r.app.Deferred)

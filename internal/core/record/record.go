@@ -66,6 +66,14 @@ func (r *Record) State() string {
 	return Pending
 }
 
+// FinalReason is empty until the task has ended. Under total ordering, one that is decided may still wait for its turn.
+func (r *Record) FinalReason() string {
+	if r.EndedMs == 0 {
+		return ""
+	}
+	return r.Reason
+}
+
 // AdmittedAt returns the cell's time when it admitted the task.
 func (r *Record) AdmittedAt() time.Time { return time.UnixMilli(r.AdmittedMs).UTC() }
 
