@@ -115,10 +115,10 @@ func (d *Draft) Period(quantity int64, orderedAt string) Period {
 		}
 	}
 	if s.start.given() && s.end.given() {
-		switch length := s.end.at.Sub(s.start.at); {
-		case length > maxSinglePeriod && !s.once:
+		switch {
+		case s.end.at.Sub(s.start.at) > maxSinglePeriod && !s.once:
 			d.Refuse(s.end.where, "is over a day after the start, and nothing says that there is only one dose")
-		case length >= 0 && length < minPeriod:
+		case isOneMoment(s.start.at, s.end.at):
 			s.end.at = s.start.at.Add(minPeriod)
 		}
 	}
@@ -130,4 +130,10 @@ func (d *Draft) Period(quantity int64, orderedAt string) Period {
 		d.Malformed(until.where, "ends the order before "+from.where+" starts it")
 	}
 	return Period{from.nanoseconds(), until.nanoseconds(), from.where, until.where}
+}
+
+// isOneMoment reports whether a period ends when it starts. An end that is given to the minute
+// has been read as the last instant of that minute.
+func isOneMoment(start, end time.Time) bool {
+	return end.Equal(start) || end.Equal(start.Truncate(time.Minute).Add(time.Minute-time.Nanosecond))
 }

@@ -1,0 +1,13 @@
+# N222. A dose with a short period was released after its end
+
+**Showed.** An order whose period began 4 minutes ago, and ended 2 minutes ago, was dispensed through HL7 and through FHIR.
+
+**Found by** the tester of the doors.
+
+**Cause.** Some senders give a single dose the same start and end, which [is taken for 5 minutes](../intake.md). The code stretched every period that was shorter than that.
+
+**Fix.** A period is stretched only if its end is its start, or is given as the minute that holds its start. The integration guide now says so.
+
+**Test.** `TestEveryStartAndEndIsCarriedToAdmission` has four more cases, of which two failed. On real processes both doors now refuse the order as expired.
+
+**Cost.** A sender that gives a period of a few seconds must send the order within it.
