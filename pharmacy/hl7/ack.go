@@ -1,6 +1,7 @@
 package hl7
 
 import (
+	"slices"
 	"strconv"
 
 	"larchfield.example/unidose/once/er7"
@@ -32,16 +33,21 @@ func (x *exchange) acknowledge(codes codes) []byte {
 		}
 	}
 	ack := er7.Acknowledge(x.header, code, foremost.reason)
+	mixed := slices.ContainsFunc(x.orders, func(o *order) bool { return o.Hospital != x.orders[0].Hospital })
 	for _, o := range troubled {
-		ack = appendError(ack, o, x.header.Field(12))
+		ack = appendError(ack, o, x.header.Field(12), mixed)
 	}
 	return ack
 }
 
-func appendError(ack []byte, o *order, version string) []byte {
+// appendError is told whether the message has orders of several hospitals.
+func appendError(ack []byte, o *order, version string, mixed bool) []byte {
 	p, severity := *o.problem, er7.Field("E")
 	if o.idInUse {
 		p.text += "; and the id " + pharmacy.IDInUse
+	}
+	if mixed && p.reason == wrongCell {
+		p.text += ", with each hospital's orders in a message of their own"
 	}
 	if p.again {
 		severity = "W"

@@ -147,16 +147,21 @@ func wants(condition string, success bool) bool {
 }
 
 // admit places the orders one after another, and stops at one that may not have been admitted.
+// Another cell's order holds back only its own hospital's, since no cell would ever get past it.
 func (x *exchange) admit(ctx context.Context, wait time.Duration) {
 	stalled := false
+	var elsewhere []string
 	for _, o := range x.orders {
 		switch {
 		case o.problem != nil:
-		case stalled:
+		case stalled || slices.Contains(elsewhere, o.Hospital):
 			o.problem = errBehind
 		default:
-			x.place(ctx, o, wait)
-			stalled = o.problem != nil && o.problem.again && !o.problem.admitted
+			if x.place(ctx, o, wait); o.problem != nil && o.problem.reason == wrongCell {
+				elsewhere = append(elsewhere, o.Hospital)
+			} else {
+				stalled = o.problem != nil && o.problem.again && !o.problem.admitted
+			}
 		}
 	}
 }

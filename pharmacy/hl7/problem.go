@@ -49,6 +49,9 @@ var (
 	errBehind  = passing("not_placed", "waits for an order before it; send the message again")
 )
 
+// wrongCell is the reason of an order whose hospital is in another cell.
+const wrongCell = "wrong_cell"
+
 func final(c condition, reason, text string) *problem {
 	return &problem{condition: c, reason: reason, text: text}
 }
@@ -85,7 +88,7 @@ func explainError(err error) *problem {
 		return final(badField, "malformed", bad.Error())
 	}
 	if elsewhere, ok := errors.AsType[*once.ElsewhereError](err); ok {
-		return passing("wrong_cell", elsewhere.Error()+"; send it to one of that cell's replicas")
+		return passing(wrongCell, elsewhere.Error()+"; send it to one of that cell's replicas")
 	}
 	slog.Error("could not answer an HL7 sender", "error", err)
 	return explainError(once.ErrUnavailable)
