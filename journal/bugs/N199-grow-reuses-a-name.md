@@ -15,3 +15,7 @@
 The tester's script now shows one release and no missing record, in both cases.
 
 **Cost.** One more file beside the authority's key. A `grow` that is interrupted and run again may skip a name.
+
+**Reviewed.** A second tester saw the three tests fail without the fix, and reran both first cases with real processes: one release, and no missing record. The tester also restarted the shims twice while the file lacked a cell,
+and put the cell back by hand while they ran. On its own disks it served, and on empty ones it was fenced, and released nothing twice after `unfence`. The list of names outlived `keys --revoke`, and a cell that was grown
+and taken out without ever running did not give up its name. The new cell answers 503 for a founding hospital of the retired one, and does not redirect to its owner. By reading, a grown cell that an earlier build retired is in no list.

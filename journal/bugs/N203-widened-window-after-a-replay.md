@@ -12,3 +12,13 @@ It was the same if they had been raised in the lost time, before the order was p
 **Test.** `TestAnOrderThatAReplayPassedOverIsStillTooOldOnceTheWindowIsWidened` and `TestNoReplayGoesByAShorterWindowThanTheFileHas`. Each fails without its part of the fix.
 
 **Cost.** One more refusal by `unfence`. After a replay, even a young cell is like one that has let records expire: a widened window admits nothing from before the retention began, and its time can't be set back by more than the retention has to spare, which is about six days.
+
+**Reviewed.** A second tester saw both tests fail without the fix, and played both first cases with real processes. The resend is refused as too old in one. In the other, `unfence` refuses, and after `settings --apply` the
+record and its dose come back. The tester then found four gaps in the fix as it was first made, each twice:
+
+- The replay's date travels with a hospital that moves. In its new cell, `reconcile` then passed over a missed release whose line had no time, and the resend was released again. The build before the fix raised an incident.
+- If the settings were lengthened while `unfence` ran, the date came from the new ones and the search from the old, and the resend was released again.
+- A restored cell lets the backup's own records expire by the backup's retention, before `settings --apply` can be run, and the replay does not bring them back. Such a record was lost, and its dose no longer counted.
+- If `ordering` had changed too and the backup had an unfinished order, `settings --apply` was refused as well as `unfence`, until the file had the old ordering again.
+
+The limit on setting the time back was only read.

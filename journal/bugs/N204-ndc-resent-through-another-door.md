@@ -11,3 +11,6 @@
 **Test.** `TestAResendIsKnownUnderAnySpellingOfItsNDC` fails without the fix. The tester's script now gets the record at all four pairs of doors.
 
 **Cost.** None.
+
+**Reviewed.** A second tester saw the test fail without the fix, and reran the first case with real processes. An order in each of three spellings at each door was then resent in each spelling at each door, and with three codes that
+only look alike. All 162 answers were right, and each dose left once. The resend of an order that a replay had rebuilt was only read.

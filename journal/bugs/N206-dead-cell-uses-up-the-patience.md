@@ -11,3 +11,6 @@
 **Test.** `TestADeadCellKeepsNoCommandFromTheCellsAfterIt` fails without the fix.
 
 **Cost.** None.
+
+**Reviewed.** A second tester saw the test fail with the cells visited in turn, and reran the first case with real processes. With three cells, of which the first was frozen and the second had no majority, the third took the settings
+and the time, and its acts were listed, as a table and as JSON. The errors named only the other two. Nothing was found.

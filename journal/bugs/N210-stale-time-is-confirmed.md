@@ -11,3 +11,6 @@
 **Test.** `TestTheStatedTimeRunsOnWhileACellIsAway` fails if one statement is resent for the whole patience.
 
 **Cost.** None.
+
+**Reviewed.** A second tester saw the test fail with one statement resent, and reran the first case with real processes. The tester also left two replicas running for 325 s, froze them for that long while the command was sending,
+and thawed them after the command had given up and the other three were serving. The cell was never set back, and took at most one such act. Nothing was found.
