@@ -24,11 +24,13 @@ func (c *cell) outputOf(name string, args ...string) (string, error) {
 }
 
 // unfence gives cell a the stand-ins' logs.
-func (c *cell) unfence(flags ...string) (string, error) {
+func (c *cell) unfence(flags ...string) (string, error) { return c.unfenceCell("a", flags...) }
+
+func (c *cell) unfenceCell(name string, flags ...string) (string, error) {
 	for _, system := range c.deployment.Systems {
 		flags = append(flags, "--log", system.Name+"="+system.ActionLog())
 	}
-	return c.outputOf("unfence", append([]string{"a", "--why", "restored"}, flags...)...)
+	return c.outputOf("unfence", append([]string{name, "--why", "restored"}, flags...)...)
 }
 
 // awaitStatus waits until `unidose status` prints the phrase.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -42,7 +43,7 @@ func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.
 	emptyCellA()
 	others := []string{"b1", "b2", "b3"}
 	for _, name := range others {
-		must(t, b.Kill(name))
+		must(t, b.Pause(name)) // A cell that starts would find the two owners by itself.
 	}
 	if output, err := c.unfence("--patience", "5s"); err == nil || !strings.Contains(output, "could be asked") {
 		t.Fatalf("with cell b down, unfence gave %q (%v)", output, err)
@@ -51,7 +52,7 @@ func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.
 		t.Fatal(output)
 	}
 	for _, name := range others {
-		must(t, b.Start(name))
+		must(t, b.Resume(name))
 	}
 	eventually(t, func() error {
 		if output, err := c.outputOf("move", "h900", "b"); err == nil || !strings.Contains(output, "forgotten a move") {
@@ -68,5 +69,55 @@ func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.
 	emptyCellA()
 	unfence()
 	wantRemembered("a", "third")
+	must(t, b.Crashed())
+}
+
+func TestTrueDisksThatRememberAMoveWhichAnotherCellHasGoneOnWithoutAreFenced(t *testing.T) {
+	c := startCell(t)
+	b := c.grow()
+	eventually(t, func() error { _, err := c.command("move", "h900", "b"); return err })
+	others, aside := []string{"b1", "b2", "b3", "b4", "b5"}, t.TempDir()
+	changeDisksOfB := func(change func(data, aside string)) {
+		for _, name := range others {
+			must(t, b.Kill(name))
+		}
+		must(t, os.RemoveAll(c.deployment.MarkerDir))
+		for _, name := range others {
+			change(filepath.Join(filepath.Dir(c.member("a1").Data), name), filepath.Join(aside, name))
+		}
+		for _, name := range others {
+			must(t, b.Start(name))
+		}
+	}
+	unfence := func(cell, want string) {
+		eventually(t, func() error {
+			if output, err := c.unfenceCell(cell); !strings.Contains(output, want) {
+				return fmt.Errorf("unfence gave %q (%v)", output, err)
+			}
+			return nil
+		})
+	}
+
+	c.kill(replicas...)
+	for _, name := range replicas {
+		must(t, os.RemoveAll(c.member(name).Data))
+	}
+	changeDisksOfB(func(data, aside string) { must(t, os.Rename(data, aside)) })
+	c.restart(replicas...)
+	c.awaitStatus("Cell a is fenced")
+	c.awaitStatus("Cell b is fenced")
+	unfence("a", "no longer fenced")
+	order := newOrder("since", "ann", "d0005", 4) // Its daily limit is 4.
+	c.caller.place("a1", order)
+
+	changeDisksOfB(func(data, aside string) { must(t, os.RemoveAll(data)); must(t, os.Rename(aside, data)) })
+	c.awaitStatus("It has forgotten where cell a has h900")
+	unfence("b", "now fenced too")
+	unfence("a", "no longer fenced")
+	unfence("b", "no longer fenced")
+	if resent := c.caller.place("a2", order).record(); resent.Cell != "b" || resent.State != "dispensed" {
+		t.Errorf("a resend got %+v", resent)
+	}
+	c.wantDoses("ann", 1)
 	must(t, b.Crashed())
 }

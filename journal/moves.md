@@ -45,7 +45,7 @@ A restored cell may have forgotten moves, and then two cells served one hospital
 
 **Ask the others.** Every move is known to its other end, so the first step of a replay carries the latest homes that the other cells
 know. We considered having cells ask each other at every start. They have no connection to each other, and one cell's outage would
-then stop the rest.
+then stop the rest. Since [N209](bugs/N209-disks-remember-a-forgotten-move.md) they do ask, and wait no longer than for a shim.
 
 **Copy again, and don't hand back.** A hospital that arrived in the lost time could have been given back to the cell that it came from.
 But a cell that takes a hospital back on somebody's word is a second way to become an owner. Instead the home says where it came from,

@@ -40,6 +40,8 @@ func (e *Engine) takeTestimony(testimony *wire.Testimony) {
 		return
 	}
 	switch {
+	case testimony.Disputed:
+		e.raiseFence(testimony)
 	case e.has(point.Stretch, point.Index, point.Hash):
 	case point.Index <= e.getIndex(writtenOffKey(point.Stretch)):
 		// A shim that was away when the fence was lifted may know of later epochs.

@@ -47,13 +47,18 @@ func (e *Engine) Moved() (homes []*wire.Home) {
 }
 
 // Tenancies returns an encoded wire.Tenancies.
-func (e *Engine) Tenancies() []byte {
-	return wire.Marshal(&wire.Tenancies{List: e.state.Tenants, Fenced: e.isFencedOrBlank()})
-}
+func (e *Engine) Tenancies() []byte { return e.encodeTenancies(e.state.Tenants...) }
 
 // TenancyOf is Tenancies for just one tenant, which need not have moved.
 func (e *Engine) TenancyOf(tenant string) []byte {
-	return wire.Marshal(&wire.Tenancies{List: []*wire.Tenancy{e.tenancyOrFounding(tenant)}, Fenced: e.isFencedOrBlank()})
+	return e.encodeTenancies(e.tenancyOrFounding(tenant))
+}
+
+func (e *Engine) encodeTenancies(list ...*wire.Tenancy) []byte {
+	return wire.Marshal(&wire.Tenancies{
+		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.isHearingShims(),
+		Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
+	})
 }
 
 // Arrivals returns the moves of which this cell has the last page, and has not heard the end.

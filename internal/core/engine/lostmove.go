@@ -68,7 +68,7 @@ func (e *Engine) holdBackArrivals(unasked []string) {
 // fenceForLostMove follows the news that a tenant which this cell serves has left it, or a page
 // for one that it awaits. That can be only if a fence was lifted without the other cell's word.
 func (e *Engine) fenceForLostMove(home *wire.Home) {
-	e.raiseFence(&wire.Testimony{Witness: fmt.Sprintf("the move of %s to cell %s", home.Tenant, home.Cell), Point: &wire.Point{Cell: e.cell}})
+	e.raiseFence(&wire.Testimony{Witness: fmt.Sprintf("the move of %s to cell %s", home.Tenant, home.Cell), Point: &wire.Point{Cell: e.cell}, Disputed: true})
 }
 
 // discardTasks forgets the tasks in flight of a tenant that has left. It left only after

@@ -25,6 +25,10 @@ const (
 
 // callRoll begins a roll call if there are witnesses to wait for, and ends one whose time is up.
 func (e *Engine) callRoll(id uint64, witnesses []string) {
+	if len(e.state.Tenants) == 0 && e.state.Incarnation == 0 {
+		// It knows of no move. Nor has it been unfenced, so the shims would know if it had forgotten one.
+		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(name string) bool { return name == OtherCells })
+	}
 	if len(witnesses) > 0 {
 		e.state.RollCall = &wire.RollCall{
 			Id: id, Absent: witnesses, UntilTick: e.state.Ticks + rollCallCountedTicks, UntilAllTicks: e.AllTicks() + rollCallTicks,
@@ -51,6 +55,10 @@ func (e *Engine) tendRollCall() {
 
 // InRollCall reports whether the cell is waiting for any witness.
 func (e *Engine) InRollCall() bool { return e.state.RollCall != nil }
+
+func (e *Engine) isHearingShims() bool {
+	return slices.ContainsFunc(e.state.RollCall.GetAbsent(), func(name string) bool { return name != OtherCells })
+}
 
 // Summons returns the id of the roll call that waits for the witness, or zero.
 func (e *Engine) Summons(witness string) uint64 {

@@ -21,3 +21,10 @@ func TestATaskThatGrewLateDuringARollCallMakesNoCallWhenItEnds(t *testing.T) {
 	c.Want("late", "failed deadline")
 	c.WantSent("cabinet")
 }
+
+func TestACellThatKnowsOfNoMoveDoesNotWaitForTheOtherCells(t *testing.T) {
+	c := et.New(t)
+	if c.CallRoll(engine.OtherCells); c.Halt() != "" {
+		t.Errorf("it has the halt %q", c.Halt())
+	}
+}

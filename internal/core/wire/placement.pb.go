@@ -549,7 +549,12 @@ type Tenancies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Tenancy             `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	// The cell is fenced, or has never had a task. Either way a replay may begin.
-	Fenced        bool `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool   `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Cell   string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The cell has just started, and a shim that it has not heard yet may fence it.
+	HearingShims bool `protobuf:"varint,4,opt,name=hearing_shims,json=hearingShims,proto3" json:"hearing_shims,omitempty"`
+	// It is fenced over a tenant's home, and so may have served that tenant until a moment ago.
+	Disputed      bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +599,27 @@ func (x *Tenancies) GetList() []*Tenancy {
 func (x *Tenancies) GetFenced() bool {
 	if x != nil {
 		return x.Fenced
+	}
+	return false
+}
+
+func (x *Tenancies) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *Tenancies) GetHearingShims() bool {
+	if x != nil {
+		return x.HearingShims
+	}
+	return false
+}
+
+func (x *Tenancies) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
 	}
 	return false
 }
@@ -1280,10 +1306,13 @@ const file_placement_proto_rawDesc = "" +
 	"second_set\x18\f \x01(\bR\tsecondSet\x12/\n" +
 	"\x14copies_to_second_set\x18\r \x01(\bR\x11copiesToSecondSet\x12\x12\n" +
 	"\x04stay\x18\x0e \x01(\x04R\x04stay\x12\x1a\n" +
-	"\breceived\x18\x0f \x01(\x04R\breceived\"I\n" +
+	"\breceived\x18\x0f \x01(\x04R\breceived\"\x9e\x01\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"\xf8\x06\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
+	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xf8\x06\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +

@@ -123,7 +123,9 @@ type Testimony struct {
 	System string `protobuf:"bytes,3,opt,name=system,proto3" json:"system,omitempty"`
 	Epoch  uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The roll call that this answers, or zero.
-	RollCall      uint64 `protobuf:"fixed64,5,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	RollCall uint64 `protobuf:"fixed64,5,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	// Another cell and this one disagree over a tenant's home.
+	Disputed      bool `protobuf:"varint,6,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *Testimony) GetRollCall() uint64 {
 		return x.RollCall
 	}
 	return 0
+}
+
+func (x *Testimony) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 // Lineage is the end of the log's ancestry. The older stretches are in the table.
@@ -516,13 +525,14 @@ const file_witness_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x13\n" +
 	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12\x12\n" +
-	"\x04hash\x18\x06 \x01(\aR\x04hash\"\x96\x01\n" +
+	"\x04hash\x18\x06 \x01(\aR\x04hash\"\xb2\x01\n" +
 	"\tTestimony\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12$\n" +
 	"\x05point\x18\x02 \x01(\v2\x0e.unidose.PointR\x05point\x12\x16\n" +
 	"\x06system\x18\x03 \x01(\tR\x06system\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\troll_call\x18\x05 \x01(\x06R\brollCall\"\x9e\x01\n" +
+	"\troll_call\x18\x05 \x01(\x06R\brollCall\x12\x1a\n" +
+	"\bdisputed\x18\x06 \x01(\bR\bdisputed\"\x9e\x01\n" +
 	"\aLineage\x12\x18\n" +
 	"\astretch\x18\x01 \x01(\x06R\astretch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +

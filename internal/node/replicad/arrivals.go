@@ -41,20 +41,28 @@ func (n *Node) followArrivals() {
 // AskCell returns what another cell knows of a tenant, and whether that cell is fenced. It returns
 // nil if none of its replicas answers.
 func (n *Node) AskCell(ctx context.Context, name, tenant string) (_ *wire.Tenancy, fenced bool) {
+	if answer := n.askCell(ctx, name, tenant); len(answer.GetList()) == 1 {
+		return answer.List[0], answer.Fenced
+	}
+	return nil, false
+}
+
+// askCell asks about every tenant that has moved, if it is given none.
+func (n *Node) askCell(ctx context.Context, name, tenant string) *wire.Tenancies {
 	cell, err := n.Deployment().Cell(name)
 	if err != nil {
-		return nil, false
+		return nil
 	}
 	answers := make(chan *wire.Tenancies, len(cell.Replicas))
 	for _, peer := range cell.Replicas {
 		go func() { answers <- n.askReplica(ctx, peer, tenant) }()
 	}
 	for range cell.Replicas {
-		if answer := <-answers; len(answer.GetList()) == 1 {
-			return answer.List[0], answer.Fenced
+		if answer := <-answers; answer.GetCell() == name {
+			return answer
 		}
 	}
-	return nil, false
+	return nil
 }
 
 func (n *Node) askReplica(ctx context.Context, peer config.Replica, tenant string) *wire.Tenancies {
@@ -83,13 +91,27 @@ func (n *Node) tellHome(conn *transport.Conn) {
 	if conn.Receive(&question) != nil {
 		return
 	}
-	var encoded []byte
-	// A hand-over stands even if this cell has halted since.
-	answer := n.Do(n.ctx, &replica.Request{Tenant: arrivalsShare, EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
-		encoded = e.TenancyOf(question.Tenant)
-		return true
-	}}, arrivalsGap)
-	if known := (&wire.Tenancies{}); !answer.Unavailable && answer.Refusal == engine.Accepted && known.UnmarshalVT(encoded) == nil {
+	if known, _ := n.readTenancies(question.Tenant); known != nil {
 		conn.Send(known)
 	}
+}
+
+// readTenancies returns this cell's answer to askCell, or nil, and whether the cell has a fence.
+func (n *Node) readTenancies(tenant string) (*wire.Tenancies, bool) {
+	var encoded []byte
+	var fenced bool
+	// A hand-over stands even if this cell has halted since.
+	answer := n.Do(n.ctx, &replica.Request{Tenant: arrivalsShare, EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
+		if fenced = e.Fence() != nil; tenant == "" {
+			encoded = e.Tenancies()
+		} else {
+			encoded = e.TenancyOf(tenant)
+		}
+		return true
+	}}, arrivalsGap)
+	known := &wire.Tenancies{}
+	if answer.Unavailable || answer.Refusal != engine.Accepted || known.UnmarshalVT(encoded) != nil {
+		return nil, false
+	}
+	return known, fenced
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/gate"
@@ -48,6 +49,8 @@ type Node struct {
 
 	// askingForHomes has the name of each replica of another cell whose question is being answered.
 	askingForHomes sync.Map
+	// rollCalls has the latest roll call that waits for the other cells, until it is taken up.
+	rollCalls chan uint64
 	// noting is held to write the note of a vouch. occasion tells this process's from those of others.
 	noting   sync.Mutex
 	occasion string
@@ -71,6 +74,8 @@ type Node struct {
 	stopwatch *stopwatch
 	// actsRead counts the acts that have been searched for revocations.
 	actsRead uint64
+	// summons is the last roll call that was put in rollCalls.
+	summons uint64
 	// floodSigns counts those that the core has been told of.
 	floodSigns uint64
 	// logged is the last status that was written to the log.
@@ -104,7 +109,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n := &Node{
 		deployment: deployment, cell: cell, id: id, identity: identity,
 		logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
-		links: transport.Links{}, scans: newScanQueue(), occasion: fmt.Sprint(rand.Uint64()),
+		links: transport.Links{}, scans: newScanQueue(), occasion: fmt.Sprint(rand.Uint64()), rollCalls: make(chan uint64, 1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	listener, err := net.Listen("tcp", config.ListenAddress(n.member(id).Peer))
@@ -131,6 +136,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	go deployment.Watch(n.ctx, n.latest.Store)
 	n.connect(listener)
 	go n.followArrivals()
+	go n.answerRollCalls()
 	go n.recordVouches()
 	return n, nil
 }
@@ -178,7 +184,7 @@ func (n *Node) openCore() error {
 	return nil
 }
 
-// witnesses names the shims of the cell, its standbys too.
+// witnesses names the shims of the cell, its standbys too, and the other cells.
 func (n *Node) witnesses() (names []string) {
 	for _, system := range n.deployment.Systems {
 		for _, shim := range system.Shims {
@@ -187,7 +193,7 @@ func (n *Node) witnesses() (names []string) {
 			}
 		}
 	}
-	return names
+	return append(names, engine.OtherCells)
 }
 
 // flush carries out the core's effects, and waits for none of them.
@@ -208,6 +214,7 @@ func (n *Node) flush() (more bool, err error) {
 		}
 	}
 	n.readRevocations()
+	n.noteRollCall()
 	if effects.Log != nil {
 		n.logWrites <- effects.Log
 	}

@@ -24,7 +24,7 @@ var (
 	Messages = Protocol(fmt.Sprintf("unidose/%d", wire.Version))
 	// Snapshot connections carry one snapshot.
 	Snapshot = Protocol(fmt.Sprintf("unidose-snapshot/%d", wire.Version))
-	// Homes connections are between cells, and carry one question about where a tenant is.
+	// Homes connections are between cells, and carry one question about where tenants are.
 	Homes = Protocol(fmt.Sprintf("unidose-homes/%d", wire.Version))
 )
 

@@ -94,7 +94,7 @@ type homes map[string]*wire.Home
 func (h homes) add(tenants ...*wire.Tenancy) {
 	for _, tenant := range tenants {
 		name := tenant.Home.Tenant
-		h[name] = laterOf(laterOf(tenant.Home, tenant.Awaited), h[name])
+		h[name] = laterOf(engine.LatestHome(tenant), h[name])
 	}
 }
 

@@ -213,6 +213,21 @@ func (d *busyDeployment) play(restored []string) {
 				d.restoreAndReplay(name)
 			}
 		}
+		d.wantNoDispute()
+	}
+}
+
+// wantNoDispute fails if a roll call would now fence a cell.
+func (d deployment) wantNoDispute() {
+	d.t.Helper()
+	for _, cell := range d.Names() {
+		for _, witness := range d.Names() {
+			theirs, _ := d.Tenancies(d.t.Context(), witness)
+			own, _ := d.Tenancies(d.t.Context(), cell)
+			if home := engine.Forgotten(own, theirs); cell != witness && home != nil {
+				d.t.Fatalf("cell %s knows of %v, and cell %s has %v", witness, home, cell, own.List)
+			}
+		}
 	}
 }
 

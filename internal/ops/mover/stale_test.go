@@ -45,6 +45,7 @@ func TestNoOrderOfLateAndRepeatedStepsFencesACellThatWasNeverRestored(t *testing
 			}
 		}
 		held[len(held)-1-random.IntN(min(len(held), 1<<random.IntN(12)))]()
+		d.wantNoDispute()
 		for _, name := range names {
 			if standing, _ := d.Standing(t.Context(), name, et.Hospital); d.byName[name].Halt() != "" || standing.Tenant.Awaited != nil {
 				t.Fatalf("cell %s has the halt %q, and stands at %v", name, d.byName[name].Halt(), standing)

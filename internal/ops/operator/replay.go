@@ -95,6 +95,10 @@ func (r Replay) Run(ctx context.Context) error {
 		}
 		page, bytes = nil, 0
 	}
+	// A replay takes long enough for another cell's disks to have been changed meanwhile.
+	if err := r.agree(ctx, lift); err != nil {
+		return err
+	}
 	lift.LoggedPosition, lift.Despite = found.highest, r.Despite
 	if !r.WholeSince.IsZero() {
 		r.Why += " (the logs are whole since " + r.WholeSince.Format(time.RFC3339) + ")"
@@ -131,6 +135,9 @@ func (r Replay) begin(ctx context.Context) (*wire.Fence, error) {
 	for _, home := range lift.Homes {
 		r.Say("%s is in cell %s", home.Tenant, home.Cell)
 	}
+	if err := r.agree(ctx, lift); err != nil {
+		return nil, err
+	}
 	known, err := r.Cells.Tenancies(ctx, r.Cell)
 	if err != nil {
 		return nil, err
@@ -147,4 +154,20 @@ func (r Replay) begin(ctx context.Context) (*wire.Fence, error) {
 		}
 	}
 	return lift, nil
+}
+
+// agree fails unless each other cell that serves has the tenants where this one has them.
+func (r Replay) agree(ctx context.Context, lift *wire.Fence) (failed error) {
+	m := mover.Mover{App: r.App, Cells: r.Cells, Say: r.Say, Copied: func(mover.Progress) {}}
+	for _, other := range r.Cells.Names() {
+		if other == r.Cell || slices.Contains(lift.Unasked, other) {
+			continue
+		}
+		if err := m.Agree(ctx, r.Cell, other); r.RiskTwoOwners && errors.Is(err, mover.ErrUnasked) {
+			lift.Unasked = append(lift.Unasked, other)
+		} else {
+			failed = errors.Join(failed, err)
+		}
+	}
+	return failed
 }

@@ -1,0 +1,111 @@
+package mover_test
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// forgetAMove moves the hospital from a to b, and has every cell forget that and serve again. It
+// returns the disks that remember the move.
+func forgetAMove(t *testing.T) (d *busyDeployment, remembering map[string]*et.Cell) {
+	d = &busyDeployment{deployment: deploy(t), random: rand.New(rand.NewPCG(1, 0)), backups: map[string]*et.Cell{}, logs: map[string]string{}}
+	remembering = map[string]*et.Cell{}
+	for name, c := range d.byName {
+		c.Stamps = true
+		d.backups[name] = c.Backup()
+	}
+	d.serve("before")
+	d.move("b")
+	d.serve("lost")
+	for name, c := range d.byName {
+		remembering[name] = c.Backup()
+	}
+	d.restoreAndReplay(d.Names()...)
+	d.serve("since")
+	return d, remembering
+}
+
+func (d *busyDeployment) serve(id string) {
+	c := d.owner()
+	c.Offer(c.Order(id, "ann", "saline"))
+	for range 5 {
+		d.work(100)
+	}
+	c.Want(id, "dispensed")
+}
+
+func (d *busyDeployment) tryUnfence(name string, say func(string, ...any)) error {
+	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: say, Random: d.random.Uint64, Serial: true}
+	for system := range replies {
+		r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
+	}
+	d.stepsLeft = 100
+	if err := r.Run(d.t.Context()); err != nil {
+		return err
+	}
+	for system := range d.byName[name].Systems() {
+		d.byName[name].Open(system, et.Ordered|et.Settle)
+	}
+	return nil
+}
+
+func (d *busyDeployment) wantUnfence(name string, want error) {
+	d.t.Helper()
+	if err := d.tryUnfence(name, d.t.Logf); !errors.Is(err, want) {
+		d.t.Fatalf("unfence of cell %s ended with %v, want %v", name, err, want)
+	}
+}
+
+func TestDisksThatRememberAMoveWhichTheOtherEndHasForgottenLeaveOneOwner(t *testing.T) {
+	for name, cells := range map[string][2]string{"the destination's": {"b", "a"}, "the source's": {"a", "b"}} {
+		t.Run(name, func(t *testing.T) {
+			restored, other := cells[0], cells[1]
+			d, remembering := forgetAMove(t)
+			d.restore(remembering[restored])
+			d.wantUnfence(restored, mover.ErrFencedAnother)
+			d.wantServedBy()
+			d.wantUnfence(other, nil)
+			d.wantUnfence(restored, nil)
+			d.wantNoDispute()
+			d.finish()
+		})
+	}
+}
+
+// Its logs may have been fetched while the other cell still served the hospital.
+func TestAReplayThatFencedAnotherCellSaysSoAgainIfItIsRepeated(t *testing.T) {
+	d, remembering := forgetAMove(t)
+	d.restore(remembering["b"])
+	d.wantUnfence("b", mover.ErrFencedAnother)
+	d.wantUnfence("b", mover.ErrFencedAnother)
+}
+
+func TestAFenceStaysIfDisksThatRememberAMoveComeBackDuringTheReplay(t *testing.T) {
+	d, remembering := forgetAMove(t)
+	d.restore(d.backups["a"].Backup())
+	if err := d.tryUnfence("a", func(string, ...any) { d.byName["b"] = remembering["b"] }); err == nil {
+		t.Fatal("the fence was lifted")
+	}
+	d.wantServedBy("b")
+	d.wantUnfence("a", nil)
+	d.wantServedBy("b")
+}
+
+func TestDisksThatRememberARivalOfTheLatestMoveAreRefused(t *testing.T) {
+	d, remembering := forgetAMove(t)
+	d.move("c")
+	d.restore(remembering["b"])
+	d.wantUnfence("b", mover.ErrOtherHistory)
+	d.wantServedBy("c")
+	d.restoreAndReplay("b")
+	d.wantNoDispute()
+	d.finish()
+}
