@@ -105,9 +105,9 @@ func giveUp(queue *wire.ParkedQueue) { queue.Arriving, queue.Live = 0, queue.Tai
 
 // leaveBehind disposes of a parked task that another cell has finished, or will. It is kept as
 // a record that has no end: for the trail, for late proof about the calls that it has made, and in
-// case that other cell loses it.
+// case that other cell loses it. Its retention begins now, however long it had been parked.
 func (e *Engine) leaveBehind(task *wire.Task, program Program) {
-	task.Copied = true
+	task.Copied, task.LeftMs = true, e.state.NowMs
 	e.file(indexKey(task.Tenant, task.Id), markOf(task.Tenant, program.Plan().Subject), task)
 }
 

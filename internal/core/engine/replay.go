@@ -139,7 +139,7 @@ func (e *Engine) replayPage(step *wire.ReplayStep) error {
 		for _, attempt := range trace.Attempts {
 			attempt.By = step.By
 		}
-		if err := e.takeTrace(trace.Attempts); err != nil {
+		if err := e.takeTrace(trace); err != nil {
 			return err
 		}
 		e.runWoken()

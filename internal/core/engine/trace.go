@@ -22,7 +22,8 @@ import (
 //
 // Traces come in the order of their positions, so each task finds the state that it found then.
 
-func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
+func (e *Engine) takeTrace(trace *wire.Trace) error {
+	attempts := trace.Attempts
 	if err := e.checkTrace(attempts); err != nil {
 		return err
 	}
@@ -38,7 +39,7 @@ func (e *Engine) takeTrace(attempts []*wire.Evidence) error {
 		lastMS, earlier = max(lastMS, e.timeOf(attempt)), earlier && e.precedes(attempt, held)
 	}
 	switch {
-	case earlier, held == nil && e.endedAndExpired(attempts[first].Call, lastMS):
+	case earlier, held == nil && !trace.LeftOwing && e.endedAndExpired(attempts[first].Call, lastMS):
 		return nil
 	case held == nil, held.Suspended, e.isAheadOfValues(held):
 		return e.restart(task, attempts, attempts[first])

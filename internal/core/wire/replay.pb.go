@@ -164,8 +164,11 @@ func (x *ReplayStep) GetLatest() []*Evidence {
 // Trace is the attempts that the action logs show one task to have performed. Of those at
 // any one call, the first is the one that the task went by.
 type Trace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempts      []*Evidence            `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Attempts []*Evidence            `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	// The task still owes a call, and may have left the cell parked. So the cell's having no record of
+	// a position that it remembers does not show that the task has ended.
+	LeftOwing     bool `protobuf:"varint,2,opt,name=left_owing,json=leftOwing,proto3" json:"left_owing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +210,13 @@ func (x *Trace) GetAttempts() []*Evidence {
 	return nil
 }
 
+func (x *Trace) GetLeftOwing() bool {
+	if x != nil {
+		return x.LeftOwing
+	}
+	return false
+}
+
 var File_replay_proto protoreflect.FileDescriptor
 
 const file_replay_proto_rawDesc = "" +
@@ -221,9 +231,11 @@ const file_replay_proto_rawDesc = "" +
 	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\x12&\n" +
 	"\x06traces\x18\x03 \x03(\v2\x0e.unidose.TraceR\x06traces\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12)\n" +
-	"\x06latest\x18\x05 \x03(\v2\x11.unidose.EvidenceR\x06latest\"6\n" +
+	"\x06latest\x18\x05 \x03(\v2\x11.unidose.EvidenceR\x06latest\"U\n" +
 	"\x05Trace\x12-\n" +
-	"\battempts\x18\x01 \x03(\v2\x11.unidose.EvidenceR\battemptsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\battempts\x18\x01 \x03(\v2\x11.unidose.EvidenceR\battempts\x12\x1d\n" +
+	"\n" +
+	"left_owing\x18\x02 \x01(\bR\tleftOwingB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_replay_proto_rawDescOnce sync.Once

@@ -1281,8 +1281,10 @@ type Task struct {
 	// Unless zero, it was parked, and is back in memory under this number.
 	Resumed uint64 `protobuf:"varint,31,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// It came from another cell while it was parked.
-	Inherited bool    `protobuf:"varint,32,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	Waits     []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
+	Inherited bool `protobuf:"varint,32,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// When a move last left this copy of it behind, still parked.
+	LeftMs int64   `protobuf:"varint,33,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	Waits  []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
 	// The first resend through each other door. No client is shown them. See engine/resend.go.
 	Resends []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
 	// The version of the move that brought this copy ahead of its changes to the plain values. See engine/stay.go.
@@ -1557,6 +1559,13 @@ func (x *Task) GetInherited() bool {
 		return x.Inherited
 	}
 	return false
+}
+
+func (x *Task) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
 }
 
 func (x *Task) GetWaits() []*Wait {
@@ -2854,7 +2863,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x19\n" +
-	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\x87\t\n" +
+	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\xa0\t\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -2895,7 +2904,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0eunplaced_round\x18\x86\x01 \x01(\v2\x0e.unidose.RoundR\runplacedRound\x12\x16\n" +
 	"\x06parked\x18\x1e \x01(\bR\x06parked\x12\x18\n" +
 	"\aresumed\x18\x1f \x01(\x04R\aresumed\x12\x1c\n" +
-	"\tinherited\x18  \x01(\bR\tinherited\x12#\n" +
+	"\tinherited\x18  \x01(\bR\tinherited\x12\x17\n" +
+	"\aleft_ms\x18! \x01(\x03R\x06leftMs\x12#\n" +
 	"\x05waits\x18q \x03(\v2\r.unidose.WaitR\x05waits\x12+\n" +
 	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresends\x12\x1e\n" +
 	"\n" +

@@ -8,20 +8,25 @@ import (
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/pharmacy"
 )
 
-// forgetAMove moves the hospital from a to b, and has every cell forget that and serve again. It
-// returns the disks that remember the move.
-func forgetAMove(t *testing.T) (d *busyDeployment, remembering map[string]*et.Cell) {
-	d = &busyDeployment{deployment: deploy(t), random: rand.New(rand.NewPCG(1, 0)), backups: map[string]*et.Cell{}, logs: map[string]string{}}
-	remembering = map[string]*et.Cell{}
+func deployBusy(t *testing.T, edits ...func(*wire.Settings)) *busyDeployment {
+	d := &busyDeployment{deployment: deploy(t, edits...), random: rand.New(rand.NewPCG(1, 0)), backups: map[string]*et.Cell{}, logs: map[string]string{}}
 	for name, c := range d.byName {
 		c.Stamps = true
 		d.backups[name] = c.Backup()
 	}
+	return d
+}
+
+// forgetAMove moves the hospital from a to b, and has every cell forget that and serve again. It
+// returns the disks that remember the move.
+func forgetAMove(t *testing.T) (d *busyDeployment, remembering map[string]*et.Cell) {
+	d, remembering = deployBusy(t), map[string]*et.Cell{}
 	d.serve("before")
 	d.move("b")
 	d.serve("lost")
@@ -43,7 +48,7 @@ func (d *busyDeployment) serve(id string) {
 }
 
 func (d *busyDeployment) tryUnfence(name string, say func(string, ...any)) error {
-	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: say, Random: d.random.Uint64, Serial: true}
+	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, WholeSince: d.wholeSince, Say: say, Random: d.random.Uint64, Serial: true}
 	for system := range replies {
 		r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 	}

@@ -39,6 +39,8 @@ type busyDeployment struct {
 	backups   map[string]*et.Cell
 	logs      map[string]string
 	released  []string
+	// wholeSince is what tryUnfence attests.
+	wholeSince time.Time
 }
 
 func (d *busyDeployment) Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error {

@@ -34,7 +34,9 @@ type lifeAt struct {
 	// foreign says that another cell gave it that position. It then comes after this cell's own,
 	// which so keep theirs.
 	foreign bool
-	life    int32
+	// leftOwing is as in wire.Trace. Such a task gets a new position too.
+	leftOwing bool
+	life      int32
 }
 
 func (s *search) findLives() error {
@@ -80,11 +82,14 @@ func (s *search) findLives() error {
 			if last && !s.onWord[task] {
 				s.checkSeams(lines, lines[acted])
 			}
-			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, int32(i)})
+			tenant, _, _ := engine.ParseCall(end.Call)
+			leftOwing := s.hasLeft[tenant] && position <= s.cell.fencedAt && last && !s.unfinished[task] && !s.onWord[task] &&
+				!s.cell.isRecent(end) && len(s.systemsOwed(lines)) > 0
+			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, leftOwing, int32(i)})
 		}
 	}
 	turn := func(life lifeAt) uint64 {
-		if life.foreign {
+		if life.foreign || life.leftOwing {
 			return life.position + math.MaxInt64
 		}
 		return life.position
@@ -195,7 +200,7 @@ func (s *search) trace(at lifeAt) (*wire.Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	trace, all := &wire.Trace{}, lives[at.life]
+	trace, all := &wire.Trace{LeftOwing: at.leftOwing}, lives[at.life]
 	acted := all[slices.IndexFunc(all, func(line outside.Action) bool { return !isHarmless(s.App, line.Call) })]
 	for _, spec := range s.App.Rules.Calls() {
 		lines := slices.DeleteFunc(slices.Clone(all), func(line outside.Action) bool { return engine.CallName(line.Call) != spec.Name })

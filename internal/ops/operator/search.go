@@ -43,12 +43,15 @@ type search struct {
 	// cell has the cell's times, and owned says which of the logs' tenants are its own.
 	cell  *cellSurvey
 	owned map[string]bool
+	// hasLeft says which of them have ever moved away from it.
+	hasLeft map[string]bool
 	// highest is the highest position, or admission number, in the id of one of its calls.
 	highest uint64
 	// These are sets of tasks, by hashOfTask. A person has said that a task of onWord made a call
 	// which the log lacks.
 	unfinished, onWord, wanted map[uint64]bool
-	// old has the forgotten tasks that acted before the logs are said to be whole.
+	// old has the forgotten tasks that acted before the logs are said to be whole. The position of
+	// one that has been in a move does not show whether it is forgotten, so each of those is here.
 	old map[uint64]bool
 	// spans is by file.
 	spans map[io.ReaderAt]span
@@ -82,7 +85,7 @@ func taskOf(call string) uint64 {
 
 func (r Replay) search(ctx context.Context) (*search, error) {
 	s := &search{
-		Replay: r, owned: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
+		Replay: r, owned: map[string]bool{}, hasLeft: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
 		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{},
 		spans: map[io.ReaderAt]span{}, told: map[string]bool{},
 	}
@@ -194,6 +197,7 @@ func (s *search) askWhoseTenants(ctx context.Context, tenants map[string]bool) e
 		}
 		// The cell passes over the lines of one that it still awaits, unless that has just come.
 		s.owned[tenant] = standing.Tenant.Home.Cell == s.Cell || standing.Tenant.Awaited != nil || standing.Tenant.Move.GetTo() == s.Cell
+		s.hasLeft[tenant] = slices.ContainsFunc(standing.Tenant.Home.Departures, func(left *wire.Departure) bool { return left.Cell == s.Cell })
 	}
 	return nil
 }
@@ -238,7 +242,7 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 		if task := taskOf(action.Call); (!known || surveyed.disputed[hash]) && !isHarmless(s.App, action.Call) {
 			if s.isCovered(action) || s.unfinished[task] {
 				s.wanted[task] = true
-			} else if s.App.Recovery.Owes != nil && cell == s.Cell && position > s.cell.fencedAt {
+			} else if s.App.Recovery.Owes != nil && (cell != s.Cell || position > s.cell.fencedAt || s.hasLeft[tenant]) {
 				s.old[task] = true
 			}
 		}
