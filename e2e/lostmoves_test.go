@@ -121,3 +121,29 @@ func TestTrueDisksThatRememberAMoveWhichAnotherCellHasGoneOnWithoutAreFenced(t *
 	c.wantDoses("ann", 1)
 	must(t, b.Crashed())
 }
+
+func TestAnOrderThatMovedInTheLostTimeIsStillInTheTrailAndTheExportOfCopies(t *testing.T) {
+	c := startCell(t)
+	b := c.grow()
+	c.caller.place("a1", newOrder("moved", "ann", "d0005", 1))
+	eventually(t, func() error { _, err := c.command("move", "h900", "b"); return err })
+	wantOnce := func(phrase, command string, args ...string) {
+		t.Helper()
+		if output, err := c.command(command, args...); err != nil || strings.Count(output, phrase) != 1 {
+			t.Errorf("%s should have %q once, and gave %s (%v)", command, phrase, output, err)
+		}
+	}
+	wantOnce(" placed ", "trail", "--hospital", "h900", "--patient", "ann")
+
+	c.kill(replicas...)
+	for _, name := range replicas {
+		must(t, os.RemoveAll(c.member(name).Data))
+	}
+	c.restart(replicas...)
+	c.awaitStatus("Cell a is fenced")
+	eventually(t, func() error { _, err := c.unfence(); return err })
+	wantOnce(" placed ", "trail", "--hospital", "h900", "--patient", "ann")
+	wantOnce(`"order_id":"moved"`, "export", "--cell", "b", "--copies")
+	wantOnce(" export ", "trail", "--hospital", "h900", "--patient", "ann")
+	must(t, b.Crashed())
+}

@@ -21,9 +21,19 @@ type Export struct {
 
 // Export returns the page after that slot, from the cell of the replica at that URL.
 func (c *Client) Export(ctx context.Context, replicaURL string, after uint64) (Export, error) {
+	return c.export(ctx, replicaURL, fmt.Sprintf("/v1/export?after=%d", after))
+}
+
+// ExportWithCopies adds the records that came to the cell with a move. It fills an archive's gap after
+// a restore, since the cell that ran those tasks may have forgotten them.
+func (c *Client) ExportWithCopies(ctx context.Context, replicaURL string, after uint64) (Export, error) {
+	return c.export(ctx, replicaURL, fmt.Sprintf("/v1/export?after=%d&copies=true", after))
+}
+
+func (c *Client) export(ctx context.Context, replicaURL, path string) (Export, error) {
 	var export Export
 	var body json.RawMessage
-	if err := c.DoInCell(ctx, replicaURL, http.MethodGet, fmt.Sprintf("/v1/export?after=%d", after), nil, &body); err != nil {
+	if err := c.DoInCell(ctx, replicaURL, http.MethodGet, path, nil, &body); err != nil {
 		return export, err
 	}
 	err := errors.Join(json.Unmarshal(body, &export), decodeMember(body, c.options.Words.Task+"s", &export.Records))

@@ -281,6 +281,7 @@ paths:
       description: "Role: reading. A page may be empty and yet not be the last."
       parameters:
         - $ref: "#/components/parameters/After"
+        - {name: copies, in: query, description: "Add the orders that came with a move, which a restored cell may have forgotten.", schema: {type: boolean}}
       responses:
         "200":
           description: One page.
@@ -423,6 +424,7 @@ paths:
         - {name: hospital, in: query, schema: {type: string}}
         - {name: patient, in: query, schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: integer}}
+        - {name: copies, in: query, description: "Also say who placed the orders that came with a move. Their own cell says the same, unless it was restored.", schema: {type: boolean}}
       responses:
         "200":
           description: One page. Its entries are not sorted.

@@ -114,10 +114,16 @@ type Export struct {
 }
 
 // Export leaves out what was copied here, so that each task is exported by one cell.
-func (v *View) Export(after uint64) Export {
+func (v *View) Export(after uint64) Export { return v.export(after, false) }
+
+// ExportWithCopies has every final record. A cell that was restored may have forgotten
+// tasks of which only the copies are left.
+func (v *View) ExportWithCopies(after uint64) Export { return v.export(after, true) }
+
+func (v *View) export(after uint64, copies bool) Export {
 	export := Export{Last: v.lastSlot, Expired: v.expiredSlot}
 	export.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
-		if !record.Copied {
+		if !record.Copied || copies && !record.Parked {
 			export.Slots, export.Records = append(export.Slots, slot), append(export.Records, encoded)
 		}
 		return true

@@ -212,7 +212,9 @@ type Slots struct {
 	After   uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	Through uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	// Unless empty, the reader was shown only these tenants' records.
-	Tenants       []string `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants []string `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// The export also showed the final records that had come with a move.
+	Copies        bool `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *Slots) GetTenants() []string {
 		return x.Tenants
 	}
 	return nil
+}
+
+func (x *Slots) GetCopies() bool {
+	if x != nil {
+		return x.Copies
+	}
+	return false
 }
 
 // Events is a batch from one replica's front doors. It is resent until it is known to
@@ -423,11 +432,12 @@ const file_trail_proto_rawDesc = "" +
 	"\x04READ\x10\x00\x12\v\n" +
 	"\aCHANGED\x10\x01\x12\x10\n" +
 	"\fUNAUTHORIZED\x10\x02\x12\r\n" +
-	"\tFORBIDDEN\x10\x03\"Q\n" +
+	"\tFORBIDDEN\x10\x03\"i\n" +
 	"\x05Slots\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
-	"\atenants\x18\x03 \x03(\tR\atenants\"Z\n" +
+	"\atenants\x18\x03 \x03(\tR\atenants\x12\x16\n" +
+	"\x06copies\x18\x04 \x01(\bR\x06copies\"Z\n" +
 	"\x06Events\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12&\n" +

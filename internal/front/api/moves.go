@@ -91,7 +91,7 @@ func (a *api) export(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err != nil {
 		return err
 	}
-	export, err := a.service.Export(r.Context(), grant, after)
+	export, err := a.service.Export(r.Context(), grant, after, wantsCopies(r))
 	if err != nil {
 		return err
 	}
@@ -107,6 +107,8 @@ func (a *api) export(w http.ResponseWriter, r *http.Request, grant access.Grant)
 		export.Cell, a.words.Task, records, export.Through, export.Last, export.Expired))
 	return nil
 }
+
+func wantsCopies(r *http.Request) bool { return r.URL.Query().Get("copies") == "true" }
 
 func slotAfter(r *http.Request) (uint64, error) {
 	after, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("after"), "0"), 10, 64)

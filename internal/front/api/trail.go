@@ -13,7 +13,7 @@ func (a *api) getTrail(w http.ResponseWriter, r *http.Request, grant access.Gran
 	if err != nil {
 		return err
 	}
-	query := trail.Query{Tenant: r.URL.Query().Get(a.words.Tenant), Subject: r.URL.Query().Get(a.words.Subject), After: after}
+	query := trail.Query{Tenant: r.URL.Query().Get(a.words.Tenant), Subject: r.URL.Query().Get(a.words.Subject), After: after, Copies: wantsCopies(r)}
 	page, err := a.service.Trail(r.Context(), grant, query)
 	if err != nil {
 		return err

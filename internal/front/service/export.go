@@ -23,19 +23,23 @@ type Export struct {
 }
 
 // Export returns the next tasks of the grant's tenants after that slot. A page
-// may be empty and yet not be the last.
-func (s Service) Export(ctx context.Context, grant access.Grant, after uint64) (*Export, error) {
+// may be empty and yet not be the last. With copies it also has those that came with a move.
+func (s Service) Export(ctx context.Context, grant access.Grant, after uint64, copies bool) (*Export, error) {
 	if !grant.Has(access.Reading) {
 		return nil, ErrForbidden
 	}
 	var cell string
 	var export *Export
 	err := s.scan(ctx, grant, "", func(e *engine.Engine) { cell = e.Cell() }, func(view *engine.View) (err error) {
-		export, err = s.decodeExport(view.Export(after), grant, cell, after)
+		read := view.Export
+		if copies {
+			read = view.ExportWithCopies
+		}
+		export, err = s.decodeExport(read(after), grant, cell, after)
 		return err
 	})
 	if err == nil {
-		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: after, Through: export.Through}, export.Records, func(r *record.Record) string { return r.Tenant })
+		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: after, Through: export.Through, Copies: copies}, export.Records, func(r *record.Record) string { return r.Tenant })
 	}
 	if err != nil {
 		return nil, err

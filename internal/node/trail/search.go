@@ -25,6 +25,9 @@ type Query struct {
 	Tenant, Subject string
 	// After is zero, or the Next of the page before.
 	After uint64
+	// Copies also says who placed the tasks that came with a move. Their own cell says the same, unless
+	// a restore has made it forget them.
+	Copies bool
 }
 
 // Page is a part of one cell's answer.
@@ -71,9 +74,9 @@ func Search(definition *app.Definition, cell string, view *engine.View, running 
 	page, ids := &Page{Entries: []Entry{}}, map[string]bool{}
 	for _, o := range slices.CompactFunc(slices.Clone(tasks), sameTask) {
 		// A task that came with a move is in the trail of the cell that ran it.
-		if ids[o.Id] = true; q.After == 0 && o.Cell == cell {
+		if ids[o.Id] = true; q.After == 0 && (o.Cell == cell || q.Copies) {
 			page.Entries = append(page.Entries, Entry{
-				At: o.AdmittedAt(), By: o.PlacedBy, Action: "placed", What: definition.Words.Task, Cell: cell,
+				At: o.AdmittedAt(), By: o.PlacedBy, Action: "placed", What: definition.Words.Task, Cell: o.Cell,
 				Tenant: o.Tenant, Subject: q.Subject, ID: o.Id, Door: cmp.Or(o.Door, JSON),
 			})
 		}
@@ -88,8 +91,8 @@ func Search(definition *app.Definition, cell string, view *engine.View, running 
 			page.Entries = append(page.Entries, entry)
 		case event.Slots != nil:
 			shown := slices.DeleteFunc(slices.Clone(tasks), func(o task) bool {
-				// An export, which has no tenant, leaves out what came with a move or was left behind by one.
-				return o.slot <= event.Slots.After || o.slot > event.Slots.Through || event.Tenant == "" && o.Copied
+				// An export, which has no tenant, leaves out what came with a move or was left behind by one, unless it is of copies too.
+				return o.slot <= event.Slots.After || o.slot > event.Slots.Through || event.Tenant == "" && o.Copied && (o.Parked || !event.Slots.Copies)
 			})
 			for _, o := range slices.CompactFunc(shown, sameTask) {
 				entry.Tenant, entry.Subject, entry.ID = o.Tenant, q.Subject, o.Id

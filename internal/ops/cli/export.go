@@ -21,7 +21,9 @@ func (p *Program) newExportCommand() *cobra.Command {
 		Long: `Print the final record of each {task} that has ended in a cell, one JSON object a
 line, in the order that they ended. Each has a "slot": to go on where an export
 stopped, give its last slot to --after. A {task} is exported by the one cell that
-ran it, wherever its {tenant} has moved since.
+ran it, wherever its {tenant} has moved since. A cell that was restored may have
+forgotten some that moved, so then export every cell once more with --copies, and
+keep one line for each {tenant} and id.
 
 The exit status is 1 if {task}s after that slot have already passed retention.`,
 		Example: `  {name} export run > archive.jsonl
@@ -30,6 +32,7 @@ The exit status is 1 if {task}s after that slot have already passed retention.`,
 	}
 	name := cmd.Flags().String("cell", "", "the cell (default: the only one)")
 	after := cmd.Flags().Uint64("after", 0, "begin after this `SLOT`")
+	copies := cmd.Flags().Bool("copies", false, "also print the records that came with a move, as is needed after a restore")
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		if *name == "" && len(deployment.Cells) > 1 {
 			return errors.New("there are several cells: name one with --cell")
@@ -41,6 +44,9 @@ The exit status is 1 if {task}s after that slot have already passed retention.`,
 		through, err := operator.Export(cmd.OutOrStdout(), *after, func(after uint64) (onceclient.Export, error) {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
+			if *copies {
+				return replicas.ExportWithCopies(ctx, cell.Replicas[0].URL(), after)
+			}
 			return replicas.Export(ctx, cell.Replicas[0].URL(), after)
 		})
 		fmt.Fprintf(cmd.ErrOrStderr(), "to go on from here: --cell %s --after %d\n", cell.Name, through)

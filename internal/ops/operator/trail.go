@@ -27,7 +27,7 @@ func Trail(ctx context.Context, deployment *config.Deployment, replicas *oncecli
 	for i, cell := range deployment.Cells {
 		asking.Go(func() {
 			for after, more := uint64(0), true; more; {
-				query := url.Values{words.Tenant: {tenant}, words.Subject: {subject}, "after": {strconv.FormatUint(after, 10)}}
+				query := url.Values{words.Tenant: {tenant}, words.Subject: {subject}, "after": {strconv.FormatUint(after, 10)}, "copies": {"true"}}
 				var body json.RawMessage
 				var page trail.Page
 				ctx, cancel := context.WithTimeout(ctx, patience)
@@ -44,7 +44,15 @@ func Trail(ctx context.Context, deployment *config.Deployment, replicas *oncecli
 		})
 	}
 	asking.Wait()
-	entries := slices.Concat(byCell...)
+	// Each cell that a task has been in says who placed it.
+	placed := map[trail.Entry]bool{}
+	entries := slices.DeleteFunc(slices.Concat(byCell...), func(entry trail.Entry) (repeated bool) {
+		if entry.Action == "placed" {
+			entry.At = entry.At.UTC()
+			repeated, placed[entry] = placed[entry], true
+		}
+		return repeated
+	})
 	slices.SortStableFunc(entries, func(a, b trail.Entry) int { return a.At.Compare(b.At) })
 	return entries, errors.Join(errs...)
 }
