@@ -39,7 +39,7 @@ func (e *Engine) takeTrace(trace *wire.Trace) error {
 		lastMS, earlier = max(lastMS, e.timeOf(attempt)), earlier && e.precedes(attempt, held)
 	}
 	switch {
-	case earlier, held == nil && !trace.LeftOwing && e.endedAndExpired(attempts[first].Call, lastMS):
+	case earlier, !trace.LeftOwing && held == nil && e.endedAndExpired(attempts[first].Call, lastMS):
 		return nil
 	case held == nil, held.Suspended, e.isAheadOfValues(held):
 		return e.restart(task, attempts, attempts[first])
