@@ -15,3 +15,5 @@
 **Reviewed.** A second tester saw the test fail without the fix, and reran the first case with real processes. With three disks rolled back and rebooted, `vouch` was refused for a stopped replica and for a running one,
 and the cell recovered from the other two. Five old disks led to a fence and one release. The tester found that the new write, as it was first made, also removed the marker. A second old copy was then not recognized though nothing had
 rebooted, and `vouch` took it. If the right disks were put back, three of them no longer served by themselves. The build before the fix did neither.
+
+That is mended as [N226](N226-noting-a-loss-takes-the-marker.md).

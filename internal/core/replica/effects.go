@@ -55,6 +55,8 @@ type LogWrite struct {
 	Entries []*raftpb.Entry
 	// Marker replaces the one outside the disk, after the sync. Nil removes it.
 	Marker *wire.Marker
+	// KeepsMarker leaves that one alone instead.
+	KeepsMarker bool
 }
 
 // CheckpointWrite is the engine's state after an entry.

@@ -47,6 +47,8 @@ type log struct {
 	// dirty says that there is something to sync, from entry dirtyFrom on.
 	dirty     bool
 	dirtyFrom uint64
+	// lacksLoss says that the disk has yet to be told that it is rolled back.
+	lacksLoss bool
 	syncs     uint64
 	// held waits for the next write, and writing.held for the one under way.
 	held    []*raftpb.Message
@@ -195,7 +197,7 @@ func (r *Replica) logIsFull() bool {
 // writeLog starts a write of all that has gathered during the last one.
 func (r *Replica) writeLog() {
 	l := r.log
-	if !l.dirty || l.writing != nil {
+	if !l.dirty && !l.lacksLoss || l.writing != nil {
 		return
 	}
 	l.syncs++
@@ -208,6 +210,8 @@ func (r *Replica) writeLog() {
 			OutvotedBy: uint32(r.applier.outvotedBy),
 		},
 		Entries: l.slice(max(l.dirtyFrom, base.index+1), last.index),
+		// A write that only notes the loss promises nothing. So the marker still tells the true disk from any other copy.
+		KeepsMarker: !l.dirty,
 	}
 	if r.trust.trusted {
 		r.effects.Log.Marker = marker
@@ -216,7 +220,7 @@ func (r *Replica) writeLog() {
 	if r.trust.trusted && last.term == l.term {
 		l.writing.vouched = last
 	}
-	l.dirty, l.dirtyFrom, l.held = false, math.MaxUint64, nil
+	l.dirty, l.lacksLoss, l.dirtyFrom, l.held = false, false, math.MaxUint64, nil
 }
 
 // LogWritten says that the LogWrite is synced and its marker is in place.

@@ -169,7 +169,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 	// until a marker covers it, or the older disk would pass for current.
 	r.log.dirty = r.log.dirty || r.trust.trusted
 	// A reboot would take the marker that proved the disk old, so the disk itself must say so.
-	r.log.dirty = r.log.dirty || r.trust.loss == RolledBack && saved.Head.Loss == ""
+	r.log.lacksLoss = r.trust.loss == RolledBack && saved.Head.Loss == ""
 	// An operator vouches for the disk, which need not be the one that the note was kept with.
 	if r.trust.trusted && !saved.Marker.GetVouched() && saved.Acted.GetIndex() != 0 {
 		r.notes.acted = saved.Acted

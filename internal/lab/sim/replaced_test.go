@@ -230,3 +230,23 @@ func TestAReplicaThatFoundItsDiskRolledBackStillKnowsThatAfterAReboot(t *testing
 		}
 	})
 }
+
+func TestAStartOnAnOldCopyLeavesTheMarkerToJudgeTheNextDisk(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		r := s.cell.replicas[0]
+		old := r.disk.clone()
+		s.awaitDispensed(s.placed(plainDrug))
+		s.wait(time.Second)
+		for _, each := range s.cell.replicas {
+			each.crash()
+		}
+		current := r.disk.clone()
+		for _, next := range []*disk{old, old, current} {
+			r.swapDisk(next)
+			r.start()
+			s.wait(time.Second)
+			got := r.status()
+			s.expect(got.Trusted == (next == current) && got.Trusted != (got.DiskLoss == replica.RolledBack), "it has %+v", got)
+		}
+	})
+}

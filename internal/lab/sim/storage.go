@@ -23,9 +23,11 @@ func (r *replicaNode) writeLog(write *replica.LogWrite) {
 		r.disk.writeLog(write)
 		r.logWrite = nil
 		r.do(func() {
-			r.marker = write.Marker
+			if !write.KeepsMarker {
+				r.marker = write.Marker
+			}
 			r.replaced = r.replaced && r.marker != nil
-			if r.marker != nil && !r.replaced {
+			if write.Marker != nil && !r.replaced {
 				r.diskLost = false
 			}
 			r.core.LogWritten()

@@ -39,6 +39,9 @@ func (s *Store) WriteLog(write *replica.LogWrite) error {
 	if err := s.log.write(write); err != nil {
 		return fmt.Errorf("the disk failed: %w", err)
 	}
+	if write.KeepsMarker {
+		return nil
+	}
 	return s.marker.write(write.Marker)
 }
 
