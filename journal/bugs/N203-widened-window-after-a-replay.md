@@ -22,3 +22,5 @@ record and its dose come back. The tester then found four gaps in the fix as it 
 - If `ordering` had changed too and the backup had an unfinished order, `settings --apply` was refused as well as `unfence`, until the file had the old ordering again.
 
 The limit on setting the time back was only read.
+
+Those gaps are mended as [N225](N225-gaps-in-the-replays-settings.md).

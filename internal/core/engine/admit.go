@@ -170,7 +170,7 @@ func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
 	earliestMS, latestMS := e.timeRange()
 	switch {
 	case datedNS < (earliestMS-settings.GetWindowMs())*nsPerMS,
-		datedNS <= e.forgottenMS(tenant)*nsPerMS:
+		datedNS <= max(e.forgottenMS(tenant), e.passedOverMS(tenant))*nsPerMS:
 		return TooOld
 	case datedNS > (latestMS+settings.GetAheadMs())*nsPerMS:
 		return TooNew

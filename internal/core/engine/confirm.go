@@ -35,9 +35,9 @@ func (e *Engine) confirmTime(statedMS int64) error {
 	if -toleranceMS <= stepMS && stepMS < 0 {
 		stepMS = 0 // The clocks agree with the cell, and to set it back would fail its tasks.
 	}
-	if stepMS < 0 && e.state.ForgottenMs > nowMS+stepMS-e.state.Settings.GetWindowMs() {
+	if forgottenMS := max(e.state.ForgottenMs, e.state.PassedOverMs); stepMS < 0 && forgottenMS > nowMS+stepMS-e.state.Settings.GetWindowMs() {
 		return errors.New("the cell has already forgotten requests that would still count at that time; it can be set back once the true time is past " +
-			formatMS(e.state.ForgottenMs+e.state.Settings.GetWindowMs()))
+			formatMS(forgottenMS+e.state.Settings.GetWindowMs()))
 	}
 
 	var passedMS int64

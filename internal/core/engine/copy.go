@@ -51,7 +51,7 @@ func (e *Engine) BlankPage(name string, after uint64, sweptAfter []byte, parkedA
 	}
 	page := &wire.Page{
 		Move: move, After: after, SweptAfter: sweptAfter, Last: last, AsOf: e.state.Lineage.Index, Incarnation: e.state.Incarnation,
-		ForgottenMs: e.forgottenMS(name), WindowStartMs: e.WindowStartMS(e.state.NowMs),
+		ForgottenMs: e.forgottenMS(name), PassedOverMs: e.passedOverMS(name), WindowStartMs: e.WindowStartMS(e.state.NowMs),
 		KeptWindowMs: e.keptWindowMS(), KeptStartMs: e.before(e.state.NowMs, e.keptWindowMS()), SecondSet: tenant.SecondSet,
 	}
 	if page.Again = again; again {
@@ -221,6 +221,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	tenant.CopiedIncarnation, tenant.CopiesToSecondSet = page.Incarnation, secondSet
 	tenant.SweptThrough = []byte(max(string(swept), string(page.SweptThrough)))
 	tenant.ForgottenMs = max(tenant.ForgottenMs, page.ForgottenMs)
+	tenant.PassedOverMs = max(tenant.PassedOverMs, page.PassedOverMs)
 	if page.Last {
 		tenant.Move = atStage(move, wire.Move_COPIED)
 	} else if !resumed || !sameMove(tenant.Move, move) {
@@ -284,4 +285,10 @@ func (e *Engine) supersede(key string, endedMS int64) bool {
 // forgottenMS is the latest date of any request of the tenant whose record may be gone.
 func (e *Engine) forgottenMS(tenant string) int64 {
 	return max(e.state.ForgottenMs, e.tenancy(tenant).GetForgottenMs())
+}
+
+// passedOverMS is the same for the requests that a replay left without a record. It is kept apart because
+// it is only a bound, and says nothing of whether a line with no time may be of an expired task.
+func (e *Engine) passedOverMS(tenant string) int64 {
+	return max(e.state.PassedOverMs, e.tenancy(tenant).GetPassedOverMs())
 }

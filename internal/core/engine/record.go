@@ -133,6 +133,10 @@ func (e *Engine) dateMS(record *wire.Task, program Program) int64 {
 // expire forgets up to limit records that are past their retention.
 func (e *Engine) expire(limit int) {
 	state := e.state
+	// A restored cell's retention may be out of date, until the replay that checks it has begun.
+	if state.RollCall != nil || state.Fence != nil && state.Replay.GetRun() == 0 {
+		return
+	}
 	for ; limit > 0 && state.ExpiredSlot < state.LastSlot; limit-- {
 		slot := slotKey(state.ExpiredSlot + 1)
 		if e.oldest.program == nil {

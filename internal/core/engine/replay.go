@@ -24,7 +24,7 @@ import (
 // maxIncidentsInReplay is a bound on memory, which has every incident.
 const maxIncidentsInReplay = 4 * maxReportedIncidents
 
-var errReplaced = errors.New("the replay was replaced by another, or the cell was restored again; run it again")
+var errReplaced = errors.New("the replay was replaced by another, the settings changed, or the cell was restored again; run it again")
 
 // Replaying reports whether a replay has begun, and no other halt holds it up. One for too many
 // incidents does not, since the replay may be what raises them.

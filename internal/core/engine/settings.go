@@ -20,7 +20,14 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 	}
 	if settings.Total != e.state.Settings.GetTotal() && (e.tasks.Len() > 0 || len(e.state.Parking.Queues) > 0) {
 		// The ordering decides which lanes a task joins.
-		return errors.New("the ordering can change only while nothing is in flight or deferred")
+		if e.state.Fence == nil {
+			return errors.New("the ordering can change only while nothing is in flight or deferred")
+		}
+		// A fenced cell can't finish its tasks, and may need the other settings before its replay.
+		settings.Total = !settings.Total
+	}
+	if e.state.Replay != nil {
+		e.state.Replay = &wire.Replay{} // Its run chose what to pass over by the old retention, and must be repeated.
 	}
 	if settings.RetentionMs < e.state.Settings.GetRetentionMs() {
 		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.retentionMS()

@@ -44,8 +44,7 @@ func (e *Engine) precedes(attempt *wire.Evidence, task *wire.Task) bool {
 func (e *Engine) mayHaveExpired(tenant string, attempt *wire.Evidence) bool {
 	atMS, settings := attempt.AtUs/1000, e.state.Settings
 	if atMS == 0 || atMS > e.state.NowMs+maxSkewMS {
-		// A replay never passes over such a line, so the date that it leaves is not enough.
-		return e.state.ExpiredSlot != 0 && e.state.ForgottenMs != 0 || e.tenancy(tenant).GetForgottenMs() != 0
+		return e.forgottenMS(tenant) != 0
 	}
 	goneMS := max(e.state.GoneMs, e.expiredMS())
 	if dateMS := e.tenancy(tenant).GetForgottenMs(); dateMS != 0 { // Its last cell may have had a shorter retention.

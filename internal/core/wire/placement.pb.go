@@ -394,6 +394,8 @@ type Tenancy struct {
 	SincePosition uint64 `protobuf:"varint,6,opt,name=since_position,json=sincePosition,proto3" json:"since_position,omitempty"`
 	// The latest date of any request of the tenant whose record another cell forgot.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// The same for what another cell's replay may have passed over.
+	PassedOverMs int64 `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
 	// Set while the tenant has been handed to this cell, which has forgotten its records.
 	Awaited *Home `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Which of two sets of keys has the tenant's plain values, and which a move's pages write to.
@@ -505,6 +507,13 @@ func (x *Tenancy) GetSincePosition() uint64 {
 func (x *Tenancy) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
+	}
+	return 0
+}
+
+func (x *Tenancy) GetPassedOverMs() int64 {
+	if x != nil {
+		return x.PassedOverMs
 	}
 	return 0
 }
@@ -644,8 +653,9 @@ type Page struct {
 	SweptAfter   []byte `protobuf:"bytes,9,opt,name=swept_after,json=sweptAfter,proto3" json:"swept_after,omitempty"`
 	SweptThrough []byte `protobuf:"bytes,10,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`
 	// The source's newest slot whose record has expired.
-	Expired     uint64 `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
-	ForgottenMs int64  `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	Expired      uint64 `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
+	ForgottenMs  int64  `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	PassedOverMs int64  `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
 	// Where the source's window began when the page was read.
 	WindowStartMs int64 `protobuf:"varint,40,opt,name=window_start_ms,json=windowStartMs,proto3" json:"window_start_ms,omitempty"`
 	// How long the source keeps a history's entries, in case a wider window is put back, and where that begins.
@@ -790,6 +800,13 @@ func (x *Page) GetExpired() uint64 {
 func (x *Page) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
+	}
+	return 0
+}
+
+func (x *Page) GetPassedOverMs() int64 {
+	if x != nil {
+		return x.PassedOverMs
 	}
 	return 0
 }
@@ -1285,7 +1302,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xa1\x04\n" +
+	"\x06COPIED\x10\x04\"\xc8\x04\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1300,7 +1317,8 @@ const file_placement_proto_rawDesc = "" +
 	" \x01(\x06R\x11copiedIncarnation\x12#\n" +
 	"\rswept_through\x18\t \x01(\fR\fsweptThrough\x12%\n" +
 	"\x0esince_position\x18\x06 \x01(\x04R\rsincePosition\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12'\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12%\n" +
+	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12'\n" +
 	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\x12\x1d\n" +
 	"\n" +
 	"second_set\x18\f \x01(\bR\tsecondSet\x12/\n" +
@@ -1312,7 +1330,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xf8\x06\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\x9f\a\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1327,7 +1345,8 @@ const file_placement_proto_rawDesc = "" +
 	"\rswept_through\x18\n" +
 	" \x01(\fR\fsweptThrough\x12\x18\n" +
 	"\aexpired\x18\v \x01(\x04R\aexpired\x12!\n" +
-	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12&\n" +
+	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12%\n" +
+	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12&\n" +
 	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMs\x12%\n" +
 	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12#\n" +
 	"\rkept_start_ms\x18\x8e\x01 \x01(\x03R\vkeptStartMs\x12/\n" +

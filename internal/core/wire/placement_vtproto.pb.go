@@ -221,6 +221,9 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.Received != that.Received {
 		return false
 	}
+	if this.PassedOverMs != that.PassedOverMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -404,6 +407,9 @@ func (this *Page) EqualVT(that *Page) bool {
 		return false
 	}
 	if this.KeptStartMs != that.KeptStartMs {
+		return false
+	}
+	if this.PassedOverMs != that.PassedOverMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -961,6 +967,13 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedOverMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOverMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Received != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Received))
 		i--
@@ -1180,6 +1193,13 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PassedOverMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOverMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.KeptStartMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptStartMs))
@@ -1922,6 +1942,9 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.Received != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Received))
 	}
+	if m.PassedOverMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOverMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2061,6 +2084,9 @@ func (m *Page) SizeVT() (n int) {
 	}
 	if m.KeptStartMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptStartMs))
+	}
+	if m.PassedOverMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOverMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3315,6 +3341,25 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverMs", wireType)
+			}
+			m.PassedOverMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOverMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4198,6 +4243,25 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverMs", wireType)
+			}
+			m.PassedOverMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOverMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6094,6 +6158,25 @@ func (m *Tenancy) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverMs", wireType)
+			}
+			m.PassedOverMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOverMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6977,6 +7060,25 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptStartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverMs", wireType)
+			}
+			m.PassedOverMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOverMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

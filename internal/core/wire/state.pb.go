@@ -245,6 +245,8 @@ type EngineState struct {
 	ExpiredSlot uint64 `protobuf:"varint,6,opt,name=expired_slot,json=expiredSlot,proto3" json:"expired_slot,omitempty"`
 	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// The latest date of any request that a replay may have passed over, as beyond retention.
+	PassedOverMs int64 `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
 	// The latest that a record can have ended and be gone, whatever the retention is now.
 	GoneMs int64 `protobuf:"varint,55,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// The widest window that a change of settings has replaced.
@@ -383,6 +385,13 @@ func (x *EngineState) GetExpiredSlot() uint64 {
 func (x *EngineState) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
+	}
+	return 0
+}
+
+func (x *EngineState) GetPassedOverMs() int64 {
+	if x != nil {
+		return x.PassedOverMs
 	}
 	return 0
 }
@@ -2755,7 +2764,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x9a\t\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xc1\t\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -2766,7 +2775,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12!\n" +
 	"\fexpired_slot\x18\x06 \x01(\x04R\vexpiredSlot\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12\x17\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12%\n" +
+	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12\x17\n" +
 	"\agone_ms\x187 \x01(\x03R\x06goneMs\x12(\n" +
 	"\x10widest_window_ms\x18) \x01(\x03R\x0ewidestWindowMs\x12&\n" +
 	"\x0fshortened_at_ms\x18[ \x01(\x03R\rshortenedAtMs\x12.\n" +

@@ -225,6 +225,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.LastChain != that.LastChain {
 		return false
 	}
+	if this.PassedOverMs != that.PassedOverMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1352,6 +1355,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PassedOverMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOverMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.LastChain != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastChain))
@@ -3724,6 +3734,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.LastChain != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastChain))
 	}
+	if m.PassedOverMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOverMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5579,6 +5592,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastChain |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverMs", wireType)
+			}
+			m.PassedOverMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOverMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11880,6 +11912,25 @@ func (m *EngineState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastChain |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverMs", wireType)
+			}
+			m.PassedOverMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedOverMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,8 +45,10 @@ The deadline and the call's time are shown with the slack that a cell adds to th
 			if found[i], err = operator.Settings(ctx, replicas, cell); err != nil || !*apply || found[i].EqualVT(wanted) {
 				return err
 			}
-			found[i] = wanted
-			return operator.Act(ctx, replicas, cell, &wire.Act{Why: *why, Kind: &wire.Act_ChangeSettings{ChangeSettings: wanted}})
+			if err = operator.Act(ctx, replicas, cell, &wire.Act{Why: *why, Kind: &wire.Act_ChangeSettings{ChangeSettings: wanted}}); err == nil {
+				found[i], err = operator.Settings(ctx, replicas, cell) // A fenced cell may have kept its ordering.
+			}
+			return err
 		})
 		for i, cell := range deployment.Cells {
 			if errs[i] != nil {

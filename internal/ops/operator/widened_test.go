@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -24,12 +25,65 @@ func TestAnOrderThatAReplayPassedOverIsStillTooOldOnceTheWindowIsWidened(t *test
 		t.Errorf("a new order from within the window got the refusal %d", got)
 	}
 
-	settings := proto.CloneOf(w.Settings())
-	settings.WindowMs, settings.RetentionMs = 2*settings.RetentionMs, 3*settings.RetentionMs
-	if err := w.command(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_ChangeSettings{ChangeSettings: settings}}}}); err != nil {
-		t.Fatal(err)
-	}
+	w.widen()
 	if got := w.Offer(forgotten).Refusal; got != engine.TooOld {
 		t.Errorf("the resend got the refusal %d", got)
+	}
+}
+
+func (w *ward) changeSettings(edit func(*wire.Settings)) error {
+	settings := proto.CloneOf(w.Settings())
+	edit(settings)
+	return w.command(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: w.ActCount() + 1, Kind: &wire.Act_ChangeSettings{ChangeSettings: settings}}}})
+}
+
+func widen(s *wire.Settings) { s.WindowMs, s.RetentionMs = 2*s.RetentionMs, 3*s.RetentionMs }
+
+func (w *ward) widen() {
+	w.t.Helper()
+	if err := w.changeSettings(widen); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func TestAReplayMustBeRepeatedIfTheSettingsChangeUnderIt(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	w.dispense("forgotten", "ann", et.Free)
+	w.Tick(et.Retention + 2*time.Hour)
+	w.restore(backup)
+	r := w.newReplay()
+	r.Say = func(format string, _ ...any) {
+		if strings.HasPrefix(format, "replaying") {
+			w.widen()
+		}
+	}
+	if err := r.Run(t.Context()); err == nil {
+		t.Fatal("the fence was lifted by a replay that had gone by the old retention")
+	}
+	w.unfence()
+	w.wantCounted("ann", 1, 0)
+}
+
+func TestARestoredCellLetsNoRecordExpireByItsBackupsRetention(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	backup := w.Backup()
+	w.widen()
+	w.Tick(et.Retention + 2*time.Hour)
+	w.restore(backup)
+	w.widen()
+	w.unfence()
+	w.Want("kept", "dispensed")
+	w.wantCounted("ann", 1, 0)
+}
+
+func TestAFencedCellWithAnOrderInFlightTakesEverySettingButTheOrdering(t *testing.T) {
+	w := newWard(t)
+	w.Offer(w.Order("waiting", "ann", "saline"))
+	w.restore(w.Backup())
+	err := w.changeSettings(func(s *wire.Settings) { s.Total, s.RetentionMs = true, 2*s.RetentionMs })
+	if got := w.Settings(); err != nil || got.Total || got.RetentionMs != 2*et.Retention.Milliseconds() {
+		t.Errorf("the settings are %v (%v)", got, err)
 	}
 }
