@@ -6,10 +6,14 @@
 
 **Cause.** A cell adds half a second to the deadline, so that no order fails early though its admission was dated by a time that lagged ([A14](A14-early-deadline.md)). The vote for the dose carried that longer deadline too.
 
-**Fix.** The settings say how much of the deadline is slack, and the vote leaves that out. So in the slack an order neither fails nor calls the cabinet.
-At first a probe could be asked to have half of the longer deadline left, which no order has if the deadline is half a second. Three of 500 seeds, 9103078013132 among them, showed that before it went in.
+**Still open:** all of it. `dose_in_the_slack_test.go` shows it. Two attempts failed.
 
-**Test.** `TestNoDoseLeavesInTheTimeThatIsAddedToTheDeadlineForLag` fails without the fix. `TestTheVoteForTheDoseHasNoneOfTheDeadlinesSlack` checks the vote.
+1. **The vote left the half second out,** so that in it an order neither failed nor called the cabinet. That went in as 4ba7ed11, and passed 2,500 seeds. But an order kept its claim on the patient until it failed, and by then the next was
+   in its own last half second. The tester of that fix showed on real processes that, after an outage just longer than the deadline, a bin with seven orders a second and two doses a patient released nothing for as long as its orders kept coming.
+   With the default deadline that lasted 17 s, and failed 107 orders.
+2. **Such an order also gave up its claims** as its call was handed back. But it has not ended, so proof that the call was performed after all can still reach it. In the engine it then ended `dispensed` with nothing on the patient's chart,
+   where without that change the dose was charted.
 
-**Cost.** The settings have one more field. An order that gets to the cabinet just after its deadline now fails, and one whose admission was dated early has that much less time to get there.
-After an outage that outlasts the deadline, the first probe is often handed back, so the rule of [N177](N177-probe-is-always-late.md) now applies on quick links too.
+Both are worse than the bug, so the first was undone. To fail the order at once brings A14 back. What is left is to decide its failure at once and end it later, which `lanes` has no state for, and which was not written.
+
+**Cost.** None.

@@ -13,13 +13,6 @@ func (e *Engine) late(task *Task, nowMS int64) bool {
 	return nowMS >= e.deadlineMS(task) || task.Admission <= e.state.Timekeeping.OverdueAdmission
 }
 
-// actByMS is the deadline for a task's first act. Its admission may be dated early, but not late, so this needs no slack.
-func (e *Engine) actByMS(task *Task) int64 { return e.deadlineMS(task) - e.state.Settings.SlackMs }
-
-func (e *Engine) tooLateToAct(task *Task, atMS int64) bool {
-	return e.late(task, atMS+e.state.Settings.SlackMs)
-}
-
 // limitWait follows the binding of a call. Those that a task starts side by side as it passes its point of no
 // return can't be handed back one by one. So their shim closes its epoch, which keeps every lane in order.
 // That holds up all other calls, and so is only for a call that has itself waited for a whole deadline.
@@ -48,7 +41,7 @@ func (t *Task) await(call *call) {
 		}
 	}
 	vote := call.vote()
-	vote.DeadlineMs, vote.StaleMs = t.engine.actByMS(t), 0
+	vote.DeadlineMs, vote.StaleMs = t.engine.deadlineMS(t), 0
 }
 
 // takeBackLate voids a call that its shim found late.
@@ -63,7 +56,7 @@ func (c *call) takeBackLate() {
 	if c.void(); c.Stage != wire.Call_NEEDED || !c.task.canFail() {
 		return
 	}
-	outOfTime := e.tooLateToAct(c.task, e.state.NowMs+2*tickMS)
+	outOfTime := e.late(c.task, e.state.NowMs+2*tickMS)
 	if outOfTime {
 		c.noteLateProbe(boundMS)
 	}

@@ -156,18 +156,3 @@ func TestAnOrderThatProbesAHungFormularyJustBeforeItsDeadlineFailsInItsName(t *t
 		c.Want(id, "failed formulary_unavailable")
 	}
 }
-
-func TestTheVoteForTheDoseHasNoneOfTheDeadlinesSlack(t *testing.T) {
-	c := et.New(t, func(s *wire.Settings) { s.SlackMs = 500 })
-	c.Place(c.Order("o", "p", "d"), et.Free)
-	if got, want := c.Epoch("cabinet").Stream[0].DeadlineMs, c.Now.Add(et.Deadline).UnixMilli()-500; got != want {
-		t.Errorf("the vote for the dose has the deadline %d, want %d", got, want)
-	}
-	c.WantSent("cabinet", "o")
-	c.Tick(et.Deadline - 500*time.Millisecond)
-	handBackLate(c, "o", 1)
-	c.WantSent("cabinet")
-	c.Want("o", "pending")
-	c.Tick(500 * time.Millisecond)
-	c.Want("o", "failed deadline")
-}

@@ -10,7 +10,7 @@ import "larchfield.example/unidose/internal/core/wire"
 // have twice as long as it had, and as long as it took to come back. But a call that had much time was held up by some other fault.
 func (c *call) noteLateProbe(boundMS int64) {
 	t, e := c.task, c.task.engine
-	hadMS, wholeMS := e.actByMS(t)-boundMS, e.actByMS(t)-t.AdmittedMs
+	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.state.Settings.DeadlineMs
 	if hadMS >= wholeMS/4 {
 		return
 	}
@@ -28,7 +28,7 @@ func (t *Task) giveUpIfTooLateToProbe(call *call) bool {
 	e := t.engine
 	for i := range t.calls {
 		other := &t.calls[i]
-		if needsMS := other.system.Health.ProbeNeedsMs; needsMS > 0 && other.isStakedBy(call) && e.tooLateToAct(t, e.state.NowMs+needsMS) {
+		if needsMS := other.system.Health.ProbeNeedsMs; needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
 			t.hopeless = other.system
 			return true
 		}

@@ -12,7 +12,6 @@ const maxSettingMS = 100 * 366 * 24 * 3_600_000
 func (e *Engine) changeSettings(settings *wire.Settings) error {
 	// The command checks more, but nothing that arrives by the API may get past this.
 	if min(settings.WindowMs, settings.DeadlineMs, int64(settings.MaxInFlight), int64(settings.CallTicks)) <= 0 || settings.AheadMs < 0 ||
-		settings.SlackMs < 0 || settings.SlackMs >= settings.DeadlineMs ||
 		len(settings.Deferrable) > 0 && settings.MaxDeferred == 0 ||
 		max(settings.WindowMs, settings.DeadlineMs, settings.AheadMs, settings.RetentionMs) > maxSettingMS ||
 		settings.RetentionMs < settings.WindowMs+settings.AheadMs+settings.DeadlineMs {

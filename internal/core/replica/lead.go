@@ -135,8 +135,7 @@ func (r *Replica) append(entry *wire.Entry) bool {
 // it would end while an entry of a history still counts.
 func AllowingForLag(s *wire.Settings) *wire.Settings {
 	s = proto.CloneOf(s)
-	s.SlackMs = timeLag.Milliseconds()
-	s.DeadlineMs += s.SlackMs
+	s.DeadlineMs += timeLag.Milliseconds()
 	s.RetentionMs = max(s.RetentionMs, s.WindowMs+s.AheadMs+s.DeadlineMs)
 	return s
 }

@@ -393,8 +393,6 @@ type Settings struct {
 	RetentionMs int64                  `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	MaxInFlight uint32                 `protobuf:"varint,6,opt,name=max_in_flight,json=maxInFlight,proto3" json:"max_in_flight,omitempty"`
 	CallTicks   uint32                 `protobuf:"varint,7,opt,name=call_ticks,json=callTicks,proto3" json:"call_ticks,omitempty"`
-	// The part of the deadline that only allows for the lag of the cell's time. A task neither fails nor first acts in it.
-	SlackMs int64 `protobuf:"varint,8,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
 	// The systems whose calls may be deferred, and the most tasks that may be parked for them.
 	Deferrable    []string `protobuf:"bytes,30,rep,name=deferrable,proto3" json:"deferrable,omitempty"`
 	MaxDeferred   uint32   `protobuf:"varint,31,opt,name=max_deferred,json=maxDeferred,proto3" json:"max_deferred,omitempty"`
@@ -477,13 +475,6 @@ func (x *Settings) GetMaxInFlight() uint32 {
 func (x *Settings) GetCallTicks() uint32 {
 	if x != nil {
 		return x.CallTicks
-	}
-	return 0
-}
-
-func (x *Settings) GetSlackMs() int64 {
-	if x != nil {
-		return x.SlackMs
 	}
 	return 0
 }
@@ -1838,7 +1829,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value\x12\x18\n" +
-	"\astretch\x18\x03 \x01(\x06R\astretch\"\xbd\x02\n" +
+	"\astretch\x18\x03 \x01(\x06R\astretch\"\xa2\x02\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\bR\x05total\x12\x1b\n" +
 	"\twindow_ms\x18\x02 \x01(\x03R\bwindowMs\x12\x19\n" +
@@ -1848,8 +1839,7 @@ const file_log_proto_rawDesc = "" +
 	"\fretention_ms\x18\x05 \x01(\x03R\vretentionMs\x12\"\n" +
 	"\rmax_in_flight\x18\x06 \x01(\rR\vmaxInFlight\x12\x1d\n" +
 	"\n" +
-	"call_ticks\x18\a \x01(\rR\tcallTicks\x12\x19\n" +
-	"\bslack_ms\x18\b \x01(\x03R\aslackMs\x12\x1e\n" +
+	"call_ticks\x18\a \x01(\rR\tcallTicks\x12\x1e\n" +
 	"\n" +
 	"deferrable\x18\x1e \x03(\tR\n" +
 	"deferrable\x12!\n" +

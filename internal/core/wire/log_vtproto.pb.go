@@ -238,9 +238,6 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if this.CallTicks != that.CallTicks {
 		return false
 	}
-	if this.SlackMs != that.SlackMs {
-		return false
-	}
 	if len(this.Deferrable) != len(that.Deferrable) {
 		return false
 	}
@@ -1619,11 +1616,6 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
-	}
-	if m.SlackMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlackMs))
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.CallTicks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallTicks))
@@ -3215,9 +3207,6 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.CallTicks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallTicks))
-	}
-	if m.SlackMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlackMs))
 	}
 	if len(m.Deferrable) > 0 {
 		for _, s := range m.Deferrable {
@@ -4840,25 +4829,6 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CallTicks |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SlackMs", wireType)
-			}
-			m.SlackMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SlackMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8761,25 +8731,6 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CallTicks |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SlackMs", wireType)
-			}
-			m.SlackMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SlackMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

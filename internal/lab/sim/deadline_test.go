@@ -215,17 +215,3 @@ func TestAJumpOfTwoCountersFailsNoOrderWhileAllFiveAreUp(t *testing.T) {
 		s.awaitDispensed(o)
 	})
 }
-
-func TestNoDoseLeavesInTheTimeThatIsAddedToTheDeadlineForLag(t *testing.T) {
-	setup := defaultSetup()
-	setup.deadline, setup.deferrable = 2*time.Second, nil
-	play(t, setup, func(s scene) {
-		s.awaitDispensed(s.placed(plainDrug))
-		s.system("formulary").pause()
-		o := s.placed(plainDrug)
-		s.wait(setup.deadline + 50*ms)
-		s.system("formulary").resume()
-		s.wait(2 * time.Second)
-		s.expectReleases(o, 0)
-	})
-}
