@@ -1,7 +1,7 @@
 # N218. The Go client listed no doubt, and no error, while another cell had one
 
 **Showed.** A client that was given one cell of two, and had never been redirected, got an empty list from `Doubts` while the other cell had a dose in doubt.
-`Incidents` and `CloseIncidents` passed over that cell too. The commands are given every cell, and were not touched.
+`Incidents` and `CloseIncidents` passed over that cell too. So did a command with a folder from before a `grow`: see [N227](N227-old-folder-takes-a-cut-log.md).
 
 **Found by** the tester of the doors.
 

@@ -31,7 +31,9 @@ func (s *census) note(answer Attempt) {
 func (c *Client) inEveryCell(ctx context.Context, m message, ask func(r request, cells []*cell)) error {
 	for {
 		cells, said := c.directory.Load().cells, new(census)
-		if ask(request{message: m, repeatable: true, census: said}, cells); said.cells <= len(cells) {
+		ask(request{message: m, repeatable: true, census: said}, cells)
+		c.deployed.Store(max(c.deployed.Load(), int64(said.cells)))
+		if said.cells <= len(cells) {
 			return nil
 		}
 		if err := c.LearnPlacement(ctx); c.Cells() == len(cells) {
@@ -39,6 +41,10 @@ func (c *Client) inEveryCell(ctx context.Context, m message, ask func(r request,
 		}
 	}
 }
+
+// CellsDeployed returns how many cells there are, by the answers to the client's lists of
+// doubts and incidents. It is zero until one has been answered.
+func (c *Client) CellsDeployed() int { return int(c.deployed.Load()) }
 
 func (r request) in(cell *cell) request {
 	r.cell = cell

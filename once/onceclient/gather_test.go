@@ -53,6 +53,9 @@ func TestAListSaysThatItLacksACellWhichCannotBeFound(t *testing.T) {
 	if _, unreached := errors.AsType[*UnreachedError](err); !unreached {
 		t.Errorf("the list came with error %v", err)
 	}
+	if got := c.CellsDeployed(); got != 2 {
+		t.Errorf("it says that there are %d cells", got)
+	}
 	if err := c.CloseIncidents(t.Context(), "b:1:t:x:card:1", "seen"); err == nil || errors.Is(err, ErrNoIncident) {
 		t.Errorf("closing got %v", err)
 	}

@@ -40,6 +40,7 @@ type Service interface {
 	ParkedAttempts(ctx context.Context, replicaURL, system, parked string) (onceclient.CallAttempts, error)
 	SubmitEvidence(ctx context.Context, tenant, id string, evidence onceclient.Evidence) error
 	Incidents(ctx context.Context, closedToo bool) ([]onceclient.Incident, error)
+	CellsDeployed() int
 }
 
 // Reconciliation holds one system's action log against what the cells believe. It settles
@@ -57,6 +58,8 @@ type Reconciliation struct {
 	Unconfirmed func(call string)
 	// Cells has the URL of a replica of each cell that the system serves.
 	Cells []string
+	// Configured counts the cells of the configuration that Cells was taken from.
+	Configured int
 	// Total says that the deployment has one lane a system.
 	Total bool
 	// OneConnection says that all of an epoch's calls share one connection.
@@ -68,7 +71,7 @@ type Reconciliation struct {
 // NewReconciliation returns one for that system of the deployment.
 func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
-		App: deployment.App, System: system.Name, Log: log,
+		App: deployment.App, System: system.Name, Log: log, Configured: len(deployment.Cells),
 		Total: deployment.Ordering == config.OrderingTotal, OneConnection: system.Protocol != config.ProtocolHTTP,
 	}
 	for _, cell := range deployment.CellsOf(system) {
@@ -120,6 +123,10 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (Tally, error)
 	unreached, partial := errors.AsType[*onceclient.UnreachedError](err)
 	if err != nil && !partial {
 		return Tally{}, err
+	}
+	// The log would not be held against the other cells' records, so a cut one could pass for whole.
+	if deployed := service.CellsDeployed(); deployed > r.Configured {
+		return Tally{}, fmt.Errorf("there are %d cells, and this configuration has %d: use a folder from after the latest grow", deployed, r.Configured)
 	}
 	// A cell that this system does not serve is not missed.
 	missed := slices.ContainsFunc(r.Cells, unreached.Lacks)

@@ -33,6 +33,7 @@ type fakeService struct {
 	// attempts are those of the orders that have ended, one to a slot.
 	attempts  []onceclient.CallAttempt
 	submitted []string
+	cells     int
 }
 
 func callAt(position int) string { return fmt.Sprintf("a:%d:h1:o%[1]d:cabinet:1", position) }
@@ -92,6 +93,8 @@ func (s *fakeService) Incidents(context.Context, bool) ([]onceclient.Incident, e
 	return nil, nil
 }
 
+func (s *fakeService) CellsDeployed() int { return s.cells }
+
 type replies = map[string]json.RawMessage
 
 const cabinetLog = `{"call":"a:1:h1:o1:cabinet:12","reply":{"ref":"another attempt"}}
@@ -119,6 +122,19 @@ func TestReconcile(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAConfigurationThatLacksACellSettlesNothing(t *testing.T) {
+	service := inDoubt(5)
+	service.cells = 2
+	r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(cabinetLog), VoidAbsent: service.doubts, Configured: 1}
+	if _, err := r.Run(t.Context(), service); err == nil || len(service.settled) > 0 {
+		t.Errorf("it settled %v, with error %v", service.settled, err)
+	}
+	r.Configured = 2
+	if _, err := r.Run(t.Context(), service); err != nil {
+		t.Errorf("with every cell, it got %v", err)
 	}
 }
 

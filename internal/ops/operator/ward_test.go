@@ -205,6 +205,8 @@ type reconciling struct {
 	ward *ward
 }
 
+func (reconciling) CellsDeployed() int { return 0 }
+
 func (reconciling) Doubts(context.Context, string) ([]onceclient.Doubt, error) { return nil, nil }
 
 func (reconciling) Incidents(context.Context, bool) ([]onceclient.Incident, error) { return nil, nil }

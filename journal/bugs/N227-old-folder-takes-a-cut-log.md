@@ -1,0 +1,15 @@
+# N227. With a folder from before `grow`, `reconcile` took a cut log, and a dose left twice
+
+**Showed.** A call of a new cell was in doubt, though performed. From an old copy of the folder, `reconcile --void-absent` took a log that lacked answered calls of that
+cell, and voided the call. The cabinet released the dose again.
+
+**Found by** the tester of the fix for N218, which caused it.
+
+**Cause.** Since N218 the list of doubts reaches cells that the folder lacks. But the log was held only against the records of the folder's cells.
+
+**Fix.** `reconcile` settles nothing if the cells say that there are more of them than its folder has. To leave out only the new cell's calls would not do: its records
+may be the only sign that the log is cut, and an old folder does not say which systems serve it.
+
+**Test.** `TestAConfigurationThatLacksACellSettlesNothing`. On real processes the command now refuses, and the dose leaves once.
+
+**Cost.** After a `grow`, `reconcile` needs a current folder. The Go client has a new method, `CellsDeployed`.
