@@ -125,8 +125,26 @@ func TestAPersonMayResolveOnlyACallInDoubtAndIsRecorded(t *testing.T) {
 	}
 }
 
-func TestAFormularyCallThatStaysInDoubtFailsItsOrder(t *testing.T) {
+// After a cut, TCP may take as long again to deliver what it held.
+func TestAFormularyCallInDoubtThatHoldsUpNobodyIsWaitedForUntilTheDeadline(t *testing.T) {
 	c := et.New(t)
+	c.Open("formulary", et.Neither)
+	c.Offer(c.Order("late", "ann", "aspirin"))
+	c.Offer(c.Order("lost", "bob", "aspirin"))
+	c.WantSent("formulary", "late", "lost")
+	tick(c, int(et.Deadline/(100*time.Millisecond))-1)
+	c.Reply("formulary", "late", et.Free)
+	c.WantSent("cabinet", "late")
+	c.Want("lost", "in_doubt")
+	tick(c, 1)
+	c.Want("lost", "failed formulary_unavailable")
+	c.WantSent("formulary")
+	c.Reply("formulary", "lost", et.Free)
+	c.WantSent("cabinet")
+}
+
+func TestUnderTotalOrderingAFormularyCallThatStaysInDoubtFailsItsOrder(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.Total = true })
 	c.Open("formulary", et.Neither)
 	c.Offer(c.Order("o1", "ann", "aspirin"))
 	c.WantSent("formulary", "o1")

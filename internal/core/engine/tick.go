@@ -92,11 +92,11 @@ func (e *Engine) toBlame(s *system) bool {
 	return e.outOfReach(s) && (h.Probation && !suspected || s.Number == 0)
 }
 
-// outlastsBriefOutage reports whether a call has been out for longer than an outage of half the
-// deadline would explain. To wait for all of the deadline would, in total ordering, take the tasks
-// behind it to theirs.
-func (e *Engine) outlastsBriefOutage(c *call) bool {
-	return e.timeIsUp(c.Binding.Tick + e.briefOutageTicks())
+// holdsOthersTooLong reports whether a call has been out for longer than an outage of half the deadline
+// would explain, and could take the tasks behind it to their deadlines. A task with no position has
+// none behind it, and so waits for all of its own: TCP may take as long again as a cut to deliver what it held.
+func (e *Engine) holdsOthersTooLong(c *call) bool {
+	return c.task.Position != 0 && e.timeIsUp(c.Binding.Tick+e.briefOutageTicks())
 }
 
 // briefOutageTicks is half the deadline. An outage that is shorter fails no task.
@@ -111,7 +111,7 @@ func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome 
 	for i := range task.calls {
 		// Only a harmless call can be in doubt here. Its task fails, since to settle such a call
 		// is not worth a person's time.
-		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.system.Settle && e.outlastsBriefOutage(call)) {
+		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.system.Settle && e.holdsOthersTooLong(call)) {
 			return call.system.unavailable()
 		}
 	}
