@@ -241,6 +241,10 @@ func (e *Engine) conclude(c *call, body []byte) {
 		c.answer(body)
 	}
 	for _, doubt := range doubts {
-		e.trySettle(doubt)
+		if len(body) == 0 && len(doubts) > maxSettledInTurn && doubt.mayBeAskedBehind() {
+			e.askIfDue(doubt)
+		} else {
+			e.trySettle(doubt)
+		}
 	}
 }

@@ -28,20 +28,23 @@ func (c *call) vote() *wire.Vote { return c.system.Stream[c.Binding.Number-c.sys
 // await stops the pass at a call that has no reply yet.
 //
 // If this pass staked the task on that call, and on no other, nothing more can happen until the call
-// ends. So the task is sure to be able to fail if it is handed back. Any other call would have to
+// ends. So the task is sure to be able to fail if it is void or handed back. Any other call would have to
 // be made again, and the calls behind it in its lane would pass it.
 func (t *Task) await(call *call) {
 	p := &t.engine.pass
-	if p.waiting = true; p.staked != call {
-		return
-	}
+	p.waiting = true
 	for i := range t.calls {
 		if other := &t.calls[i]; other != call && !other.spec.Harmless && t.hasMade(i) {
 			return
 		}
 	}
-	vote := call.vote()
-	vote.DeadlineMs, vote.StaleMs = t.engine.deadlineMS(t), 0
+	if call.Binding != nil && t.canFailBut(call) {
+		call.Binding.Alone = true
+	}
+	if p.staked == call {
+		vote := call.vote()
+		vote.DeadlineMs, vote.StaleMs = t.engine.deadlineMS(t), 0
+	}
 }
 
 // takeBackLate voids a call that its shim found late.

@@ -10,8 +10,19 @@ import (
 // trySettle asks the system what became of a call in doubt, if it can be asked
 // and now is the time.
 func (e *Engine) trySettle(call *call) {
+	if !call.inDoubt() {
+		return
+	}
+	if !call.Overtaken && call.canBeOvertaken() {
+		return
+	}
+	e.askIfDue(call)
+}
+
+// askIfDue is for a call in doubt, and has no regard for its lane.
+func (e *Engine) askIfDue(call *call) {
 	system, binding := call.system, call.Binding
-	if !call.inDoubt() || binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.maxOut() || e.Halt() != "" {
+	if binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.maxOut() || e.Halt() != "" {
 		return
 	}
 	early := call.mayAskEarly()
@@ -22,9 +33,6 @@ func (e *Engine) trySettle(call *call) {
 		return
 	}
 	if call.inGrace() {
-		return
-	}
-	if !call.Overtaken && call.canBeOvertaken() {
 		return
 	}
 	e.vote(call, nil)
@@ -81,16 +89,32 @@ func (c *call) inGrace() bool {
 // Say A and then B sit in a dead shim's socket buffer. Were A settled first, it
 // would be void, B could still be performed, and A's next attempt would come
 // after B. So a lane is settled from its newest call back.
-func (c *call) canBeOvertaken() bool {
+func (c *call) canBeOvertaken() bool { return c.nextOut() != nil }
+
+// nextOut returns the first later call of the lane that is out, or nil.
+func (c *call) nextOut() *call {
 	for behind := c.claim.behind; behind != nil; behind = behind.behind {
 		if behind.call.Stage == wire.Call_BOUND {
-			return true
+			return behind.call
 		}
 		if behind.call.Voids == 0 {
 			break // It was never bound, so neither was any after it.
 		}
 	}
-	return false
+	return nil
+}
+
+// maxSettledInTurn is how many of a lane's doubts may each wait for the answer about the one behind it.
+const maxSettledInTurn = 8
+
+// mayBeAskedBehind reports whether the question about a call in doubt may follow that about the next
+// one, without waiting for its answer. Hundreds of calls may be void, and a round trip for each would outlast the deadline.
+//
+// A system that takes its questions in order still settles the lane from its newest call back. None is bound
+// to, so this is only for a call whose task can fail, as it must if a later call arrives between two questions.
+func (c *call) mayBeAskedBehind() bool {
+	next, epoch := c.nextOut(), c.system.Number
+	return c.inDoubt() && c.Binding.Alone && c.task.canFailBut(c) && c.Binding.SettleEpoch != epoch && next != nil && next.Binding.SettleEpoch == epoch
 }
 
 func (e *Engine) resolve(resolve *wire.Resolve) Receipt {

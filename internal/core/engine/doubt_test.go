@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +73,58 @@ func TestAVoidCallThatALaterOneHasPassedFailsItsOrder(t *testing.T) {
 	c.Reply("cabinet", "first", et.Void)
 	c.Want("first", "failed cabinet_unavailable")
 	c.WantSent("cabinet")
+}
+
+// longLaneInDoubt returns a cell that has lost twenty calls of one lane, and has just heard that the newest is void.
+func longLaneInDoubt(t *testing.T, system string) (c *et.Cell, ids []string) {
+	c = et.New(t)
+	for n := range 20 {
+		id := fmt.Sprint("o", n)
+		c.Place(c.Order(id, id, "morphine"), et.Controlled)
+		if ids = append(ids, id); system == "register" {
+			c.WantSent("cabinet", id)
+			c.Reply("cabinet", id, et.Released)
+		}
+	}
+	c.WantSent(system, ids...)
+	c.Open(system, et.Ordered|et.Settle)
+	c.WantSent(system, "settle o19")
+	c.Reply(system, "o19", et.Void)
+	return c, ids
+}
+
+func questionsNewestFirst(ids []string) (questions []string) {
+	for _, id := range slices.Backward(ids) {
+		questions = append(questions, "settle "+id)
+	}
+	return questions
+}
+
+func TestOnceALongLanesNewestCallIsVoidTheRestAreAskedAboutTogetherAndThenSentAgainInOrder(t *testing.T) {
+	c, ids := longLaneInDoubt(t, "cabinet")
+	c.WantSent("cabinet", questionsNewestFirst(ids[:19])...)
+	for _, id := range ids[:19] { // The answers may come in any order.
+		c.WantSent("cabinet")
+		c.Reply("cabinet", id, et.Void)
+	}
+	c.WantSent("cabinet", ids...)
+}
+
+func TestACallThatArrivesBetweenTwoQuestionsFailsTheOrdersThatItPassed(t *testing.T) {
+	c, ids := longLaneInDoubt(t, "cabinet")
+	c.WantSent("cabinet", questionsNewestFirst(ids[:19])...)
+	c.Reply("cabinet", "o0", et.Void)
+	c.Reply("cabinet", "o1", et.Released)
+	for _, id := range ids[2:19] {
+		c.Reply("cabinet", id, et.Void)
+	}
+	c.Want("o0", "failed cabinet_unavailable")
+	c.WantSent("cabinet", ids[2:]...)
+}
+
+func TestALongLaneOfCallsWhoseOrdersCannotFailIsStillSettledOneAtATime(t *testing.T) {
+	c, _ := longLaneInDoubt(t, "register")
+	c.WantSent("register", "settle o18")
 }
 
 func TestOnlyTheOwnerCanSayWhatItNeverForwarded(t *testing.T) {

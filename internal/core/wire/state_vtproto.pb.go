@@ -1031,6 +1031,9 @@ func (this *Binding) EqualVT(that *Binding) bool {
 	if this.SettleMs != that.SettleMs {
 		return false
 	}
+	if this.Alone != that.Alone {
+		return false
+	}
 	if len(this.Settlers) != len(that.Settlers) {
 		return false
 	}
@@ -3200,6 +3203,16 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.Alone {
+		i--
+		if m.Alone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.SettleMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettleMs))
 		i--
@@ -4395,6 +4408,9 @@ func (m *Binding) SizeVT() (n int) {
 	}
 	if m.SettleMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettleMs))
+	}
+	if m.Alone {
+		n += 2
 	}
 	if len(m.Settlers) > 0 {
 		for _, s := range m.Settlers {
@@ -9903,6 +9919,26 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Alone = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settlers", wireType)
@@ -16308,6 +16344,26 @@ func (m *Binding) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Alone = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settlers", wireType)
