@@ -7,7 +7,7 @@ orders had failed by then.
 
 **Fix.** It waits until half the deadline, and one `timing.call` more, have passed since the call was bound.
 
-**Test.** `TestAFormularyCallThatStaysInDoubtFailsItsOrder`.
+**Test.** `TestUnderTotalOrderingAFormularyCallThatStaysInDoubtFailsItsOrder`. Under `lanes` the wait has since become the whole deadline ([N216](N216-cut-holds-calls-twice-as-long.md)).
 
 **Cost.** An order whose formulary reply is really lost fails after 18 s, and not 6 s. Under `total` the orders behind it wait as long.
 

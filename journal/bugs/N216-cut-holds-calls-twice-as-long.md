@@ -1,0 +1,25 @@
+# N216. A cut of just under half the deadline failed orders, though no reply was lost
+
+**Showed.** With real processes, packets between a shim and a formulary without `settle` were dropped for 14.4 s. Some 20 orders failed as `formulary_unavailable`, 5 s after the link was back.
+Their calls reached the formulary at second 28. The same cut at a cabinet without `settle` held a busy bin until second 28, and 7 orders failed as `deadline`.
+
+**Found by** the tester of the core.
+
+**Cause.** What is written as a cut begins stays in its socket, and TCP doubles its wait between retransmissions. So a cut can hold a call or a reply for twice its own length.
+A task gave up a read-only call after half the deadline and one `timing.call` ([C10](C10-short-formulary-outage.md)), to spare the tasks behind it.
+
+**Fix.** A task without a position has none behind it, so it now waits for its whole deadline (`holdsOthersTooLong` in `internal/core/engine/tick.go`). Under `lanes` that is every order that awaits the formulary.
+
+**Test.** `TestAFormularyCallInDoubtThatHoldsUpNobodyIsWaitedForUntilTheDeadline`. With real processes, two such cuts at the formulary then failed no order.
+
+**Cost.** Under `lanes`, an order whose formulary reply is really lost fails after 30 s, and not 18.
+
+**Tests replaced.** `TestAFormularyCallThatStaysInDoubtFailsItsOrder` now runs under `total`, with its steps unchanged, as `TestUnderTotalOrderingAFormularyCallThatStaysInDoubtFailsItsOrder`.
+The new test checks the failure under `lanes` to the tick, and that a reply after it releases nothing.
+
+**Still open:** at a system without `settle`, a cut of over a quarter of the deadline may hold a call until near the deadline. Orders behind it in a busy lane can then fail, and so can an order that awaits the formulary
+under `total`. On loopback that takes a cut of 14.1 to 15 s. `cut-holds-a-reply.py` shows it: 23 of 60 orders failed, and none after a cut of 12 s.
+
+We tried capping the wait on the shim's sockets at 1 s, with `TCP_RTO_MAX_MS`, and orders still failed. A busy lane nearly always has a reply on its way, and only the system's own machine can send that again.
+The cap also needs a `TCP_USER_TIMEOUT`, or the kernel gives up the connection sooner, and that in turn slows the finding of a dead peer. So it was left out.
+The call can't be made again, and to pass it would break the lane's order.

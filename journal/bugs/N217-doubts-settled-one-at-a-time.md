@@ -1,0 +1,21 @@
+# N217. A lane's doubts were settled one round trip at a time, and the orders behind them failed
+
+**Showed.** With real processes, a cabinet that was 50 ms away hung for 3 s and was restarted. Under `total` at 1,000 orders a second, 752 calls were void, and 4,174 orders failed.
+Under `lanes`, with a bin at 400 a second and a hang of 13 s, about 1,600 failed.
+
+**Found by** the tester of the core.
+
+**Cause.** A call was asked about only once every later call of its lane was concluded, so that none of those could pass it after it was void. Each void took a commit and a round trip, and the lane stood still until the last.
+
+**Fix.** If a call is void and over eight more are in doubt ahead of it, they are asked about together, newest first (`mayBeAskedBehind` in `internal/core/engine/doubt.go`). None is made again until all are concluded.
+A system that takes its questions in order thus settles the lane just as before. The contract does not bind it to that. So only a call whose task is sure to be able to fail is asked about in this way,
+and if a later call does arrive between two questions, that task fails as any overtaken one does. No call is performed twice or out of order.
+
+**Test.** `TestOnceALongLanesNewestCallIsVoidTheRestAreAskedAboutTogetherAndThenSentAgainInOrder` and `TestACallThatArrivesBetweenTwoQuestionsFailsTheOrdersThatItPassed` fail without the fix.
+`TestALongLaneOfCallsWhoseOrdersCannotFailIsStillSettledOneAtATime` passes either way. With real processes both runs above failed no order, and the next dose left 4.9 and 14.2 s after the hang began.
+
+**Cost.** A new field in a call's binding. If a system takes its questions out of order, and old calls reach it just then, orders of a long lane may fail as `cabinet_unavailable` that would have been made again.
+
+**Still open:** calls whose orders can't fail, as the register's and billing's, are still settled one at a time. If one lane has lost so many that this takes the rest of the deadline, orders that wait for that lane fail.
+`register_settled_in_turn_test.go` shows it. To ask about those together could put the register's log out of order, which is worse. To bound the calls that are out in a lane by what can be settled in time,
+75 at 0.2 s each, would cap the one lane of `total` far below the peak. Neither was tried in code.

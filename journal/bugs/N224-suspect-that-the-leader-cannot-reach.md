@@ -1,0 +1,14 @@
+# N224. A rebooted replica that only the leader could not reach was never trusted
+
+**Showed.** With real processes, a follower restarted without its marker while its one link to the leader was cut. After 40 s it was still `recovering`, though it reached three trusted peers.
+The leader and one more then crashed, and the three that were left answered 503.
+
+**Found by** the tester of the core.
+
+**Cause.** Only the leader catches a suspect up. It gives way to a peer with a greater reach, but reach counted only trusted replicas.
+
+**Fix.** Suspects count too, and all of them together for less than one shim, so they only break ties (`internal/core/replica/reach.go`).
+
+**Test.** `TestALeaderThatCannotReachASuspectGivesWayToAPeerThatCan`. With real processes the lead moved, the replica was trusted after 3 s, and the three that were left served.
+
+**Cost.** The lead moves once more in that case. A heartbeat's `reach` is on a new scale. A leader that alone reaches a suspect keeps the lead from a quicker peer, as it does once that replica is trusted.
