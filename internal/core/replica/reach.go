@@ -22,14 +22,22 @@ func (r *Replica) linkedShims() (shims uint32) {
 // reach counts the trusted replicas that this one could keep up to date, and the
 // shims that each of those could vote at. If three reach each other and every
 // shim, then they outreach any leader that leaves a shim without its quorum.
-func (r *Replica) reach() (reach uint32) {
-	if r.trust.trusted {
-		reach = 1 + r.linkedShims()
-	}
+//
+// Suspects break ties, since only a leader can catch one up.
+func (r *Replica) reach() uint32 {
+	reach := worth(r.trust.trusted, r.linkedShims())
 	for _, peer := range r.heard() {
-		if peer.heartbeat.Trusted && peer.heartbeat.HearsYou {
-			reach += 1 + peer.heartbeat.Shims
+		if peer.heartbeat.HearsYou {
+			reach += worth(peer.heartbeat.Trusted, peer.heartbeat.Shims)
 		}
 	}
 	return reach
+}
+
+// worth is what one replica adds to a reach. All the suspects together add less than one shim.
+func worth(trusted bool, shims uint32) uint32 {
+	if !trusted {
+		return 1
+	}
+	return (Size + 1) * (1 + shims)
 }

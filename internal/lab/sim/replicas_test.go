@@ -171,6 +171,20 @@ func TestALeaderThatLeansOnASuspectGivesWay(t *testing.T) {
 	})
 }
 
+func TestALeaderThatCannotReachASuspectGivesWayToAPeerThatCan(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		replicas := s.cell.leaderFirst()
+		leader, suspect := replicas[0], replicas[1]
+		suspect.losePower()
+		s.part(processesOf(leader), processesOf(suspect))
+		suspect.start()
+		s.await("the suspect is trusted", func() bool { return suspect.status().Trusted })
+		leader.crash()
+		replicas[2].crash()
+		s.awaitDispensed(s.placed(plainDrug))
+	})
+}
+
 func TestALeaderThatStrandsAShimsThirdVoterGivesWay(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		replicas := s.cell.leaderFirst()
