@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -46,14 +47,11 @@ func (m *marker) read() *wire.Marker {
 	return &wire.Marker{Incarnation: binary.BigEndian.Uint64(counts), Syncs: binary.BigEndian.Uint64(counts[8:]), Vouched: counts[16] != 0}
 }
 
-// write removes the marker if given nil. An error must stop the replica, since a
-// marker left behind would vouch for an old disk.
+// write removes the marker if given nil, or if none can be kept: an earlier start may have left
+// one. An error must stop the replica, since a marker left behind would vouch for an old disk.
 func (m *marker) write(marker *wire.Marker) (err error) {
-	if m.boot == nil {
-		return nil
-	}
-	if marker == nil {
-		if err := os.Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if marker == nil || m.boot == nil {
+		if err := os.Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 			return err
 		}
 		return closeIfOpen(&m.file)
