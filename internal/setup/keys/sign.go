@@ -9,8 +9,18 @@ import (
 	"slices"
 )
 
-// Sign signs a statement that every node of the deployment can then Verify.
-func (a *Authority) Sign(statement []byte) ([]byte, error) { return sign(a.signers[0], statement) }
+// Sign signs a statement that every node of the deployment can then Verify. During a rotation the
+// newer authority signs, whether or not it issues yet, so that the signature outlives Drop.
+func (a *Authority) Sign(statement []byte) ([]byte, error) {
+	if len(a.signers) > 1 {
+		if _, issues, err := a.Newer(); err != nil {
+			return nil, err
+		} else if !issues {
+			return sign(a.signers[1], statement)
+		}
+	}
+	return sign(a.signers[0], statement)
+}
 
 func sign(signer tls.Certificate, statement []byte) ([]byte, error) {
 	return crypto.SignMessage(signer.PrivateKey.(crypto.Signer), rand.Reader, statement, crypto.SHA256)

@@ -64,10 +64,11 @@ func SwitchAuthority(d *config.Deployment, authority *keys.Authority) error {
 	if err != nil {
 		return err
 	}
-	if err := authority.Switch(); err != nil {
+	// The placement goes first, since nothing but the switch itself keeps Drop from ending its signature.
+	if err := writePlacement(d, authority, founding); err != nil {
 		return err
 	}
-	if err := writePlacement(d, authority, founding); err != nil {
+	if err := authority.Switch(); err != nil {
 		return err
 	}
 	return IssueKeys(d)
