@@ -9,7 +9,7 @@ With two doses a patient at 400 a second, 708 failed. Of 300 orders that a cabin
 ([O12](O12-total-admits-too-many.md)). But rounds were counted only under `total`, and no single lane was near its limit. The same chain can run through many bins, whether they are `ordered` or not.
 
 **Fix.** Rounds are counted in lanes too, for each chain of waits (`internal/core/engine/chain.go`). A task takes its round from those just ahead of it in its lanes, and saves it, so a restored replica counts alike.
-An order gets 429 `lane_full` if it would wait for over 64 rounds, which is the limit of any lane that goes one at a time, or for as many as take 48% of the deadline at the systems' recent pace.
+An order gets 429 `lane_full` if it would wait for over 64 rounds, which is the limit of any lane that goes one at a time, or for as many as take 42% of the deadline at the systems' recent pace.
 A count for each bin would miss a chain that runs through many. One for each hospital would add up waits that go side by side.
 
 **Test.** `TestWaitsThatChainThroughBinsAndPatientsFailNoOrderThoughAnOutageFollows`, `TestWaitsThatChainThroughInteractingDrugsFailNoOrder`, `TestAChainAtASlowCabinetIsCutShorter` and
@@ -18,6 +18,6 @@ With real processes, every order of the three runs above was dispensed. In 15 s 
 
 **Cost.** New fields in a task and in the state. An order that waits for no other stores nothing more. Any order searches its patient's claims, of which there are at most 256, and a chain's few rounds.
 Orders that await the formulary may take their positions in any order. So if over 64 of those in one bin repeat a patient, the next get 429, though they might have fitted into a few rounds.
-A lane that goes one at a time takes fewer than 64 orders if its system needs over 0.22 s for a call, or the deadline is short.
+A lane that goes one at a time takes fewer than 64 orders if its system needs over 0.2 s for a call, or the deadline is short.
 
 A wait for a drug that interacts shows only once the formulary has answered. So what is still open in O12 can also happen in lanes, and is listed there.

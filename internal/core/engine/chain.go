@@ -151,9 +151,12 @@ func (t *Task) chainBehind(ahead *Task) {
 	t.takeRounds(t.placed().orLater(ahead.placed().next()), place{})
 }
 
+// chainWork leaves room for rounds that wait for the slowest of several calls.
+var chainWork = allowance{percent: 42, ratio: 1}
+
 // isChainTooLong allows a new task as many rounds as a lane that goes one at a time has calls, and fewer if
 // the systems are slow or the deadline is short.
 func (e *Engine) isChainTooLong(wait outlook) bool {
 	rounds := wait.placed.depth + wait.unplaced().depth
-	return rounds > maxSteppedLane || e.exceeds(possibleWork, rounds, 0, 1, e.loneRoundUS())
+	return rounds > maxSteppedLane || e.exceeds(chainWork, rounds, 0, 1, e.loneRoundUS())
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -135,5 +136,17 @@ func TestAChainIsAsLongAfterARestartAndHasRoomAgainOnceItsFirstRoundIsOver(t *te
 	c.Reply("cabinet", "o2", et.Released)
 	if receipt := c.Offer(order(129)); !receipt.Created {
 		t.Errorf("the order then got %+v", receipt)
+	}
+}
+
+func TestAChainWhoseRoundsAreATenthSlowerThanALoneCallFitsInHalfTheDeadline(t *testing.T) {
+	const deadline, loneCall = 10 * time.Second, 200 * time.Millisecond // That is the guess before any reply.
+	c := et.New(t, func(s *wire.Settings) { s.DeadlineMs, s.CallTicks = deadline.Milliseconds(), 30 })
+	rounds := 0
+	for c.Offer(c.Order(fmt.Sprint("o", rounds), "p", "d")).Refusal == engine.Accepted {
+		rounds++
+	}
+	if takes := time.Duration(rounds) * loneCall * 11 / 10; takes > deadline/2 || takes < deadline/3 {
+		t.Errorf("it admitted %d rounds, which take %v", rounds, takes)
 	}
 }
