@@ -99,6 +99,12 @@ func (s Segment) Without(fields ...int) string {
 // Field returns the first component of a field. Like all of HL7, it counts from 1.
 func (s Segment) Field(field int) string { return s.Component(field, 1) }
 
+// Whole returns a field's first repetition as one text, in which a ^ or & that was not escaped is
+// kept. Those at its end are dropped, as HL7 gives them no meaning.
+func (s Segment) Whole(field int) string {
+	return s.plain(strings.TrimRight(piece(s.rawField(field), s.repetition, 1), s.component+s.subcomponent))
+}
+
 // Component returns one component of a field's first repetition.
 func (s Segment) Component(field, component int) string {
 	return s.At(Path{Field: field, Repetition: 1, Component: component, Subcomponent: 1})
@@ -128,7 +134,10 @@ func (s Segment) rawField(field int) string {
 }
 
 func (d delimiters) within(repetition string, component, subcomponent int) string {
-	text := piece(piece(repetition, d.component, component), d.subcomponent, subcomponent)
+	return d.plain(piece(piece(repetition, d.component, component), d.subcomponent, subcomponent))
+}
+
+func (d delimiters) plain(text string) string {
 	if text == `""` { // HL7's null
 		return ""
 	}

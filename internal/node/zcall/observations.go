@@ -27,6 +27,9 @@ const (
 // jsonData are the components of an ED before its data. The last says that it is not encoded further.
 var jsonData = []string{"", "AP", "JSON", "A"}
 
+// finalStatuses are those of OBX-11 under which a value holds: none, final and corrected.
+var finalStatuses = []string{"", "F", "C"}
+
 var plainNumber = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
 
 // appendObservations adds an OBX for each field of a JSON object, in order. It takes every
@@ -100,10 +103,13 @@ var errTwice = errors.New("an observation is given twice")
 
 func readValue(obx er7.Segment) ([]byte, error) {
 	values := obx.Repetitions(5)
-	switch kind, text := obx.Field(2), obx.Field(5); {
+	// Cut at a delimiter that was not escaped, two refs could pass for one.
+	switch kind, text := obx.Field(2), obx.Whole(5); {
+	case !slices.Contains(finalStatuses, obx.Field(11)):
+		return nil, errors.New("OBX-11 says that an observation is not final")
 	case kind != listType && len(values) > 1:
 		return nil, errTwice
-	case !utf8.ValidString(obx.Field(3) + strings.Join(values, " ")):
+	case !utf8.ValidString(obx.Field(3) + strings.Join(values, " ")), kind == textType && !utf8.ValidString(text):
 		return nil, errors.New("an observation is not UTF-8")
 	case kind == textType:
 		return json.Marshal(text)

@@ -50,6 +50,20 @@ func TestDataThatIsNotOneJSONValueIsUnreadable(t *testing.T) {
 	}
 }
 
+func TestAnObservationIsReadWholeOrNotAtAll(t *testing.T) {
+	for obx, want := range map[string]string{ // One with no value is unreadable.
+		`ST|v||CAB7^1001`: `"CAB7^1001"`, `ST|v||CAB7\S\1001`: `"CAB7^1001"`, `ST|v||CAB7&1`: `"CAB7\u00261"`, `ST|v||CAB7^&`: `"CAB7"`,
+		"ST|v||CAB7^\xff": "", `NM|v||1^5`: "", `ID|v||N&Y`: "", `CWE|v||d1^Aspirin`: `["d1"]`,
+		`ID|v||Y||||||F`: "true", `ID|v||Y||||||C`: "true", `ID|v||N||||||X`: "", `ID|v||N||||||W`: "", `ID|v||N||||||P`: "",
+	} {
+		ack, _ := er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\rZCL|c|PERFORMED\rOBX|1|" + obx))
+		got, err := Question{Call: "c"}.DecodeAnswer(ack)
+		if errors.Is(err, ErrUnreadable) != (want == "") || want != "" && string(got) != `{"v":`+want+`}` {
+			t.Errorf("%q was read as %s, %v", obx, got, err)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte("MSH|^~\\&|||||||ZCL^Z01\rMSA|AA|1\rZCL|c|PERFORMED\rOBX|1|NM|a||1\rOBX|2|CWE|b||x~y"))
 	f.Add([]byte("MSH|^~\\&|||||||ZCL^Z02\rMSA|AA|1\rZCL|c|VOID"))

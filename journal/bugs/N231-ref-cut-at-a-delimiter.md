@@ -1,0 +1,15 @@
+# N231. Over `mllp`, two refs were cut to the same text, and a second dose did not count
+
+**Showed.** A cabinet's two ACKs for one call had the refs `CAB7^1001` and `CAB7^1002`, with the `^` not escaped. Both were read as `CAB7`, so no incident was raised, and
+one dose counted of two. And `released` was taken at its word though OBX-11 said that it could not be obtained, or was wrong.
+
+**Found by** the tester of the fix for N207, which did not cause it.
+
+**Cause.** A value was the first subcomponent of OBX-5. The rest, and OBX-11, were never read.
+
+**Fix.** OBX-5 is read whole, except in a CWE or an ED, which have components. So an ST keeps all its text, and an NM or ID with further parts is unreadable. So is
+a value whose OBX-11 is not empty, F or C.
+
+**Test.** `TestAnObservationIsReadWholeOrNotAtAll`. On real processes the two refs now raise `performed_twice`, and two doses count.
+
+**Cost.** A system that sends `Y^Yes` as an ID, or marks its values as preliminary, now gives bad replies.
