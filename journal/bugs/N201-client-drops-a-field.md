@@ -17,3 +17,7 @@ gets a `*Problem` with status 400. Answers are decoded by `encoding/json`. The q
 
 **Cost.** The client decodes each request once more, and reads answers more slowly. Neither was measured. It refuses a request with an unexported field
 that is not zero, unless that is tagged `json:"-"`.
+
+**Reviewed.** A second tester reran the first case on real processes: the dry run charged nothing, and the duration was taken. Both tests fail with the fix
+taken out. `resolve`, `reconcile`, `unfence` and over 300 tries of `move`, which send through the changed encoder, worked. Requests of other types were only
+read, and the fuzzing was not repeated. Nothing was found.

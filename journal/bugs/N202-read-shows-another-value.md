@@ -15,3 +15,6 @@ real processes the read now shows 200.
 
 **Cost.** Each answer of a route is decoded once more, off the replica's loop. That includes a patient's doses, and was not measured. An answer that JSON
 would change, such as text that is not UTF-8, now gets 503.
+
+**Reviewed.** A second tester reran the first case on real processes, and read patients' doses through the changed route. All three tests fail with the fix
+taken out. Other types of answer, and `ReplyByHand`'s encoding, were only read. Nothing was found.

@@ -15,3 +15,9 @@ system that does not take one answers AE, which concerns that call alone. To ref
 are now done, and none is in doubt.
 
 **Cost.** The `mllp` protocol has two more forms of a value. Those that it had are unchanged, but for a list with an empty text or a null.
+
+**Reviewed.** A second tester reran the first case on real processes, and saw the first test fail with the fix taken out. A relay then gave the pharmacy's
+cabinet replies with a fraction, a null, two JSON values in one ED, and text that is not UTF-8. Each put only its own call in doubt. One gap was found: an ED
+can be five times as long as its JSON. A request of 24 KB so passed the 64 KiB that a stand-in read, the stand-in hung up, and three or four tasks of another
+tenant were left in doubt. An older fault showed too: a reply's text was cut at a `^` or `&` that was not escaped, so two different `ref`s raised no incident,
+and OBX-11 was not read.

@@ -11,6 +11,10 @@ and had no way to resolve it. `resolve --performed` refused the reply that the s
 still makes up no reply of the formulary. Its console offers to ask again, which is needed only for an order that a replay found released.
 
 **Test.** `TestAReadOnlyCallInDoubtNeedsNobodyOnlyWhileItsTaskCanFail` and `TestAPersonMayGiveTheReplyToAReadOnlyCall`. `TestNoReplyOfTheFormularyIsMadeUp` holds what
-must not change. On real processes the page now has its button, and the command settles the call with no second sending. The pharmacy's new dialog was not run.
+must not change. On real processes the page now has its button, and the command settles the call with no second sending.
 
 **Cost.** A doubt has the new member `needs_nobody`.
+
+**Reviewed.** A second tester reran the first case on real processes, and saw the first two tests fail with the fix taken out. The pharmacy's dialog was then
+run too, in a simulated browser, after a restore and a replay whose formulary log lacked the call. It had the formulary asked again, and the order ended as
+dispensed with one dose. `resolve --performed` refused to make up that reply. The page of a call that does need nobody was only read. Nothing was found.

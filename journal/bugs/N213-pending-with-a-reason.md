@@ -11,3 +11,6 @@
 **Test.** `TestAnOrderThatWaitsForItsTurnToEndShowsNoReasonYet` fails without the fix.
 
 **Cost.** None.
+
+**Reviewed.** A second tester reran the first case on real processes, and saw the test fail with the fix taken out. That the FHIR and HL7 doors take the reason
+from the same place was only read. Nothing was found.

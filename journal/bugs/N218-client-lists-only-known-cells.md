@@ -13,3 +13,8 @@ with an `*UnreachedError`, and a closure fails. To learn the placement first wou
 **Test.** `TestACellThatTheClientWasNotGivenIsAskedToo` and `TestAListSaysThatItLacksACellWhichCannotBeFound`. On real processes the client now lists the doubt.
 
 **Cost.** The new header `Unidose-Cells`. A client that was given only some cells now waits for the others too.
+
+**Reviewed.** A second tester reran the first case on real processes, also with a client that was given a single replica of either cell, and listed doubts while
+one cell had no majority. Both tests fail with the fix taken out. `CloseIncidents` and a halted cell were only read. The fix brought two faults. A command whose
+folder was copied before a `grow` listed the new cell's doubts, but did not hold the log against that cell. So `reconcile --void-absent` took a log that had
+been cut, and a dose left twice. And a client that reached a cell through a balancer took it for two cells, and listed its doubts twice.

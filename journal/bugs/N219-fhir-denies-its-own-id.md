@@ -14,3 +14,7 @@ of orders than FHIR has ids, so no spelling can be undone for all of them. To sh
 
 **Cost.** The FHIR ids of such orders have changed. They are still found only by `identifier` or `patient`: to read them by id would take an index of digests that moves and
 is restored with the records, which was not tried. `MedicationDispense/a.-b` is still the order `a_b`, as its `identifier` says.
+
+**Reviewed.** A second tester reran the first case on real processes: both requests get 400, and a plain id still gets 200. The test fails with the fix taken
+out. Nothing was found in the fix. Beside it, a search by patient showed an incident's extra dose as `cancelled` or `declined`, or as a second entry with the
+same id.

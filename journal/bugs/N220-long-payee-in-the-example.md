@@ -11,3 +11,6 @@
 **Test.** `TestALongNameIsRefusedBeforeTheCardIsCharged`. On real processes the payment now gets 400, and no call is made.
 
 **Cost.** The example takes only names of up to 64 letters, digits, dots, hyphens and underscores.
+
+**Reviewed.** A second tester reran the first case on real processes: the payment gets 400 with no call, and the next is paid. The test fails with the fix taken
+out. That every other field of a call is bounded was only read. Nothing was found.

@@ -13,3 +13,8 @@ behind it. So each named the other for ever.
 
 **Cost.** Until it is split, such a message still gets AR from both cells. Neither can give more: AA would say that the other cell's order has dispensed, and AE that it
 has not, and a cell knows neither.
+
+**Reviewed.** A second tester reran the first case on real processes, and saw the test fail with the fix taken out. Then, three times, 100 messages of five
+orders each, for five hospitals, went to two cells in turn while about 100 commands moved those hospitals at random. Each of the 500 doses left once, and no
+order without an ERR lacked its dose. In the run that checked it, each hospital's orders were admitted in the message's order. Enhanced mode was only read.
+Nothing was found.
