@@ -16,5 +16,7 @@ and `unfence` would first have to read the other cell's whole week. Or the other
 
 **Test.** `TestAnOrderThatMovedInTheLostTimeIsStillInTheTrailAndTheExportOfCopies`.
 
+**Still open:** the ordinary export of every cell lacks such an order, and exits 0. `export_after_a_lost_move_test.go` shows it. Step 6 is a way round that, and no fix was tried in code.
+
 **Cost.** A flag, and the parameter `copies` on two routes. After a restore an order may be exported more than once, as it could before, and the promise now says so. An archive that was up to date at the loss has had these orders all along.
 Any other lacks them until step 6 is taken.

@@ -12,6 +12,8 @@ of orders than FHIR has ids, so no spelling can be undone for all of them. To sh
 
 **Test.** `TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith`. On real processes both requests now get 400. The tester's script asks for 200, and so still fails.
 
+**Still open:** such an order can't be read by the id that it is shown with. `read_by_a_digest_test.go` shows it.
+
 **Cost.** The FHIR ids of such orders have changed. They are still found only by `identifier` or `patient`: to read them by id would take an index of digests that moves and
 is restored with the records, which was not tried. `MedicationDispense/a.-b` is still the order `a_b`, as its `identifier` says.
 

@@ -11,6 +11,8 @@ behind it. So each named the other for ever.
 
 **Test.** `TestAnotherCellsOrderHoldsBackOnlyThoseOfItsOwnHospital`. On real processes both orders now dispense, once each.
 
+**Still open:** the message never gets a final answer until it is split. `message_for_two_cells_test.go` shows it.
+
 **Cost.** Until it is split, such a message still gets AR from both cells. Neither can give more: AA would say that the other cell's order has dispensed, and AE that it
 has not, and a cell knows neither.
 
