@@ -62,7 +62,8 @@ var shop = once.App[sale]{
 	Readable: []once.AnyTable{sold, sales},
 	Doors: func(server *once.Server[sale]) error {
 		server.Route("GET /v1/stores/{store}/items/{item}/sales", func(r *http.Request, grant once.Grant) (any, error) {
-			return once.RecordsIn(r.Context(), server, grant, sales, once.Query{Tenant: r.PathValue("store"), Key: r.PathValue("item")})
+			_, records, err := once.RecordsIn(r.Context(), server, grant, sales, once.Query{Tenant: r.PathValue("store"), Key: r.PathValue("item")})
+			return records, err
 		})
 		return nil
 	},

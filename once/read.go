@@ -62,11 +62,12 @@ func read(ctx context.Context, server AnyServer, grant Grant, claim engine.Claim
 	return server.replica().Service.Read(ctx, grant, cmp.Or(q.What, claim.State), q.Tenant, claim, q.Wait)
 }
 
-// RecordsIn is [History.Read], but returns the record of the task that added each entry.
-func RecordsIn[R, E any](ctx context.Context, server *Server[R], grant Grant, history *History[E], q Query) ([]*Record[R], error) {
+// RecordsIn is [History.Read], and also returns the record under each entry's id. An entry that an
+// incident added is one that no record shows: the record under its id may say otherwise, or be nil.
+func RecordsIn[R, E any](ctx context.Context, server *Server[R], grant Grant, history *History[E], q Query) ([]Entry[E], []*Record[R], error) {
 	reading, err := history.Read(ctx, server, grant, q)
 	if err != nil || len(reading.Value) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	ids := make([]string, len(reading.Value))
 	for i, entry := range reading.Value {
@@ -75,12 +76,14 @@ func RecordsIn[R, E any](ctx context.Context, server *Server[R], grant Grant, hi
 	kept, err := server.host.Service.RecordsOf(ctx, grant, q.Tenant, ids)
 	records := make([]*Record[R], len(kept))
 	for i := 0; i < len(kept) && err == nil; i++ {
-		records[i], err = server.typed(kept[i], nil)
+		if kept[i] != nil {
+			records[i], err = server.typed(kept[i], nil)
+		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return records, nil
+	return reading.Value, records, nil
 }
 
 // AnyTable is a [State] or a [History] of any type.

@@ -19,12 +19,15 @@ type Record struct {
 	Created bool
 	// Origins has that of its first sending, and of the first resend through each other door.
 	Origins []Origin
+	// Extra, from 1, numbers a dose that left under this order's id, and that its record does not
+	// show. Only the chart knows of it, so it has no cabinet and no origins.
+	Extra int
 
 	cabinetReply []byte
 }
 
 // Released reports whether the cabinet has released the dose, even if the order has not ended.
-func (r *Record) Released() bool { return saysReleased(r.cabinetReply) }
+func (r *Record) Released() bool { return r.Extra > 0 || saysReleased(r.cabinetReply) }
 
 func recordOf(r *once.Record[order], err error) (*Record, error) {
 	if err != nil {
@@ -34,7 +37,7 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
 	}
-	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, r.Created, origins, r.Reply(cabinet)}, nil
+	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, r.Created, origins, 0, r.Reply(cabinet)}, nil
 }
 
 // Place admits an order, unless it was admitted before, and waits for it to end. After
@@ -79,18 +82,32 @@ func (s Service) Doses(ctx context.Context, grant once.Grant, hospital, patient 
 	return answer, nil
 }
 
-// DoseRecords returns the record of each of a patient's recent doses.
+// DoseRecords returns a record for each of a patient's recent doses.
 func (s Service) DoseRecords(ctx context.Context, grant once.Grant, hospital, patient string) (records []*Record, err error) {
 	query, err := s.chartOf(grant, hospital, patient, once.DefaultWait)
 	if err != nil {
 		return nil, err
 	}
-	found, err := once.RecordsIn(ctx, s.Server, grant, chart, query)
-	for _, r := range found {
-		record, _ := recordOf(r, nil)
-		records = append(records, record)
+	entries, found, err := once.RecordsIn(ctx, s.Server, grant, chart, query)
+	shown, extras := map[string]bool{}, map[string]int{}
+	for i, entry := range entries {
+		if r := found[i]; !shown[entry.ID] && showsDose(r, patient, entry) {
+			record, _ := recordOf(r, nil)
+			records, shown[entry.ID] = append(records, record), true
+			continue
+		}
+		extras[entry.ID]++
+		records = append(records, &Record{State: Dispensed, Extra: extras[entry.ID], Order: Order{
+			Hospital: hospital, OrderID: entry.ID, Patient: patient, Drug: entry.Tag, Quantity: entry.Value.quantity, OrderedAt: entry.Value.orderedAt,
+		}})
 	}
 	return records, err
+}
+
+// showsDose compares the orders too, since after a restore another may have taken the id.
+func showsDose(r *once.Record[order], patient string, entry once.Entry[dose]) bool {
+	return r != nil && saysReleased(r.Reply(cabinet)) &&
+		r.Request.patient == patient && r.Request.chartedDrug() == entry.Tag && r.Request.quantity == entry.Value.quantity
 }
 
 func (s Service) chartOf(grant once.Grant, hospital, patient string, wait time.Duration) (once.Query, error) {

@@ -37,7 +37,10 @@ type cell struct {
 
 func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
 	if request.Read != nil {
-		request.Read(c.Engine, 0)
+		request.Read(c.Engine, c.LastPosition())
+		if request.Scan != nil {
+			request.Scan(c.View(c.Disk))
+		}
 		return replica.Answer{}
 	}
 	receipt, id := c.Commit(request.Command), request.Command.GetAdmit().Id

@@ -74,14 +74,16 @@ func showRequest(record *pharmacy.Record, settings settings.FHIR, vocabulary *in
 
 // showDispense gives a quantity only once the cabinet has released it.
 func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *intake.Vocabulary) any {
-	id := resourceID(record.OrderID)
+	id := shownID(record)
 	dispense := r4.OtherMedicationDispense{
 		Id: &id, Identifier: identifiers(record),
 		Status: statuses[record.State].dispense, StatusReasonCodeableConcept: reason(record),
 		MedicationCodeableConcept: drug(record, settings),
 		Subject:                   new(patient(record, vocabulary)),
-		Location:                  cabinet(record),
-		AuthorizingPrescription:   []r4.Reference{{Reference: new("MedicationRequest/" + id)}},
+	}
+	if record.Extra == 0 {
+		dispense.Location = cabinet(record)
+		dispense.AuthorizingPrescription = []r4.Reference{{Reference: new("MedicationRequest/" + id)}}
 	}
 	if record.Released() {
 		dispense.Quantity = quantity(record)
@@ -155,6 +157,14 @@ func resourceID(order string) string {
 	}
 	sum := sha256.Sum256([]byte(order))
 	return "digest." + hex.EncodeToString(sum[:28])
+}
+
+// shownID gives an extra dose a digest of its own, or a client would take it for its order's.
+func shownID(record *pharmacy.Record) string {
+	if record.Extra > 0 {
+		return resourceID(record.OrderID + "/" + strconv.Itoa(record.Extra))
+	}
+	return resourceID(record.OrderID)
 }
 
 var digestID = regexp.MustCompile(`^digest\.[0-9a-f]{56}$`)

@@ -146,7 +146,7 @@ func (d *door) bundle(v view, records []*pharmacy.Record, typeURL string, query 
 			return bundle, err
 		}
 		bundle.Entry = append(bundle.Entry, r4.BundleEntry{
-			FullUrl: new(typeURL + "/" + resourceID(record.OrderID)), Resource: resource,
+			FullUrl: new(typeURL + "/" + shownID(record)), Resource: resource,
 			Search: &r4.BundleEntrySearch{Mode: new(r4.SearchEntryModeMatch)},
 		})
 	}

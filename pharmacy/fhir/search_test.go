@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 func TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith(t *testing.T) {
@@ -21,5 +22,33 @@ func TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith(t *testing.T) {
 		if !validID.MatchString(shown) {
 			t.Errorf("%s is no FHIR id", shown)
 		}
+	}
+}
+
+func TestASearchByPatientShowsADoseThatNoRecordDoesAsADispenseOfItsOwn(t *testing.T) {
+	const released, withdrawal = `{"released":true,"remaining":1,"ref":"again"}`, `{"patient":"ann","cabinet":"c1","drug":"saline","quantity":3,"daily_total":3}`
+	for name, c := range map[string]struct{ patient, reply, total string }{
+		"a second release":           {"ann", et.Released, "2"},
+		"that of a rejected order":   {"ann", `{"released":false,"remaining":0}`, "1"},
+		"under another patient's id": {"bob", et.Released, "1"},
+		"that of an unknown order":   {"", "", "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cell := &cell{Cell: et.New(t), t: t}
+			if c.patient != "" {
+				order := cell.Order("o1", c.patient, "saline")
+				order.Quantity = 3
+				cell.Place(order, et.Free)
+				cell.WantSent("cabinet", "o1")
+				cell.Reply("cabinet", "o1", c.reply)
+			}
+			cell.Commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{
+				Call: "a:77:" + et.Hospital + ":o1:cabinet:1", Request: []byte(withdrawal), Replies: [][]byte{[]byte(released)}, AtUs: cell.Now.UnixMicro(),
+			}}})
+			extra := `"id":"` + resourceID("o1/1") + `","identifier":[{"value":"o1"}],"status":"completed"`
+			for _, phrase := range []string{`"total":` + c.total, extra, `"subject":{"reference":"Patient/ann"},"quantity":{"value":3}`} {
+				cell.want(http.MethodGet, "/MedicationDispense?patient=ann", "", http.StatusOK, phrase)
+			}
+		})
 	}
 }

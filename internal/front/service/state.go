@@ -41,8 +41,9 @@ func (s Service) Read(ctx context.Context, grant access.Grant, what, tenant stri
 	return found, err
 }
 
-// RecordsOf returns the records of the tasks that added a history's entries. It must
-// follow the Read that showed them, which has checked the grant and told the trail.
+// RecordsOf returns the records of the tasks that added a history's entries, or nil for one
+// that has none. It must follow the Read that showed them, which has checked the grant and
+// told the trail.
 func (s Service) RecordsOf(ctx context.Context, grant access.Grant, tenant string, ids []string) ([]*record.Record, error) {
 	encoded, records := make([][]byte, len(ids)), make([]*record.Record, len(ids))
 	running := func(e *engine.Engine) {
@@ -56,7 +57,7 @@ func (s Service) RecordsOf(ctx context.Context, grant access.Grant, tenant strin
 				encoded[i] = view.Record(tenant, id)
 			}
 			if encoded[i] == nil {
-				return ErrUnavailable // It has just outlived its retention.
+				continue
 			}
 			if records[i], err = record.Decode(s.App, encoded[i]); err != nil {
 				return err
