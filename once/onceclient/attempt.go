@@ -26,7 +26,7 @@ type Attempt struct {
 	Body []byte
 	Err  error
 
-	location, retryAfterSeconds, role, cells string
+	location, retryAfterSeconds, role, cell, cells string
 }
 
 type observerKey struct{}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 )
@@ -13,10 +14,14 @@ import (
 type census struct {
 	mu    sync.Mutex
 	cells int
+	// names are those of the cells that have answered. The aliases gave a name that was already
+	// there: the client knows that cell twice, as by a balancer's address and by its replicas'.
+	names   []string
+	aliases []*cell
 }
 
 // note does nothing for a nil census.
-func (s *census) note(answer Attempt) {
+func (s *census) note(from *cell, answer Attempt) {
 	if s == nil {
 		return
 	}
@@ -24,6 +29,11 @@ func (s *census) note(answer Attempt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cells = max(s.cells, cells)
+	if slices.Contains(s.names, answer.cell) {
+		s.aliases = append(s.aliases, from)
+	} else if answer.cell != "" {
+		s.names = append(s.names, answer.cell)
+	}
 }
 
 // inEveryCell calls ask with the cells that the client knows. If their answers show that
@@ -33,11 +43,12 @@ func (c *Client) inEveryCell(ctx context.Context, m message, ask func(r request,
 		cells, said := c.directory.Load().cells, new(census)
 		ask(request{message: m, repeatable: true, census: said}, cells)
 		c.deployed.Store(max(c.deployed.Load(), int64(said.cells)))
-		if said.cells <= len(cells) {
+		known := len(cells) - len(said.aliases)
+		if said.cells <= known {
 			return nil
 		}
 		if err := c.LearnPlacement(ctx); c.Cells() == len(cells) {
-			return fmt.Errorf("the client knows only %d of %d cells: %w", len(cells), said.cells, cmp.Or(err, errUnavailable))
+			return fmt.Errorf("the client knows only %d of %d cells: %w", known, said.cells, cmp.Or(err, errUnavailable))
 		}
 	}
 }

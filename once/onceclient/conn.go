@@ -143,7 +143,7 @@ func (c *conn) roundTrip(ctx context.Context, m message) Attempt {
 	return Attempt{
 		HTTP: response.StatusCode, Body: body,
 		location: header.Get("Location"), retryAfterSeconds: header.Get("Retry-After"), role: header.Get("Unidose-Role"),
-		cells: header.Get("Unidose-Cells"),
+		cell: header.Get("Unidose-Cell"), cells: header.Get("Unidose-Cells"),
 	}
 }
 

@@ -53,6 +53,9 @@ func gatherFrom[T any](ctx context.Context, c *Client, r request, cells []*cell)
 		})
 	}
 	asking.Wait()
+	for _, alias := range r.census.aliases {
+		byCell[slices.Index(cells, alias)] = nil
+	}
 	unreached := &UnreachedError{first: cmp.Or(errs...)}
 	if unreached.first == nil {
 		return slices.Concat(byCell...), nil

@@ -1,9 +1,11 @@
 package onceclient
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -58,5 +60,33 @@ func TestAListSaysThatItLacksACellWhichCannotBeFound(t *testing.T) {
 	}
 	if err := c.CloseIncidents(t.Context(), "b:1:t:x:card:1", "seen"); err == nil || errors.Is(err, ErrNoIncident) {
 		t.Errorf("closing got %v", err)
+	}
+}
+
+func TestACellThatIsKnownUnderTwoAddressesIsListedAndCountedOnce(t *testing.T) {
+	var deployed atomic.Pointer[map[string][]string]
+	serve := func(name string) *fakeReplica {
+		return newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Unidose-Cell", name)
+			w.Header().Set("Unidose-Cells", fmt.Sprint(len(*deployed.Load())))
+			if r.URL.Path == "/v1/placement" {
+				json.NewEncoder(w).Encode(map[string]any{"cells": deployed.Load()})
+			} else {
+				fmt.Fprintf(w, `[{"cell":%q}]`, name)
+			}
+		})
+	}
+	a, b, grown := []string{serve("a").URL}, []string{serve("b").URL}, []string{serve("c").URL}
+	c := connect(t, []*fakeReplica{serve("a")}) // That is a balancer.
+	for _, cells := range []map[string][]string{{"a": a, "b": b}, {"a": a, "b": b, "c": grown}} {
+		deployed.Store(&cells)
+		doubts, err := c.Doubts(t.Context(), "")
+		listed := map[string]bool{}
+		for _, doubt := range doubts {
+			listed[doubt.Cell] = true
+		}
+		if err != nil || len(doubts) != len(cells) || len(listed) != len(cells) {
+			t.Errorf("%d cells gave %d doubts, from %v, with error %v", len(cells), len(doubts), listed, err)
+		}
 	}
 }

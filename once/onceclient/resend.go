@@ -70,7 +70,7 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 			if r.task != nil {
 				r.task.deferred = last.defers()
 			}
-			r.census.note(last)
+			r.census.note(r.cell, last)
 			return last.decode(out)
 		}
 		home := cmp.Or(r.cell, c.home(tenant, 0))

@@ -29,8 +29,10 @@ func (a *api) redirect(err error) (replicaURL string, _ error) {
 
 // countingCells is for a route at which a client must ask every cell. None of those redirects, so
 // it says how many cells there are. The placement would too, but a halted cell does not give it.
+// It also names this cell, which a client may know under two addresses.
 func (a *api) countingCells(handle httpdoor.Handler) httpdoor.Handler {
 	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+		w.Header().Set("Unidose-Cell", a.cell)
 		w.Header().Set("Unidose-Cells", strconv.Itoa(len(a.node.Deployment().Cells)))
 		return handle(w, r, grant)
 	}
