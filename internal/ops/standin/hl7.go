@@ -9,6 +9,9 @@ import (
 	"larchfield.example/unidose/once/mllp"
 )
 
+// maxFrameBytes has room for any call: a request has up to 32 KiB, and an escape makes five bytes of one.
+const maxFrameBytes = 192 << 10
+
 // hl7Asker is the sender of one HL7 message.
 type hl7Asker struct {
 	*connection
@@ -25,7 +28,7 @@ func (c hl7Asker) answer(a Answer) {
 }
 
 func (s *server) readHL7(ctx context.Context, from *connection) error {
-	reader := mllp.NewReader(from.socket, maxMessageBytes)
+	reader := mllp.NewReader(from.socket, maxFrameBytes)
 	for {
 		frame, err := reader.Next()
 		if err != nil {
