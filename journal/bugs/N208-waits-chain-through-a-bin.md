@@ -21,3 +21,7 @@ Orders that await the formulary may take their positions in any order. So if ove
 A lane that goes one at a time takes fewer than 64 orders if its system needs over 0.2 s for a call, or the deadline is short.
 
 A wait for a drug that interacts shows only once the formulary has answered. So what is still open in O12 can also happen in lanes, and is listed there.
+
+**Reviewed.** A second tester saw the four tests fail without the fix. No older test's checks were changed. With real processes, the first and third runs above, the second for 6 s, and a chain through six bins then failed no order.
+Skewed traffic of 600 orders a second, with 400 more on one bin, got no 429 through a pause of the formulary or of the cabinet for 4 s. In seven runs of a minute, with chained orders and replicas that were killed or wiped while a system was paused,
+no order failed, every record agreed with a serial order and with the action logs, and no replica logged a divergence. A full chain outlasted a pause of 14.5 s at the default deadline, but not always one of 4.8 s at a deadline of 10 s: see [N230](N230-rounds-outlast-a-lone-call.md).

@@ -17,3 +17,6 @@
 Both are worse than the bug, so the first was undone. To fail the order at once brings A14 back. What is left is to decide its failure at once and end it later, which `lanes` has no state for, and which was not written.
 
 **Cost.** None.
+
+**Reviewed.** A second tester played the first attempt with real processes. It ended the late doses, and its two tests failed without it. Besides the starved bin, it failed up to 4 orders after a pause of just under half a deadline of 1 or 2 s.
+With it undone, the same bin and patient got a dose within 0.2 s of the cabinet's return, also at the default deadline, and the first case showed 7 late doses again. The second attempt was not reviewed.

@@ -23,3 +23,6 @@ under `total`. On loopback that takes a cut of 14.1 to 15 s. `cut-holds-a-reply.
 We tried capping the wait on the shim's sockets at 1 s, with `TCP_RTO_MAX_MS`, and orders still failed. A busy lane nearly always has a reply on its way, and only the system's own machine can send that again.
 The cap also needs a `TCP_USER_TIMEOUT`, or the kernel gives up the connection sooner, and that in turn slows the finding of a dead peer. So it was left out.
 The call can't be made again, and to pass it would break the lane's order.
+
+**Reviewed.** A second tester saw the test fail without the fix, and read that the old one keeps its steps under `total`. With real processes, four cuts of 14.3 to 14.8 s at the formulary failed no order. In two of them calls were held until second 28,
+and one such cut without the fix failed 18. A formulary without `settle` that was killed, hung and then killed, or lost a fifth of its replies stopped the doses for no longer than its outage. What is still open was not played.

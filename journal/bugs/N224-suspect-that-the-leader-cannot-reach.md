@@ -12,3 +12,6 @@ The leader and one more then crashed, and the three that were left answered 503.
 **Test.** `TestALeaderThatCannotReachASuspectGivesWayToAPeerThatCan`. With real processes the lead moved, the replica was trusted after 3 s, and the three that were left served.
 
 **Cost.** The lead moves once more in that case. A heartbeat's `reach` is on a new scale. A leader that alone reaches a suspect keeps the lead from a quicker peer, as it does once that replica is trusted.
+
+**Reviewed.** A second tester saw the test fail without the fix, and the first case hold. With real processes under load, one or two replicas were then rebooted or wiped 21 times, with links cut. The lead moved once each time, and no order failed.
+With one link cut, all were trusted within about 3 s. Two suspects that each reached only two trusted peers stayed suspects until the links were mended, as the contract has it. What the fix costs a slow leader was only read.

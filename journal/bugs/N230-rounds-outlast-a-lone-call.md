@@ -11,3 +11,5 @@
 **Test.** `TestAChainWhoseRoundsAreATenthSlowerThanALoneCallFitsInHalfTheDeadline` fails without the fix. With it, no order failed in three runs of that pause.
 
 **Cost.** Under a short deadline or a slow cabinet, a chain gets 429 an eighth sooner.
+
+**Reviewed.** A second tester saw the test fail without the fix. In one more run of that pause with real processes no order failed, and the slowest dose left 9.2 s after its admission.
