@@ -24,4 +24,4 @@ A wait for a drug that interacts shows only once the formulary has answered. So 
 
 **Reviewed.** A second tester saw the four tests fail without the fix. No older test's checks were changed. With real processes, the first and third runs above, the second for 6 s, and a chain through six bins then failed no order.
 Skewed traffic of 600 orders a second, with 400 more on one bin, got no 429 through a pause of the formulary or of the cabinet for 4 s. In seven runs of a minute, with chained orders and replicas that were killed or wiped while a system was paused,
-no order failed, every record agreed with a serial order and with the action logs, and no replica logged a divergence. A full chain outlasted a pause of 14.5 s at the default deadline, but not always one of 4.8 s at a deadline of 10 s: see [N230](N230-rounds-outlast-a-lone-call.md).
+no order failed, every record agreed with a serial order and with the action logs, no replica stopped by itself, and `status` found nothing wrong at the end. The logs of three of those runs were searched for a divergence, and had none. A full chain outlasted a pause of 14.5 s at the default deadline, but not always one of 4.8 s at a deadline of 10 s: see [N230](N230-rounds-outlast-a-lone-call.md).
