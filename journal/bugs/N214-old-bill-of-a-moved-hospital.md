@@ -17,3 +17,7 @@ and at all its own for a hospital that has ever left it. With `--whole-since`, s
 
 **Cost.** A task and a trace each have a new field. For a hospital that has moved, a position does not show whether the fenced cell saw that order end, so an old one that a person billed by hand raises the sign falsely, and `--despite billing:old` passes over it.
 Logs that reach far back take longer to read for a hospital that has moved.
+
+**Reviewed.** A second tester saw both tests fail without the fix, and played the first case again. An order whose copy had expired too, and one that had moved away and back, each gave the sign, and were billed once with `--whole-since`.
+The fix as it first stood made a new bug, shown twice on real processes and not by the build before it. A restored cell dated its copy by the restore, so the copy outlived the true record of an order that had been billed since the backup.
+When the new cell was restored in its turn, with a billing log that reached back only as far as retention, that order was billed again with no sign.

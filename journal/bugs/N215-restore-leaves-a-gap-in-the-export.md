@@ -20,3 +20,6 @@ and `unfence` would first have to read the other cell's whole week. Or the other
 
 **Cost.** A flag, and the parameter `copies` on two routes. After a restore an order may be exported more than once, as it could before, and the promise now says so. An archive that was up to date at the loss has had these orders all along.
 Any other lacks them until step 6 is taken.
+
+**Reviewed.** A second tester saw the test fail without the fix. In the first case the trail now has its line, and the ordinary export still lacks the order. On real processes, after moves both ways with a deferred order and a restore of each cell,
+the trail had one `placed` line for each order. After two random runs, one of them with restores, `export --copies` of all cells had just the orders that the cabinet had released as dispensed, and none of those in another state.

@@ -19,3 +19,6 @@ A fenced cell that can't change its ordering takes the other settings, and `sett
 `TestAFencedCellWithAnOrderInFlightTakesEverySettingButTheOrdering`. Each fails without the fix. The tester's four cases were played again. In the second, `unfence` now stops and leaves the cell fenced.
 
 **Cost.** One more field in the state, in a tenancy and in a page. A fenced cell keeps its old records until it is replayed.
+
+**Reviewed.** A second tester saw the four tests fail without the fix, and played the four cases again on real processes. In the second, a repeated `unfence` brought the order back, and its resend was not released again.
+The older test that was changed only shares a function now. Further ways to break the fix were looked for only by reading, and none was found.

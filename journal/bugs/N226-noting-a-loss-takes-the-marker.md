@@ -12,3 +12,6 @@ If they were given their true disks instead, they waited for a vouch.
 **Test.** `TestAStartOnAnOldCopyLeavesTheMarkerToJudgeTheNextDisk` fails without the fix. Both of the tester's cases now hold.
 
 **Cost.** None.
+
+**Reviewed.** A second tester saw the test fail without the fix, and played both cases again on real processes. Three replicas on old copies still said `rolled_back` after a restart, and caught up with nothing lost once the other two ran.
+That the noted disk can never come to match the marker was only read: the write has a new incarnation.
