@@ -10,7 +10,7 @@
 - The old cell keeps a copy of a parked order that has left, in case the new one loses it. That copy's retention ran from the order's admission, so a quiet cell dropped it at once. A busy one kept it only because older slots expire first.
 - The sign of [N109](N109-old-bill-is-dropped-in-silence.md) looked only at calls whose ids name the fenced cell. An order that came with a move keeps the ids that its first cell gave it.
 
-**Fix.** The copy is kept for a retention from when it was left behind, so the order is copied again and billed with no flag. For a backup that is older still, the sign now looks at other cells' calls for the fenced cell's hospitals too,
+**Fix.** The copy is kept for a retention from the hand-over (see [N234](N234-stale-copy-is-billed-again.md)), so the order is copied again and billed with no flag. For a backup that is older still, the sign now looks at other cells' calls for the fenced cell's hospitals too,
 and at all its own for a hospital that has ever left it. With `--whole-since`, such an order that owes a call comes back though the cell remembers its position, at the next free one, so [N28](N28-expired-order-replayed.md) holds.
 
 **Test.** `mover/old_bill_test.go`. The tester's script passes.

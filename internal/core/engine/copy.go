@@ -213,7 +213,7 @@ func (e *Engine) copyPage(page *wire.Page) Refusal {
 	for i, record := range records {
 		e.adopt(tenant, page, record, programs[i])
 	}
-	e.adoptParked(page, parked, resumed)
+	e.adoptParked(tenant, page, parked, resumed)
 	e.expire(len(records))
 	e.adoptIncidents(page.Incidents)
 
@@ -248,14 +248,19 @@ func (e *Engine) adopt(tenant *wire.Tenancy, page *wire.Page, record *wire.Task,
 	if record.EndedMs <= e.expiredMS() {
 		// An expired record is not stored. Otherwise a tenant that kept moving would keep its
 		// records for ever.
-		tenant.ForgottenMs = max(tenant.ForgottenMs, e.dateMS(record, program))
-		e.pruneHistories(record.Tenant, program.Plan())
+		e.forgetCopy(tenant, record, program)
 		return
 	}
 	caughtUp := e.markBrought(page, record, program)
 	if key := indexKey(record.Tenant, record.Id); caughtUp || e.lacksResends(key, record) || e.supersede(key, record.EndedMs) {
 		e.fileCopy(key, record, program)
 	}
+}
+
+// forgetCopy does for an expired record of another cell what expire does for one that is stored.
+func (e *Engine) forgetCopy(tenant *wire.Tenancy, record *wire.Task, program Program) {
+	tenant.ForgottenMs = max(tenant.ForgottenMs, e.dateMS(record, program))
+	e.pruneHistories(record.Tenant, program.Plan())
 }
 
 // fileCopy gives the index key to a record that is not this cell's to export, or has been exported before.

@@ -142,6 +142,7 @@ func (e *Engine) handOver(move *wire.Move) Refusal {
 	}
 	e.endMove(tenant, move.To)
 	e.handOverIncidents(move.Tenant)
+	e.dateParked(move.Tenant)
 	e.leaveParked(move.Tenant)
 	return Accepted
 }

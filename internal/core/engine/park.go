@@ -139,6 +139,7 @@ func (e *Engine) step(queue *wire.ParkedQueue) {
 		return // A move or a replay has brought a later state of it.
 	}
 	if !live {
+		saved.LeftMs = max(saved.LeftMs, queue.LeftMs)
 		e.leaveBehind(saved, program)
 		return
 	}

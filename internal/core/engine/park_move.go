@@ -66,13 +66,15 @@ func (e *Engine) isPastFailing(task *wire.Task) bool {
 	return task.Committed
 }
 
-func (e *Engine) adoptParked(page *wire.Page, tasks []*wire.Task, resumed bool) {
+func (e *Engine) adoptParked(tenant *wire.Tenancy, page *wire.Page, tasks []*wire.Task, resumed bool) {
 	queue := e.openQueue(page.Move.Tenant)
 	if !resumed || queue.Arriving != page.Move.Version {
 		queue.Arriving, queue.Copied, queue.Live = page.Move.Version, 0, queue.Tail
 	}
 	for i, task := range tasks {
-		if page.Again || page.ParkedThrough-uint64(len(tasks)-i) >= queue.Copied {
+		if page.Again && owedAtMS(task) <= e.expiredMS() {
+			e.forgetCopy(tenant, task, programOf(e.rules, task)) // Its cell had not got round to that.
+		} else if page.Again || page.ParkedThrough-uint64(len(tasks)-i) >= queue.Copied {
 			task.Inherited, task.Copied = true, false
 			e.markBrought(page, task, programOf(e.rules, task))
 			e.supersede(indexKey(task.Tenant, task.Id), math.MaxInt64)
@@ -94,6 +96,14 @@ func (e *Engine) inheritParked(home *wire.Home) {
 	}
 }
 
+// dateParked precedes a hand-over, when the cell knows that its live tasks are still owed.
+// One that has been restored since their tenant left does not.
+func (e *Engine) dateParked(tenant string) {
+	if queue := e.queueOf(tenant); queue != nil && queue.Head == queue.Live {
+		queue.LeftMs = e.state.NowMs
+	}
+}
+
 // leaveParked follows a tenant's departure.
 func (e *Engine) leaveParked(tenant string) {
 	if queue := e.queueOf(tenant); owed(queue) > 0 {
@@ -105,11 +115,15 @@ func giveUp(queue *wire.ParkedQueue) { queue.Arriving, queue.Live = 0, queue.Tai
 
 // leaveBehind disposes of a parked task that another cell has finished, or will. It is kept as
 // a record that has no end: for the trail, for late proof about the calls that it has made, and in
-// case that other cell loses it. Its retention begins now, however long it had been parked.
+// case that other cell loses it.
 func (e *Engine) leaveBehind(task *wire.Task, program Program) {
-	task.Copied, task.LeftMs = true, e.state.NowMs
+	task.Copied = true
 	e.file(indexKey(task.Tenant, task.Id), markOf(task.Tenant, program.Plan().Subject), task)
 }
+
+// owedAtMS is when a task that was left behind was last known to be owed. Its retention begins then.
+// If it began later, the copy could outlive the true record and the logs, and its call be made again.
+func owedAtMS(task *wire.Task) int64 { return max(task.AdmittedMs, task.LeftMs) }
 
 // currentRecord is storedRecord for clients. It overlooks a task that was left behind, which
 // is still there if its tenant has come back and its true record has expired.

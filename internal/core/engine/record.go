@@ -145,7 +145,7 @@ func (e *Engine) expire(limit int) {
 			}
 		}
 		record := e.oldest.record
-		if cmp.Or(record.EndedMs, record.LeftMs) > e.expiredMS() { // See leaveBehind for one that has no end.
+		if cmp.Or(record.EndedMs, owedAtMS(record)) > e.expiredMS() { // See leaveBehind for one that has no end.
 			return
 		}
 		e.pruneHistories(record.Tenant, e.oldest.program.Plan())

@@ -647,8 +647,10 @@ type ParkedQueue struct {
 	CallNames string   `protobuf:"bytes,7,opt,name=call_names,json=callNames,proto3" json:"call_names,omitempty"`
 	// Unless zero, the version of the move that is bringing the tasks, which has copied the
 	// source's queue up to that place.
-	Arriving      uint64 `protobuf:"varint,8,opt,name=arriving,proto3" json:"arriving,omitempty"`
-	Copied        uint64 `protobuf:"varint,9,opt,name=copied,proto3" json:"copied,omitempty"`
+	Arriving uint64 `protobuf:"varint,8,opt,name=arriving,proto3" json:"arriving,omitempty"`
+	Copied   uint64 `protobuf:"varint,9,opt,name=copied,proto3" json:"copied,omitempty"`
+	// When the tasks before live were handed over, unless that is not known.
+	LeftMs        int64 `protobuf:"varint,10,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *ParkedQueue) GetArriving() uint64 {
 func (x *ParkedQueue) GetCopied() uint64 {
 	if x != nil {
 		return x.Copied
+	}
+	return 0
+}
+
+func (x *ParkedQueue) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
 	}
 	return 0
 }
@@ -1291,7 +1300,7 @@ type Task struct {
 	Resumed uint64 `protobuf:"varint,31,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// It came from another cell while it was parked.
 	Inherited bool `protobuf:"varint,32,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	// When a move last left this copy of it behind, still parked.
+	// When a move handed it over, still parked, and left this copy behind. Zero if that is not known.
 	LeftMs int64   `protobuf:"varint,33,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
 	Waits  []*Wait `protobuf:"bytes,113,rep,name=waits,proto3" json:"waits,omitempty"`
 	// The first resend through each other door. No client is shown them. See engine/resend.go.
@@ -2816,7 +2825,7 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\x04R\aresumed\x12\x14\n" +
 	"\x05total\x18\x05 \x01(\x04R\x05total\x12\x1d\n" +
 	"\n" +
-	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xf1\x01\n" +
+	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\x8a\x02\n" +
 	"\vParkedQueue\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x12\n" +
@@ -2827,7 +2836,9 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"call_names\x18\a \x01(\tR\tcallNames\x12\x1a\n" +
 	"\barriving\x18\b \x01(\x04R\barriving\x12\x16\n" +
-	"\x06copied\x18\t \x01(\x04R\x06copied\"\xd6\x02\n" +
+	"\x06copied\x18\t \x01(\x04R\x06copied\x12\x17\n" +
+	"\aleft_ms\x18\n" +
+	" \x01(\x03R\x06leftMs\"\xd6\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +

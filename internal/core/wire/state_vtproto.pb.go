@@ -325,6 +325,9 @@ func (this *ParkedQueue) EqualVT(that *ParkedQueue) bool {
 	if this.Copied != that.Copied {
 		return false
 	}
+	if this.LeftMs != that.LeftMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1731,6 +1734,11 @@ func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeftMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Copied != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Copied))
@@ -3822,6 +3830,9 @@ func (m *ParkedQueue) SizeVT() (n int) {
 	}
 	if m.Copied != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Copied))
+	}
+	if m.LeftMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6068,6 +6079,25 @@ func (m *ParkedQueue) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Copied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftMs", wireType)
+			}
+			m.LeftMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12420,6 +12450,25 @@ func (m *ParkedQueue) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Copied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftMs", wireType)
+			}
+			m.LeftMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

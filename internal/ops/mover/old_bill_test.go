@@ -2,6 +2,7 @@ package mover_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +85,48 @@ func TestAnOldOwedBillThatNoCellRemembersAfterAMoveIsMadeOnlyOnTheOperatorsWord(
 			}
 			d.wholeSince = d.backups["a"].Now
 			d.wantBilledAfterUnfence(backup)
+		})
+	}
+}
+
+// Cell a comes back with an order that was billed long ago, and takes it for owed.
+func TestAStaleCopyOfAnOwedBillDoesNotOutliveItsTrueRecord(t *testing.T) {
+	for name, others := range map[string]int{"in a quiet cell": 0, "behind records that have yet to expire": 1000} {
+		t.Run(name, func(t *testing.T) {
+			d := deployBusy(t, deferBilling)
+			a := d.byName["a"]
+			for i := range others {
+				a.Offer(a.Order(fmt.Sprint("other", i), fmt.Sprint("patient", i), "saline"))
+				d.work(100)
+			}
+			d.wait(time.Second)
+			a.Close("billing")
+			d.tick("a")
+			a.Offer(a.Order("owed", "ann", "saline"))
+			d.wait(time.Second)
+			stale := a.Backup()
+			a.Open("billing", et.Ordered|et.Settle)
+			d.wait(time.Second)
+			if !d.performed("owed", "billing") {
+				t.Fatal("it was not billed when billing returned")
+			}
+			rotated := len(d.logs["billing"])
+			d.wait(time.Minute)
+			d.serve("billed") // So the log of billing reaches back far enough without the first.
+			d.wait(et.Retention / 2)
+			backup := d.follow([]string{"b"})
+			d.restoreNow(stale)
+			d.wantUnfence("a", nil)
+			d.wait(time.Second)
+			d.wait(et.Retention/2 + time.Hour)
+			d.serve("later")
+			d.logs["billing"] = d.logs["billing"][rotated:] // Those lines are past retention.
+			d.restoreNow(backup)
+			d.wantUnfence("b", nil)
+			d.wait(time.Second)
+			if d.performed("owed", "billing") {
+				t.Error("it was billed again")
+			}
 		})
 	}
 }
