@@ -15,9 +15,14 @@ are enough for a cut, and `TestTheLostTimeAgesADoseThoughItsCellsLastCallWasForA
 
 **Cost.** The case is now like that of a dose which cell a gave to any other hospital while it was behind. Its earlier doses count for longer by the lag, and `unfence` is refused for cell b until a day after `confirm-time`, unless it is given `--risk-two-owners`.
 
-**Still open:** the same dose still counts for 14 hours if its order had not ended when the replay began, as when its bill was out, and no other call shows the lag. `unbilled_dose_of_a_hospital_that_left_test.go` shows it.
-The replay's first step discards such an order and leaves a copy behind ([N90](N90-both-ends-of-a-move-restored.md)), whose calls the cell neither lists nor looks up. No fix of that part was written. To list them would change what every `reconcile` is sent.
-To keep the correction whenever an order is discarded would stop cell b for a day after nearly every such restore of a busy cell. Keeping the senders away, as the [runbook](../../docs/runbook.md#machines-restored-with-their-memory) says, makes it rarer.
-
 **Reviewed.** A second tester saw the test fail without the fix, and the first trap fail without its guard. No test was replaced. With real engines and the real `unfence`, and not with processes, 15 sequences were played of billed, unbilled and unreleased orders
-that cell a took while behind, for the hospital that had left and for one that stayed. Each was played with either cell tried first. The dose ended early only in one, which is the open case: it was unbilled, and the only later call was a lookup for the same hospital.
+that cell a took while behind, for the hospital that had left and for one that stayed. Each was played with either cell tried first. The dose ended early only in one, which is the second part, below: it was unbilled, and the only later call was a lookup for the same hospital.
+
+**The second part.** The same dose still counted for 14 hours if its order had not ended when the replay began, as when its bill was out, and no other call showed the lag.
+The replay's first step discards such an order and leaves a copy behind ([N90](N90-both-ends-of-a-move-restored.md)), whose calls the cell neither listed nor looked up.
+
+Another engineer mended that. The command now also sends the releases of hospitals that have left which come after the last call that the cell lists (`keepLastActs` in operator/lag.go), and `measureLag` looks their copies up.
+A copy can only add to the lag, so it can keep a correction that would have been cut, and never cut one. The last 1,024 such lines are sent, since an order whose release had no reply yet leaves no copy. The cost is the same as above.
+
+`TestAnUnbilledDoseThatACellGaveWhileBehindToAHospitalThatHadLeftDoesNotEndEarlyInItsNewCell` and `TestAnUnbilledDoseDoesNotEndEarlyThoughALaterReleaseLeftNoCopy` fail without it. This too was played with real engines and the real `unfence`, and not with processes.
+To list the copies' calls would have changed what every `reconcile` is sent. To keep the correction whenever an order is discarded would have stopped cell b for a day after nearly every such restore of a busy cell.

@@ -97,6 +97,11 @@ func (e *Engine) measureLag(latest []*wire.Evidence) {
 				return // An earlier replay brought it back and dated it by its line, so it shows no lag, and hides the cell's own calls.
 			}
 			lagMS, admittedMS = max(lagMS, e.timeOf(line)-task.AdmittedMs), max(admittedMS, task.AdmittedMs)
+		} else if encoded := e.storedRecord(indexKey(tenant, id)); encoded != nil {
+			// A task that was left behind may yet be copied from here, with its date. It can only add to the lag.
+			if left, _ := e.decodeRecord(encoded); left.Parked {
+				lagMS = max(lagMS, e.timeOf(line)-left.AdmittedMs)
+			}
 		}
 	}
 	for _, incident := range e.state.Incidents {

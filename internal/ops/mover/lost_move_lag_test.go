@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -112,4 +113,19 @@ func TestTheLostTimeAgesADoseThoughItsCellsLastCallWasForAHospitalThatHasLeft(t 
 	d.wantReplayed("b")
 	d.wantCountedAfter(14*time.Hour-time.Minute, "ann", 1)
 	d.wantCountedAfter(2*time.Minute, "ann", 0)
+}
+
+// The order is still in flight when the replay begins, so cell a discards it, and no longer lists its calls.
+func TestAnUnbilledDoseThatACellGaveWhileBehindToAHospitalThatHadLeftDoesNotEndEarlyInItsNewCell(t *testing.T) {
+	resumeAfterAMove(t, []string{et.Hospital, "h2"}, "formulary", "cabinet").wantBobsDoseNotToEndEarly()
+}
+
+// An order whose release had no reply yet has stored nothing, and so leaves no copy to show the lag.
+func TestAnUnbilledDoseDoesNotEndEarlyThoughALaterReleaseLeftNoCopy(t *testing.T) {
+	d := resumeAfterAMove(t, []string{et.Hospital, "h2"}, "formulary", "cabinet")
+	for _, system := range []string{"formulary", "cabinet"} {
+		lines := slices.Collect(strings.Lines(d.logs[system]))
+		d.logs[system] += strings.NewReplacer("behind", "later", "bob", "cy").Replace(lines[len(lines)-1])
+	}
+	d.wantBobsDoseNotToEndEarly()
 }

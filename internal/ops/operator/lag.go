@@ -36,6 +36,27 @@ func keepLater(latest, action *outside.Action) {
 	}
 }
 
+// maxUnlisted leaves room for the calls that were out when the cell was fenced, whose tasks left no copy.
+const maxUnlisted = 1024
+
+// keepLastActs is for the lines of a tenant that has left, which the cell does not list. The replay's
+// first step has discarded that tenant's unfinished tasks, and theirs may be the cell's last calls.
+func (s *search) keepLastActs(acts []outside.Action, line *outside.Action) []outside.Action {
+	if isHarmless(s.App, line.Call) || s.followsAnAct(line.Call) {
+		return acts
+	}
+	return append(acts[max(0, len(acts)+1-maxUnlisted):], outside.Action{Call: strings.Clone(line.Call), AtUS: line.AtUS})
+}
+
+// showActsSince leaves out those that came before the last call which the cell lists, since that shows as much.
+func (s *search) showActsSince(listed *outside.Action, acts []outside.Action) {
+	for _, act := range acts {
+		if act.AtUS >= listed.AtUS || timeOf(&act) == 0 {
+			s.latest = append(s.latest, &wire.Evidence{Call: act.Call, AtUs: s.cellTimeOf(&act)})
+		}
+	}
+}
+
 // noteUnseen follows the survey of a log. Any act that it lacks may be the cell's last, since the
 // stamps that would put them in order are by the leaders' clocks, one of which may have been wrong.
 func (s *search) noteUnseen() {

@@ -205,6 +205,7 @@ func (s *search) askWhoseTenants(ctx context.Context, tenants map[string]bool) e
 func (s *search) findWanted(system string, surveyed *survey) error {
 	skipped, cells := s.followCounts(system), s.Cells.Names()
 	var latest outside.Action
+	var unlisted []outside.Action
 	_, err := s.read(system, func(action *outside.Action, _ io.ReaderAt, _ extent) {
 		hash := xxhash.Sum64String(action.Call)
 		tenant, _, _ := engine.ParseCall(action.Call)
@@ -220,6 +221,8 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 			// The cell may have served a tenant that had left, and the records may yet be copied from here.
 			if known && performed(action) && !s.unfinished[taskOf(action.Call)] && cell == s.Cell && s.showsLag(action.Call) {
 				keepLater(&latest, action)
+			} else if !known && wellFormed && performed(action) && cell == s.Cell && position <= s.cell.fencedAt {
+				unlisted = s.keepLastActs(unlisted, action)
 			}
 			return
 		case !wellFormed || !performed(action):
@@ -254,6 +257,7 @@ func (s *search) findWanted(system string, surveyed *survey) error {
 	if latest.Call != "" {
 		s.latest = append(s.latest, &wire.Evidence{Call: latest.Call, AtUs: s.cellTimeOf(&latest)})
 	}
+	s.showActsSince(&latest, unlisted)
 	return err
 }
 
