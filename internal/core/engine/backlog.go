@@ -38,7 +38,8 @@ var likelyWork, possibleWork = allowance{40, 6}, allowance{48, 12}
 // isBacklogged reports whether a new task of the tenant would wait too long.
 func (e *Engine) isBacklogged(tenant string) bool {
 	for _, s := range e.systems {
-		if !e.mayDefer(s) && (e.overfills(tenant, s) || e.overfillsProbation(tenant, s)) {
+		// The settings may name any system, but a task that waits for its reply, or in its lane, is never parked.
+		if parks := s.marked && e.mayDefer(s); !parks && (e.overfills(tenant, s) || e.overfillsProbation(tenant, s)) {
 			return true
 		}
 	}

@@ -16,6 +16,8 @@ type system struct {
 	index int
 	// harmless says that every call which the rules declare for it is.
 	harmless bool
+	// marked says that the rules declare one of its calls Deferrable.
+	marked bool
 	// waiters are the tasks that wait for it to have room, and heldBack those that
 	// wait for its word before they pass their point of no return. parkable has those
 	// that will be parked if it defers its calls.

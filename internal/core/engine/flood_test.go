@@ -95,6 +95,18 @@ func TestAFirstFloodFailsNoOrderThoughAnOutageFollows(t *testing.T) {
 	}
 }
 
+// No order can be parked for one of these, so it would only wait out its deadline.
+func TestAFloodIsRefusedOrServedThoughTheSettingsDeferASystemThatOrdersWaitFor(t *testing.T) {
+	for _, system := range []string{"formulary", "cabinet", "register"} {
+		t.Run(system, func(t *testing.T) {
+			r := bottlenecks[system](t)
+			r.Settings().Deferrable, r.Settings().MaxDeferred = []string{"billing", system}, 10_000
+			r.flood(140, 2000)
+			r.wantServed(30)
+		})
+	}
+}
+
 func TestAFirstFloodLeavesRoomForAnotherHospital(t *testing.T) {
 	for name, newCell := range bottlenecks {
 		r := newCell(t)

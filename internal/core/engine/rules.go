@@ -33,8 +33,8 @@ type CallSpec struct {
 	// Harmless means that the call changes nothing that matters, so a task may
 	// still fail after making it.
 	Harmless bool
-	// Deferrable makes the call's system one of the Settings' Deferrable by default. The
-	// engine goes by the Settings alone.
+	// Deferrable makes the call's system one of the Settings' Deferrable by default. The Settings
+	// decide what is deferred, but a system with no such call keeps the limits on its backlog.
 	Deferrable bool
 	// Follows, unless it is empty, names a call whose reply the rules always have before they make this one.
 	Follows string

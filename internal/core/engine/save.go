@@ -45,6 +45,7 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 	for i, spec := range rules.Calls() {
 		e.calls = append(e.calls, declaredCall{spec, i, e.system(SystemOf(spec.Name))})
 		e.calls[i].system.harmless = e.calls[i].system.harmless && spec.Harmless
+		e.calls[i].system.marked = e.calls[i].system.marked || spec.Deferrable
 		e.callNames = strings.TrimSpace(e.callNames + " " + spec.Name)
 	}
 	if slices.ContainsFunc(e.state.Parking.Queues, func(q *wire.ParkedQueue) bool { return q.Live < q.Tail && q.CallNames != e.callNames }) {
