@@ -24,8 +24,8 @@ and each hospital had a dose from just before the snapshot. Every dose should co
 | A dose for the hospital that left | both wait | **14 h** | **34 h** | b waits |
 | The same, and its order had not ended | both wait | **14 h** | **34 h** | **14 h** |
 
-The third came nearest. It mends the case that showed the bug, and makes two cells that swapped behave as two do when only one hospital moved. But so it inherits what is open of N200: where both cells now wait, a dose would end ten hours early.
-It is worth another look once that is mended. It would also have a copy rest on logs that were read before the last run, which [N194](N194-first-run-lacks-a-resend.md) warns of, and that was not played.
+The third came nearest. It mends the case that showed the bug, and makes two cells that swapped behave as two do when only one hospital moved. But so it inherited what was then open of N200: where both cells now wait, a dose would have ended ten hours early.
+That has since been mended, and the attempt has not been played again. It would also have a copy rest on logs that were read before the last run, which [N194](N194-first-run-lacks-a-resend.md) warns of, and that was not played.
 
 **A way out** is `unfence --risk-two-owners` for one cell, which goes on without its copy. With the engine's steps of that played for cell a, cell b's copy was then taken. The hospital that a awaits gets 503
 until `move` is run for it, which fences a again, as the runbook says. That last step was not played here.
