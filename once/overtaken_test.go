@@ -1,6 +1,7 @@
 package once_test
 
 import (
+	"fmt"
 	"testing"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -65,4 +66,31 @@ func TestATaskFailsIfItsSideBySideCallsAreHeldUpForAWholeDeadline(t *testing.T) 
 	closing := &wire.CloseEpoch{System: "bank", Number: 1, Nonce: 1, Forwarded: new(uint64(0)), Draining: true}
 	c.commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})
 	c.want("1", "failed: deadline")
+}
+
+// Each task could fail now. But its credit may be sent before the answer comes, and an overtaken debit would then have to be made out of order.
+func TestALaneIsAskedAboutInTurnIfItsTasksHaveAnotherCallToSend(t *testing.T) {
+	c := bank(t, func(t *once.Task, r transfer) error {
+		if r.From == "a" {
+			debit.Start(t, posting{r.From, -r.Cents})
+		}
+		credit.Start(t, posting{r.To, r.Cents})
+		return nil
+	})
+	reopen := func(number uint64, settle bool) {
+		c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
+			System: "bank", Number: number, Nonce: number, Ordered: true, Settle: settle,
+		}}})
+	}
+	c.submit("holds the credits", transfer{"c", "b", 5})
+	reopen(2, false)
+	for n := range 20 {
+		c.submit(fmt.Sprint(n), transfer{"a", "b", 5})
+	}
+	reopen(3, true)
+	c.reply("19", debit, "")
+	votes := c.engine.Epoch("bank").Stream
+	if last := votes[len(votes)-1].Call; last != engine.AttemptID(c.record("18"), debit.Name(), 1) {
+		t.Errorf("the last question is about %s", last)
+	}
 }

@@ -12,10 +12,15 @@ A system that takes its questions in order thus settles the lane just as before.
 and if a later call does arrive between two questions, that task fails as any overtaken one does. No call is performed twice or out of order.
 
 **Test.** `TestOnceALongLanesNewestCallIsVoidTheRestAreAskedAboutTogetherAndThenSentAgainInOrder` and `TestACallThatArrivesBetweenTwoQuestionsFailsTheOrdersThatItPassed` fail without the fix.
-`TestALongLaneOfCallsWhoseOrdersCannotFailIsStillSettledOneAtATime` passes either way. With real processes both runs above failed no order, and the next dose left 4.9 and 14.2 s after the hang began.
+`TestALongLaneOfCallsWhoseOrdersCannotFailIsStillSettledOneAtATime` passes either way, as does `TestALaneIsAskedAboutInTurnIfItsTasksHaveAnotherCallToSend`, which fails if `Alone` is ignored. With real processes both runs above failed no order, and the next dose left 4.9 and 14.2 s after the hang began.
 
 **Cost.** A new field in a call's binding. If a system takes its questions out of order, and old calls reach it just then, orders of a long lane may fail as `cabinet_unavailable` that would have been made again.
 
 **Still open:** calls whose orders can't fail, as the register's and billing's, are still settled one at a time. If one lane has lost so many that this takes the rest of the deadline, orders that wait for that lane fail.
 `register_settled_in_turn_test.go` shows it. To ask about those together could put the register's log out of order, which is worse. To bound the calls that are out in a lane by what can be settled in time,
-75 at 0.2 s each, would cap the one lane of `total` far below the peak. Neither was tried in code.
+75 at 0.2 s each, would cap the one lane of `total` far below the peak.
+
+**Tried since.** With real processes, a register that was 90 ms away hung for 13 s under one controlled bin at 400 orders a second, and was restarted. 119 calls were void, and 1,396 orders failed.
+A rough build let only 50 calls of a lane be out if their tasks could not fail. In one run of that case no order then failed, and 3,304 attempts got 429. But with no fault at all, under `total` at 1,000 orders a second,
+the bills of 20 s of doses took 48 s, and nothing held the doses back meanwhile. It was not kept: it needs admission to count that queue, and it never ran in the simulator. A bound under `lanes` alone is left to try.
+To ask about those calls together is `SETTLE_IN_ANY_ORDER` in `spec/epochs.pml`, which breaks a lane's order.
