@@ -20,3 +20,7 @@ Both are worse than the bug, so the first was undone. To fail the order at once 
 
 **Reviewed.** A second tester played the first attempt with real processes. It ended the late doses, and its two tests failed without it. Besides the starved bin, it failed up to 4 orders after a pause of just under half a deadline of 1 or 2 s.
 With it undone, the same bin and patient got a dose within 0.2 s of the cabinet's return, also at the default deadline, and the first case showed 7 late doses again. The second attempt was not reviewed.
+
+Another tester reran the starved bin and patient after the undoing, at deadlines of 10 and 30 s. Each got a dose 0.1 s after the cabinet's return, and no order of theirs failed over 0.2 s after it. The pauses under a deadline of 1 and 2 s failed none.
+That tester sees no small and safe fix left, by argument alone. An admission is dated only to within the half second, so there must be a span in which an order neither calls nor fails. If it keeps its claims in that span, others starve,
+and it can safely give them up only once its failure is decided, which is the new state named above. To hold back only an order that has nobody behind it should starve nobody, but would leave the bug in every busy bin.

@@ -26,3 +26,7 @@ The call can't be made again, and to pass it would break the lane's order.
 
 **Reviewed.** A second tester saw the test fail without the fix, and read that the old one keeps its steps under `total`. With real processes, four cuts of 14.3 to 14.8 s at the formulary failed no order. In two of them calls were held until second 28,
 and one such cut without the fix failed 18. A formulary without `settle` that was killed, hung and then killed, or lost a fifth of its replies stopped the doses for no longer than its outage. What is still open was not played.
+
+Another tester, who did not write the change, checked that the two tests are together as strict as the one that they replace. The old steps are unchanged under `total`, and fail if the call is given up a tick sooner, a tick later or never.
+The new test fails if the old rule is put back, or if the order does not fail in the formulary's name at its deadline. Both keep the checks that the call is not made again, and that a late reply releases nothing.
+Only the time of the failure under `lanes` differs, and that is the fix.

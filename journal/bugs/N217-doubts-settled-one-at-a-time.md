@@ -24,3 +24,11 @@ and if a later call does arrive between two questions, that task fails as any ov
 A rough build let only 50 calls of a lane be out if their tasks could not fail. In one run of that case no order then failed, and 3,304 attempts got 429. But with no fault at all, under `total` at 1,000 orders a second,
 the bills of 20 s of doses took 48 s, and nothing held the doses back meanwhile. It was not kept: it needs admission to count that queue, and it never ran in the simulator. A bound under `lanes` alone is left to try.
 To ask about those calls together is `SETTLE_IN_ANY_ORDER` in `spec/epochs.pml`, which breaks a lane's order.
+
+**Reviewed.** A second tester saw the two tests fail without the fix, and reran both first cases with no order failed. Then 69 runs with real processes, under `lanes` and `total` and over `lines` and MLLP, held calls in a proxy until questions were being asked.
+In the middle of the questions the held calls arrived, the system was paused, hung or restarted, or its shim or the leader was killed. No call was performed twice, no log was out of order, and every record matched the logs.
+Two of those runs were over HTTP, which can't be `ordered` and so has no batch. The stated cost is real: of 40 runs in which the proxy shuffled the questions, 19 failed from 1 to 65 of 1,200 orders.
+The shim itself puts a repeated question on a connection of its own, so those can pass each other too. That failed no order in eight runs.
+
+The review found one gap. A call was asked about in a batch only once an epoch. So if the link silently lost the batch as well, and the connection stayed open, the lane was settled one at a time again.
+With a link of 0.1 s and two such outages of 4 s, 342 and 392 orders failed.

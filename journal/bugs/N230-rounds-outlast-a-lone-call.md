@@ -13,3 +13,5 @@
 **Cost.** Under a short deadline or a slow cabinet, a chain gets 429 an eighth sooner.
 
 **Reviewed.** A second tester saw the test fail without the fix. In one more run of that pause with real processes no order failed, and the slowest dose left 9.2 s after its admission.
+Another tester ran that pause three times, and five more with chains of other widths, a controlled drug, and deadlines of 5 and 20 s. No order failed.
+The margin is thin where every second order repeats a patient: the slowest dose left 10.0 s after its admission, with a deadline of 10 s.
