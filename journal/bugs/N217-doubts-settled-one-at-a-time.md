@@ -32,3 +32,7 @@ The shim itself puts a repeated question on a connection of its own, so those ca
 
 The review found one gap. A call was asked about in a batch only once an epoch. So if the link silently lost the batch as well, and the connection stayed open, the lane was settled one at a time again.
 With a link of 0.1 s and two such outages of 4 s, 342 and 392 orders failed.
+
+**Also open, and caused by the fix:** questions that were lost together on a stalled connection are repeated apart in the next epoch, each on a connection of its own. So they pass each other even at a system that takes them in order.
+A proxy held the cabinet's connection for 1.3 s, and let it go just as those questions passed. In 5 of 9 runs under `total`, 1 to 7 orders failed as `cabinet_unavailable`. No call was performed twice or out of order.
+`repeated_questions_go_apart_test.go` shows the cause. To repeat them in turn would bring back the long stop, which is worse. To repeat them all on the calls' connection is left to try.
