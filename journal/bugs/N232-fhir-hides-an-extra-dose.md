@@ -12,3 +12,7 @@
 **Test.** `TestASearchByPatientShowsADoseThatNoRecordDoesAsADispenseOfItsOwn`. On real processes the dispenses now add up to the doses of the JSON door.
 
 **Cost.** `once.RecordsIn` also returns the entries, and a record may be nil. An extra dose can't be read by its id, which is a digest.
+
+**Reviewed.** A second tester saw the test fail when any record stands for its line, and reran the first case. On two real cells they searched by patient some 2,000 times among
+800 orders, through moves, a dead billing system, two killed replicas, and a restore that replayed 82 orders. No ordinary dose was shown as an extra one, and at rest the
+dispenses were those of the JSON door. A forgotten order was not played, and that the older tests were only adapted was read.

@@ -12,3 +12,6 @@ entries for the three cells, and passed over the new one.
 **Test.** `TestACellThatIsKnownUnderTwoAddressesIsListedAndCountedOnce`. On real processes the client now lists two.
 
 **Cost.** The new header `Unidose-Cell`. Such a cell is still asked twice.
+
+**Reviewed.** A second tester saw the test fail without the names, and reran the first case. With three real cells, and a balancer before one, two or all three of them, 48 of 48
+lists had each doubt once. The client still compares counts, so it can pass over a cell that was added while another was retired: see the review of N227.

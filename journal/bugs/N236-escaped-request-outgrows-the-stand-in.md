@@ -12,3 +12,6 @@ tenant in doubt. The pharmacy makes no such request.
 **Test.** `TestTheLongestRequestIsAnsweredHoweverItsEscapesSwellIt`. On real processes all 201 tasks are now done.
 
 **Cost.** None.
+
+**Reviewed.** A second tester saw the test fail with the old limit, and reran the first case. On real processes, requests of about 32 KB of empty texts, bars, ampersands or
+backslashes were done, and reached the log unchanged. The stand-in restarted on that log, and `reconcile` read it. Nothing was found.
