@@ -1,11 +1,15 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"larchfield.example/unidose/internal/ops/cluster"
+	"larchfield.example/unidose/internal/ops/survey"
 )
 
 func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.T) {
@@ -73,6 +77,11 @@ func TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre(t *testing.
 }
 
 func TestTrueDisksThatRememberAMoveWhichAnotherCellHasGoneOnWithoutAreFenced(t *testing.T) {
+	t.Run("at the roll call", func(t *testing.T) { putTrueDisksBack(t, false) })
+	t.Run("when that cell returns after a rolling restart", func(t *testing.T) { putTrueDisksBack(t, true) })
+}
+
+func putTrueDisksBack(t *testing.T, silent bool) {
 	c := startCell(t)
 	b := c.grow()
 	eventually(t, func() error { _, err := c.command("move", "h900", "b"); return err })
@@ -110,7 +119,23 @@ func TestTrueDisksThatRememberAMoveWhichAnotherCellHasGoneOnWithoutAreFenced(t *
 	order := newOrder("since", "ann", "d0005", 4) // Its daily limit is 4.
 	c.caller.place("a1", order)
 
+	if silent {
+		for _, name := range replicas {
+			must(t, c.Pause(name))
+		}
+	}
 	changeDisksOfB(func(data, aside string) { must(t, os.RemoveAll(data)); must(t, os.Rename(aside, data)) })
+	if silent {
+		awaitReady(c, b)
+		for _, name := range others {
+			must(t, b.Stop(name))
+			must(t, b.Start(name))
+			awaitReady(c, b)
+		}
+		for _, name := range replicas {
+			must(t, c.Resume(name))
+		}
+	}
 	c.awaitStatus("It has forgotten where cell a has h900")
 	unfence("b", "now fenced too")
 	unfence("a", "no longer fenced")
@@ -146,4 +171,16 @@ func TestAnOrderThatMovedInTheLostTimeIsStillInTheTrailAndTheExportOfCopies(t *t
 	wantOnce(`"order_id":"moved"`, "export", "--cell", "b", "--copies")
 	wantOnce(" export ", "trail", "--hospital", "h900", "--patient", "ann")
 	must(t, b.Crashed())
+}
+
+// awaitReady asks only that cluster's nodes, so it does not wait for another cell.
+func awaitReady(c *cell, grown *cluster.Cluster) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		reports, err := survey.Ask(c.context(), c.deployment.Dir, grown.Nodes())
+		for _, report := range reports {
+			err = errors.Join(err, report.Ready())
+		}
+		return err
+	})
 }

@@ -32,6 +32,6 @@ roll call. So the test pauses those replicas instead, and asserts all that it di
 **Reviewed.** A second tester saw the tests fail without the fix, and played the first two cases again: in neither does b serve. The replaced test was only read, and it asserts all that it did.
 On real processes under load, 31 kills of one to three whole cells during moves fenced nobody (2,276 orders), and six rounds of forgetting moves and bringing back disks that remembered them lost and doubled no call (1,802 orders).
 A start took 4.3 s with the other cell dead or paused, and 1.2 s with it running. A rolling restart was not held up. Three things were found in the fix as it first stood, each twice.
-A cell whose replicas were all restarted, one at a time, while the other cell was silent never asked it again, so two owners lasted and a dose left twice.
+A cell whose replicas were all restarted, one at a time, while the other cell was silent never asked it again, so two owners lasted and a dose left twice ([N235](N235-rolling-restart-drops-the-question.md)).
 If a restored cell starts over 3 s before every shim, a neighbour that starts with it fences itself though it has lost nothing, and must be replayed too.
-And if the disks are a third cell's, the `move` that the runbook asked for works only once the old owner has been unfenced. Until it is run then, the hospital gets 503.
+And if the disks are a third cell's, the `move` that the runbook asked for works only once the old owner has been unfenced. Until it is run then, the hospital gets 503. The runbook now has it there.

@@ -47,3 +47,7 @@ func Forgotten(cell, witness *wire.Tenancies) *wire.Home {
 	}
 	return nil
 }
+
+// HeedsOtherCells is false if the cell knows of no move, and has never been unfenced, so that the
+// shims would know if it had forgotten one.
+func (e *Engine) HeedsOtherCells() bool { return len(e.state.Tenants) > 0 || e.state.Incarnation > 0 }

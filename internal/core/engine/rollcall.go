@@ -25,8 +25,7 @@ const (
 
 // callRoll begins a roll call if there are witnesses to wait for, and ends one whose time is up.
 func (e *Engine) callRoll(id uint64, witnesses []string) {
-	if len(e.state.Tenants) == 0 && e.state.Incarnation == 0 {
-		// It knows of no move. Nor has it been unfenced, so the shims would know if it had forgotten one.
+	if !e.HeedsOtherCells() {
 		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(name string) bool { return name == OtherCells })
 	}
 	if len(witnesses) > 0 {

@@ -31,7 +31,9 @@ func (n *Node) noteRollCall() {
 }
 
 func (n *Node) answerRollCalls() {
-	for stopAsking := func() {}; ; {
+	ctx, stopAsking := context.WithCancel(n.ctx)
+	go n.resumeAsking(ctx)
+	for {
 		select {
 		case <-n.ctx.Done():
 			stopAsking()
@@ -45,7 +47,28 @@ func (n *Node) answerRollCalls() {
 	}
 }
 
+// resumeAsking is for a process that starts. The one before it may still have been asking a silent
+// cell, and a rolling restart calls no roll.
+func (n *Node) resumeAsking(ctx context.Context) {
+	var heeds bool
+	repeat(ctx, func() bool {
+		answer := n.Do(ctx, &replica.Request{Tenant: arrivalsShare, EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
+			heeds = e.HeedsOtherCells()
+			return true
+		}}, arrivalsGap)
+		return !answer.Unavailable && answer.Refusal == engine.Accepted
+	})
+	if ctx.Err() == nil && heeds {
+		n.askOtherCells(ctx)
+	}
+}
+
 func (n *Node) answerRollCall(ctx context.Context, id uint64) {
+	n.askOtherCells(ctx)
+	repeat(ctx, func() bool { return n.testify(ctx, &wire.Testimony{Witness: engine.OtherCells, RollCall: id}) })
+}
+
+func (n *Node) askOtherCells(ctx context.Context) {
 	var asking sync.WaitGroup
 	deployment := n.Deployment()
 	for _, other := range deployment.CellNames() {
@@ -54,7 +77,6 @@ func (n *Node) answerRollCall(ctx context.Context, id uint64) {
 		}
 	}
 	asking.Wait()
-	repeat(ctx, func() bool { return n.testify(ctx, &wire.Testimony{Witness: engine.OtherCells, RollCall: id}) })
 }
 
 func repeat(ctx context.Context, try func() (done bool)) {

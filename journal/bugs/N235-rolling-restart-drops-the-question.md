@@ -1,0 +1,14 @@
+# N235. After a rolling restart a cell stopped asking a silent one, so two owners lasted
+
+**Showed.** On real processes. As in [N209](N209-disks-remember-a-forgotten-move.md), cell b got back its true disks, which remembered a move that a had gone on without. Cell a was out of reach, so b served after 3 s.
+Its replicas were then restarted one at a time. When a returned, neither cell was fenced, and a dose left twice.
+
+**Found by** the tester of the fixes to restores and moves.
+
+**Cause.** The unanswered question lived only in the processes that had seen the roll call, and a rolling restart calls no roll.
+
+**Fix.** A replica also compares homes with the other cells when its process starts, if the cell knows of a move or has been unfenced. It does so in the background, so the cell waits for nothing.
+
+**Test.** The second case of `TestTrueDisksThatRememberAMoveWhichAnotherCellHasGoneOnWithoutAreFenced`. The tester's script passes.
+
+**Cost.** Such a replica asks a silent cell once a second until it answers. If it starts while a neighbour serves from a backup, because none of that one's shims is in reach, its own cell is fenced too, as at a roll call.
