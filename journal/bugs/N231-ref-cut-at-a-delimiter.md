@@ -12,9 +12,9 @@ a value whose OBX-11 is not empty, F or C.
 
 **Test.** `TestAnObservationIsReadWholeOrNotAtAll`. On real processes the two refs now raise `performed_twice`, and two doses count.
 
-**Cost.** A system that sends `Y^Yes` as an ID, or marks its values as preliminary, now gives bad replies.
+**Cost.** A system that sent `Y^Yes` as an ID, or marked its values as preliminary, gave bad replies until N241 was fixed.
 
 **Reviewed.** A second tester saw the test fail without the fix, reran the first case, and played some thirty odd ACKs on real processes. A ref with `^`, `&`, `~` or `\` raised no
 false incident, even after `reconcile`, and nor did a preliminary ACK that a final one followed. They found that the fix caused a bug: a second `PERFORMED` with another ref,
 and with a declared value marked P or R, or given as `Y^Yes`, raised no incident, and its dose did not count (2 of 2; before the fix it did). And a person could void a call
-whose only ACK gave `released` so.
+whose only ACK gave `released` so. That is fixed: [N241](N241-preliminary-ack-proves-nothing.md).

@@ -27,8 +27,9 @@ const (
 // jsonData are the components of an ED before its data. The last says that it is not encoded further.
 var jsonData = []string{"", "AP", "JSON", "A"}
 
-// finalStatuses are those of OBX-11 under which a value holds: none, final and corrected.
-var finalStatuses = []string{"", "F", "C"}
+// withdrawnStatuses are those of OBX-11 which say that a value could not be obtained, is wrong or is deleted.
+// One that is merely not final is believed, since it may be the only proof of a second performance.
+var withdrawnStatuses = []string{"X", "W", "D"}
 
 var plainNumber = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
 
@@ -105,8 +106,8 @@ func readValue(obx er7.Segment) ([]byte, error) {
 	values := obx.Repetitions(5)
 	// Cut at a delimiter that was not escaped, two refs could pass for one.
 	switch kind, text := obx.Field(2), obx.Whole(5); {
-	case !slices.Contains(finalStatuses, obx.Field(11)):
-		return nil, errors.New("OBX-11 says that an observation is not final")
+	case slices.Contains(withdrawnStatuses, obx.Field(11)):
+		return nil, errors.New("OBX-11 says that an observation does not hold")
 	case kind != listType && len(values) > 1:
 		return nil, errTwice
 	case !utf8.ValidString(obx.Field(3) + strings.Join(values, " ")), kind == textType && !utf8.ValidString(text):
@@ -117,8 +118,8 @@ func readValue(obx er7.Segment) ([]byte, error) {
 		return json.Marshal(values)
 	case kind == numberType && plainNumber.MatchString(text):
 		return []byte(text), nil
-	case kind == yesNoType && (text == "Y" || text == "N"):
-		return json.Marshal(text == "Y")
+	case kind == yesNoType && (obx.Field(5) == "Y" || obx.Field(5) == "N"):
+		return json.Marshal(obx.Field(5) == "Y")
 	case kind == dataType:
 		return readData(obx)
 	}
