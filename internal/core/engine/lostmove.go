@@ -50,8 +50,11 @@ func MoveInto(home *wire.Home, from string) *wire.Move {
 }
 
 // takesInReplay reports whether a fenced cell takes the step. It must own the same tenants at
-// every page.
+// every page. It takes an undo before its own replay has begun, since the source's replay waits for that.
 func (e *Engine) takesInReplay(step *wire.MoveStep) bool {
+	if e.state.Replay == nil {
+		return step.GetUndo() != nil && e.state.Fence != nil && e.otherHalt() == ""
+	}
 	return e.Replaying() && e.state.Replay.Pages == 0 && (step.GetCopy().GetAgain() || step.GetLearn() != nil || step.GetUndo() != nil)
 }
 

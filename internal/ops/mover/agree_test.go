@@ -114,3 +114,24 @@ func TestDisksThatRememberARivalOfTheLatestMoveAreRefused(t *testing.T) {
 	d.wantNoDispute()
 	d.finish()
 }
+
+func TestTheSourceOfAMoveThatWasUnderWayAtTheBackupCanBeUnfencedBeforeItsDestination(t *testing.T) {
+	d := deployBusy(t)
+	d.serve("before")
+	d.moveUntil("b", isHandOver)
+	backups := []*et.Cell{d.byName["a"].Backup(), d.byName["b"].Backup(), d.byName["c"].Backup()}
+	d.move("b")
+	d.serve("lost")
+	for _, backup := range backups {
+		d.restore(backup)
+	}
+	d.wantUnfence("a", nil)
+	// Here a refusal is passed over. At a door it is a 503, which the command resends until it gives up.
+	if known, _ := d.Tenancies(t.Context(), "b"); known.List[0].Move != nil {
+		t.Fatalf("cell b refused to undo %v", known.List[0].Move)
+	}
+	d.wantUnfence("b", nil)
+	d.wantServedBy("a")
+	d.wantNoDispute()
+	d.finish()
+}
