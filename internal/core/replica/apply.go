@@ -105,7 +105,10 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 		r.checkpoint(id)
 		r.applier.unwritten.due = true
 	case entry.TickMs != 0:
-		r.applier.freshUntil = r.now + stallElections*r.timeout() + r.farTime()
+		// A tick of an earlier term may be from before an outage, and is no sign that the cell runs now.
+		if id.term == r.status.GetTerm() {
+			r.applier.freshUntil = r.now + stallElections*r.timeout() + r.farTime()
+		}
 		r.checkpointIfDue(id)
 	}
 	return len(committed.Data) + entryOverheadBytes

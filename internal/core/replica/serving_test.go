@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -70,5 +71,33 @@ func TestSlownessThatGoesRoundLeavesThreeReplicasServing(t *testing.T) {
 		if serving < 3 {
 			t.Fatalf("in turn %d, %d replicas serve", turn, serving)
 		}
+	}
+}
+
+// It would say that all is well, since by the time of those ticks no task has waited long.
+func TestAReplicaThatReturnsToAStoppedCellDoesNotServeOnTicksFromBeforeTheStop(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	var away []uint64
+	for id := uint64(1); len(away) < 3; id++ {
+		if c.replicas[id].Status().Role != replica.Leader {
+			away, c.stopped[id] = append(away, id), errors.New("down")
+			c.run(300 * time.Millisecond)
+		}
+	}
+	c.run(10 * time.Second)
+	id, returned := away[0], c.replicas[away[0]]
+	stoppedMS := returned.Engine().NowMS()
+	c.stopped[id] = nil
+	c.run(10 * time.Millisecond)
+	for step := 0; !returned.Status().Serving; step++ {
+		if step == 3000 {
+			t.Fatal("it never serves")
+		}
+		c.stuck[id] = step%30 != 0 // A sync takes 0.3 s.
+		c.run(10 * time.Millisecond)
+	}
+	if passedMS := returned.Engine().NowMS() - stoppedMS; passedMS < 10_000 {
+		t.Errorf("it serves though it knows of only %d ms of the stop", passedMS)
 	}
 }
