@@ -25,7 +25,8 @@ ran it, wherever its {tenant} has moved since. A cell that was restored may have
 forgotten some that moved, so then export every cell once more with --copies, and
 keep one line for each {tenant} and id.
 
-The exit status is 1 if {task}s after that slot have already passed retention.`,
+The exit status is 1 if {task}s after that slot have already passed retention.
+With no --after, or with 0, it prints all that the cell still has, and that is no gap.`,
 		Example: `  {name} export run > archive.jsonl
   {name} export run --cell a --after "$(tail -1 archive.jsonl | jq .slot)" >> archive.jsonl`,
 		Args: cobra.ExactArgs(1),
