@@ -17,4 +17,4 @@ may be the only sign that the log is cut, and an old folder does not say which s
 **Reviewed.** A second tester saw the test fail without the check, and reran the first case. On real processes an old folder is refused even while the new cell is down, and
 a current one is not refused just after a `grow`, or after a cell has left the configuration. They found that the check only counts: a folder with cells a and b passes when
 the cells are a and c, so a log that lacked the calls of c was taken, and a dose left twice (4 of 4). Only read: a bundle has the whole configuration, and calls are still voided
-while another cell is out of reach, without its records.
+while another cell is out of reach, without its records. [N243](N243-stale-folder-with-as-many-cells.md) mends the count, and weighs that last doubt.

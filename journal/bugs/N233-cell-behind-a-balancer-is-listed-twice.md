@@ -14,4 +14,4 @@ entries for the three cells, and passed over the new one.
 **Cost.** The new header `Unidose-Cell`. Such a cell is still asked twice.
 
 **Reviewed.** A second tester saw the test fail without the names, and reran the first case. With three real cells, and a balancer before one, two or all three of them, 48 of 48
-lists had each doubt once. The client still compares counts, so it can pass over a cell that was added while another was retired: see the review of N227.
+lists had each doubt once. The client still compared counts, so it could pass over a cell that was added while another was retired: see [N243](N243-stale-folder-with-as-many-cells.md).

@@ -5,15 +5,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
 )
 
-// A census is the most cells that any answer to a request says there are. A client may have
+// A census has every cell that any answer to a request says there is. A client may have
 // been given only some, and a request for every cell must not pass over the rest in silence.
 type census struct {
 	mu    sync.Mutex
-	cells int
+	cells []string
 	// names are those of the cells that have answered. The aliases gave a name that was already
 	// there: the client knows that cell twice, as by a balancer's address and by its replicas'.
 	names   []string
@@ -25,10 +25,13 @@ func (s *census) note(from *cell, answer Attempt) {
 	if s == nil {
 		return
 	}
-	cells, _ := strconv.Atoi(answer.cells) // An answer that does not say counts none.
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cells = max(s.cells, cells)
+	for name := range strings.SplitSeq(answer.cells, ",") {
+		if name != "" && !slices.Contains(s.cells, name) {
+			s.cells = append(s.cells, name)
+		}
+	}
 	if slices.Contains(s.names, answer.cell) {
 		s.aliases = append(s.aliases, from)
 	} else if answer.cell != "" {
@@ -36,26 +39,39 @@ func (s *census) note(from *cell, answer Attempt) {
 	}
 }
 
-// inEveryCell calls ask with the cells that the client knows. If their answers show that
-// there are more, it learns of those and calls ask again. It returns an error if it can't.
+// inEveryCell calls ask with the cells that the client knows. If their answers name one that it may not
+// have asked, it learns the placement and calls ask again. It returns an error if it surely lacks a cell.
 func (c *Client) inEveryCell(ctx context.Context, m message, ask func(r request, cells []*cell)) error {
 	for {
-		cells, said := c.directory.Load().cells, new(census)
-		ask(request{message: m, repeatable: true, census: said}, cells)
-		c.deployed.Store(max(c.deployed.Load(), int64(said.cells)))
-		known := len(cells) - len(said.aliases)
-		if said.cells <= known {
+		known, said := c.directory.Load(), new(census)
+		ask(request{message: m, repeatable: true, census: said}, known.cells)
+		for _, name := range said.cells {
+			c.deployed.Store(name, true)
+		}
+		// To count them would not do: a cell that the client knows may have been retired, and another added.
+		if !slices.ContainsFunc(said.cells, func(name string) bool { return known.named[name] == nil && !slices.Contains(said.names, name) }) {
 			return nil
 		}
-		if err := c.LearnPlacement(ctx); c.Cells() == len(cells) {
-			return fmt.Errorf("the client knows only %d of %d cells: %w", known, said.cells, cmp.Or(err, errUnavailable))
+		err := c.LearnPlacement(ctx)
+		if c.Cells() > len(known.cells) {
+			continue
 		}
+		if asked := len(known.cells) - len(said.aliases); asked < len(said.cells) {
+			return fmt.Errorf("the client knows only %d of %d cells: %w", asked, len(said.cells), cmp.Or(err, errUnavailable))
+		}
+		return nil // Some cell was asked and did not answer, which ask has seen.
 	}
 }
 
-// CellsDeployed returns how many cells there are, by the answers to the client's lists of
-// doubts and incidents. It is zero until one has been answered.
-func (c *Client) CellsDeployed() int { return int(c.deployed.Load()) }
+// CellsDeployed returns the cells that the answers to the client's lists of doubts and incidents
+// have named, in order. There are none until one has been answered.
+func (c *Client) CellsDeployed() (names []string) {
+	for name := range c.deployed.Range {
+		names = append(names, name.(string))
+	}
+	slices.Sort(names)
+	return names
+}
 
 func (r request) in(cell *cell) request {
 	r.cell = cell

@@ -62,7 +62,7 @@ type Client struct {
 	tenantsPath, tasksPath string
 	directory              atomic.Pointer[directory]
 	homes                  sync.Map // tenant → *cell, as learnt from redirects
-	deployed               atomic.Int64
+	deployed               sync.Map // Its keys are CellsDeployed.
 
 	// changing is held to replace the directory, and to start or stop connecting.
 	changing sync.Mutex

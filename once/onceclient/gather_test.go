@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,7 +29,8 @@ func TestACellThatDoesNotAnswerHidesNoOtherCellsDoubtsOrIncidents(t *testing.T) 
 // oneOfTwo is the one cell that a client is given. It has no doubt and no incident.
 func oneOfTwo(t *testing.T, placement http.HandlerFunc) *Client {
 	return connect(t, []*fakeReplica{newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Unidose-Cells", "2")
+		w.Header().Set("Unidose-Cell", "a")
+		w.Header().Set("Unidose-Cells", "a,b")
 		switch r.URL.Path {
 		case "/v1/placement":
 			placement(w, r)
@@ -49,14 +53,32 @@ func TestACellThatTheClientWasNotGivenIsAskedToo(t *testing.T) {
 	}
 }
 
+func TestACellThatWasAddedAsAnotherWasRetiredIsAskedToo(t *testing.T) {
+	retired, grown := newFakeReplica(t, answer(503, `{}`)), newFakeReplica(t, answer(200, `[{"call":"c:1:t:x:card:1"}]`))
+	c := connect(t, []*fakeReplica{newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Unidose-Cell", "a")
+		w.Header().Set("Unidose-Cells", "a,c")
+		if r.URL.Path == "/v1/placement" {
+			fmt.Fprintf(w, `{"cells":{"c":[%q]}}`, grown.URL)
+		} else {
+			fmt.Fprint(w, "[]")
+		}
+	})}, []*fakeReplica{retired})
+	c.options.Stragglers = time.Second
+	doubts, err := c.Doubts(t.Context(), "")
+	if unreached, _ := errors.AsType[*UnreachedError](err); len(doubts) != 1 || !unreached.Lacks(retired.URL) {
+		t.Errorf("the doubts are %v, with error %v", doubts, err)
+	}
+}
+
 func TestAListSaysThatItLacksACellWhichCannotBeFound(t *testing.T) {
 	c := oneOfTwo(t, answer(503, `{}`))
 	_, err := c.Incidents(t.Context(), false)
 	if _, unreached := errors.AsType[*UnreachedError](err); !unreached {
 		t.Errorf("the list came with error %v", err)
 	}
-	if got := c.CellsDeployed(); got != 2 {
-		t.Errorf("it says that there are %d cells", got)
+	if got := c.CellsDeployed(); !slices.Equal(got, []string{"a", "b"}) {
+		t.Errorf("it says that the cells are %v", got)
 	}
 	if err := c.CloseIncidents(t.Context(), "b:1:t:x:card:1", "seen"); err == nil || errors.Is(err, ErrNoIncident) {
 		t.Errorf("closing got %v", err)
@@ -68,7 +90,7 @@ func TestACellThatIsKnownUnderTwoAddressesIsListedAndCountedOnce(t *testing.T) {
 	serve := func(name string) *fakeReplica {
 		return newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Unidose-Cell", name)
-			w.Header().Set("Unidose-Cells", fmt.Sprint(len(*deployed.Load())))
+			w.Header().Set("Unidose-Cells", strings.Join(slices.Sorted(maps.Keys(*deployed.Load())), ","))
 			if r.URL.Path == "/v1/placement" {
 				json.NewEncoder(w).Encode(map[string]any{"cells": deployed.Load()})
 			} else {

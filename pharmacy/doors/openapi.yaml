@@ -168,7 +168,7 @@ paths:
         - {name: system, in: query, schema: {$ref: "#/components/schemas/System"}}
       responses:
         "200":
-          description: The calls. Here and at the routes of incidents, the header Unidose-Cells says how many cells there are to ask, and Unidose-Cell names this one.
+          description: The calls. Here and at the routes of incidents, the header Unidose-Cells lists the cells that there are to ask, with commas between their names, and Unidose-Cell names this one.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Doubt"}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}

@@ -3,7 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
-	"strconv"
+	"strings"
 
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
@@ -27,13 +27,17 @@ func (a *api) redirect(err error) (replicaURL string, _ error) {
 	return replicaURL, &problem{Status: http.StatusTemporaryRedirect, Detail: elsewhere.Error()}
 }
 
-// countingCells is for a route at which a client must ask every cell. None of those redirects, so
-// it says how many cells there are. The placement would too, but a halted cell does not give it.
+// namingCells is for a route at which a client must ask every cell. None of those redirects, so
+// it says which cells there are. The placement would too, but a halted cell does not give it.
 // It also names this cell, which a client may know under two addresses.
-func (a *api) countingCells(handle httpdoor.Handler) httpdoor.Handler {
+func (a *api) namingCells(handle httpdoor.Handler) httpdoor.Handler {
 	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+		var names []string
+		for _, cell := range a.node.Deployment().Cells {
+			names = append(names, cell.Name)
+		}
 		w.Header().Set("Unidose-Cell", a.cell)
-		w.Header().Set("Unidose-Cells", strconv.Itoa(len(a.node.Deployment().Cells)))
+		w.Header().Set("Unidose-Cells", strings.Join(names, ","))
 		return handle(w, r, grant)
 	}
 }

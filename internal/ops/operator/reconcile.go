@@ -40,7 +40,7 @@ type Service interface {
 	ParkedAttempts(ctx context.Context, replicaURL, system, parked string) (onceclient.CallAttempts, error)
 	SubmitEvidence(ctx context.Context, tenant, id string, evidence onceclient.Evidence) error
 	Incidents(ctx context.Context, closedToo bool) ([]onceclient.Incident, error)
-	CellsDeployed() int
+	CellsDeployed() []string
 }
 
 // Reconciliation holds one system's action log against what the cells believe. It settles
@@ -58,8 +58,8 @@ type Reconciliation struct {
 	Unconfirmed func(call string)
 	// Cells has the URL of a replica of each cell that the system serves.
 	Cells []string
-	// Configured counts the cells of the configuration that Cells was taken from.
-	Configured int
+	// Configured names the cells of the configuration that Cells was taken from.
+	Configured []string
 	// Total says that the deployment has one lane a system.
 	Total bool
 	// OneConnection says that all of an epoch's calls share one connection.
@@ -71,8 +71,11 @@ type Reconciliation struct {
 // NewReconciliation returns one for that system of the deployment.
 func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
-		App: deployment.App, System: system.Name, Log: log, Configured: len(deployment.Cells),
+		App: deployment.App, System: system.Name, Log: log,
 		Total: deployment.Ordering == config.OrderingTotal, OneConnection: system.Protocol != config.ProtocolHTTP,
+	}
+	for _, cell := range deployment.Cells {
+		r.Configured = append(r.Configured, cell.Name)
 	}
 	for _, cell := range deployment.CellsOf(system) {
 		r.Cells = append(r.Cells, cell.Replicas[0].URL())
@@ -125,8 +128,10 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (Tally, error)
 		return Tally{}, err
 	}
 	// The log would not be held against the other cells' records, so a cut one could pass for whole.
-	if deployed := service.CellsDeployed(); deployed > r.Configured {
-		return Tally{}, fmt.Errorf("there are %d cells, and this configuration has %d: use a folder from after the latest grow", deployed, r.Configured)
+	for _, cell := range service.CellsDeployed() {
+		if !slices.Contains(r.Configured, cell) {
+			return Tally{}, fmt.Errorf("the replicas have a cell %s, which this configuration lacks: use a folder that is as current as theirs", cell)
+		}
 	}
 	// A cell that this system does not serve is not missed.
 	missed := slices.ContainsFunc(r.Cells, unreached.Lacks)

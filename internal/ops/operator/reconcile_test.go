@@ -33,7 +33,7 @@ type fakeService struct {
 	// attempts are those of the orders that have ended, one to a slot.
 	attempts  []onceclient.CallAttempt
 	submitted []string
-	cells     int
+	cells     []string
 }
 
 func callAt(position int) string { return fmt.Sprintf("a:%d:h1:o%[1]d:cabinet:1", position) }
@@ -93,7 +93,7 @@ func (s *fakeService) Incidents(context.Context, bool) ([]onceclient.Incident, e
 	return nil, nil
 }
 
-func (s *fakeService) CellsDeployed() int { return s.cells }
+func (s *fakeService) CellsDeployed() []string { return s.cells }
 
 type replies = map[string]json.RawMessage
 
@@ -126,15 +126,13 @@ func TestReconcile(t *testing.T) {
 }
 
 func TestAConfigurationThatLacksACellSettlesNothing(t *testing.T) {
-	service := inDoubt(5)
-	service.cells = 2
-	r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(cabinetLog), VoidAbsent: service.doubts, Configured: 1}
-	if _, err := r.Run(t.Context(), service); err == nil || len(service.settled) > 0 {
-		t.Errorf("it settled %v, with error %v", service.settled, err)
-	}
-	r.Configured = 2
-	if _, err := r.Run(t.Context(), service); err != nil {
-		t.Errorf("with every cell, it got %v", err)
+	for configured, refused := range map[string]bool{"a": true, "a b": true, "a c": false, "a b c": false} {
+		service := inDoubt(5)
+		service.cells = []string{"a", "c"}
+		r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(cabinetLog), VoidAbsent: inDoubt(5).doubts, Configured: strings.Fields(configured)}
+		if _, err := r.Run(t.Context(), service); (err != nil) != refused || (len(service.settled) == 0) != refused {
+			t.Errorf("with the cells %s, it settled %v, with error %v", configured, service.settled, err)
+		}
 	}
 }
 

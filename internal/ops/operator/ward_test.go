@@ -205,7 +205,7 @@ type reconciling struct {
 	ward *ward
 }
 
-func (reconciling) CellsDeployed() int { return 0 }
+func (reconciling) CellsDeployed() []string { return nil }
 
 func (reconciling) Doubts(context.Context, string) ([]onceclient.Doubt, error) { return nil, nil }
 
