@@ -1,14 +1,18 @@
-# N240. `reconcile` passes over the releases of a cell that has left the configuration
+# N240. `reconcile` passed over the releases of a cell that had left the configuration
 
 **Showed.** On real processes. A hospital moved from b to a, and the cabinet's log was given one more release by b for it, which no record explained. `reconcile` raised an incident.
-With b taken out of `unidose.toml`, and a's replicas restarted, it raised none and exited with 0. Such a dose does not count toward its patient's limit.
+With b taken out of `unidose.toml`, and a's replicas restarted, it raised none and exited with 0. Such a dose did not count toward its patient's limit.
 
 **Found by** a tester, from reading.
 
-**Cause.** `submitDisputed` (operator/disputes.go) sends a line that no cell has listed only if the cell that made the call was surveyed, since it goes by that cell's retention.
+**Cause.** `submitDisputed` (operator/disputes.go) sent a line that no cell had listed only if the cell that made the call was surveyed, since it went by that cell's retention.
 
-**Tried.** If every configured cell was surveyed, a line of any other cell was judged by the retention of the first, and sent to its hospital's cell. That raised the incident, in the test and on real processes.
-But a cell that is gone for good may still be the home of other hospitals, whose lines then go to nobody. With one such line the command had not ended after 45 s, where it had taken under one.
-It would do that at each run until those lines had aged, and it is the command that frees the orders in doubt. So the attempt was not kept. A fix would first ask the cells whose each hospital is, as `unfence` does.
+**Fix.** A line of a cell that the configuration lacks goes to its hospital's cell, if that was surveyed and its retention covers the line. That cell decides whether there has been an incident, as for any line.
+Each surveyed cell is first asked which hospitals are its own (operator/heirs.go). A first attempt did not ask. But a cell that is gone for good may still be the home of other hospitals, whose lines then went to nobody,
+and the command had not ended after 45 s. A line of a cell that is configured and out of reach is still left alone.
 
-**Still open:** `release_of_a_removed_cell_test.go` shows it. `unfence --risk-two-owners` does read such a cell's lines, so the releases come back if that is given the whole log.
+**Test.** `TestReconcileFindsAReleaseOfACellThatHasBeenRemoved` and `TestALineOfAnotherCellGoesOnlyFromARemovedCellToAHomeThatAnswers`. On real processes, one hospital moved from b to a, one to c, and one stayed in b,
+which was then removed. The four true logs raised nothing. With one more release for each hospital, the command raised the two incidents in under a second, and those doses counted. Before the fix it raised none.
+
+**Cost.** The Go client has a new method, `Homes`. While the log has such a line within retention, each run asks the cells for their placement. If one gives none, as a halted cell does not, the command waits for
+`--patience`, settles the rest and exits 1. A hospital whose home is still the removed cell gets no incident, since no cell serves it.

@@ -93,6 +93,24 @@ func (c *Client) CellOf(tenant string) string {
 	return ""
 }
 
+// Homes returns where the cell of that replica believes each tenant to be. A cell is sure only of its own.
+func (c *Client) Homes(ctx context.Context, replicaURL string) (func(tenant string) (cell string), error) {
+	var body json.RawMessage
+	if err := c.DoInCell(ctx, replicaURL, http.MethodGet, "/v1/placement", nil, &body); err != nil {
+		return nil, err
+	}
+	where, err := c.decodePlacement(body)
+	if err != nil {
+		return nil, err
+	}
+	return where.Cell, nil
+}
+
+func (c *Client) decodePlacement(body json.RawMessage) (*placementMap, error) {
+	where := &placementMap{}
+	return where, errors.Join(json.Unmarshal(body, where), decodeMember(body, c.options.Words.Tenant+"s", &where.listed))
+}
+
 // learnFrom also adds the cells that the client was not told of. It is safe to
 // give them the token, because they must prove themselves to the same authority.
 func (c *Client) learnFrom(ctx context.Context, from *replica) error {
@@ -102,8 +120,8 @@ func (c *Client) learnFrom(ctx context.Context, from *replica) error {
 	if err := c.DoAt(ctx, "https://"+from.address, http.MethodGet, "/v1/placement", nil, &body); err != nil {
 		return err
 	}
-	where := &placementMap{}
-	if err := errors.Join(json.Unmarshal(body, where), decodeMember(body, c.options.Words.Tenant+"s", &where.listed)); err != nil {
+	where, err := c.decodePlacement(body)
+	if err != nil {
 		return err
 	}
 	c.changing.Lock()
@@ -111,7 +129,6 @@ func (c *Client) learnFrom(ctx context.Context, from *replica) error {
 	old := c.directory.Load()
 	next := &directory{cells: slices.Clone(old.cells), replicas: maps.Clone(old.replicas), placement: where, named: map[string]*cell{}}
 	for _, name := range slices.Sorted(maps.Keys(where.Cells)) {
-		var err error
 		if next.named[name], err = next.addCell(where.Cells[name], c.options.Connections); err != nil {
 			return err
 		}

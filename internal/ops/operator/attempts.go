@@ -25,6 +25,9 @@ type survey struct {
 	log      *logIndex
 	attested map[string]bool
 
+	// urls has the replica by which each cell was asked.
+	urls map[string]string
+
 	mutex sync.Mutex
 	cells map[string]*cellSurvey
 	// disputed has the calls of which the log may say other than their cell believes.
@@ -67,7 +70,7 @@ func listAttempts(ctx context.Context, service Service, replicaURL, system strin
 }
 
 func newSurvey(log *logIndex, attested map[string]bool) *survey {
-	return &survey{log: log, attested: attested, cells: map[string]*cellSurvey{}, disputed: log.selfContradicting()}
+	return &survey{log: log, attested: attested, urls: map[string]string{}, cells: map[string]*cellSurvey{}, disputed: log.selfContradicting()}
 }
 
 // run uses only the caller's goroutine if it is serial.
@@ -105,6 +108,7 @@ func (s *survey) run(ctx context.Context, cells []string, serial bool, list list
 			reading.Go(func() error { return err })
 			break
 		}
+		s.urls[first.Cell] = cell
 		for start := first.Through; !serial && start < latest.Last && ctx.Err() == nil; start += surveySlots {
 			reading.Go(func() error { return readSlots(cell, start, min(start+surveySlots, latest.Last)) })
 		}

@@ -36,13 +36,19 @@ func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitte
 		return fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
 	}
 	disputed, seen := findings{}, map[uint64]bool{}
+	heirs := &heirs{submitting: submitting, survey: s, homes: map[string]func(string) string{}}
 	_, err := readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
 		hash := xxhash.Sum64String(action.Call)
 		if s.disputed[hash] {
 			return disputed.add(action, seen)
 		}
+		if !performed(action) || !s.log.lacksMeeting(hash) || isHarmless(r.App, action.Call) {
+			return nil
+		}
+		// A cell that is configured and was not surveyed may well have the record.
 		origin, _ := engine.ParseOrigin(action.Call)
-		if cell := s.cells[origin]; cell != nil && performed(action) && s.log.lacksMeeting(hash) && cell.isRecent(action) && !isHarmless(r.App, action.Call) {
+		cell, removed := s.cells[origin], !slices.Contains(r.Configured, origin) && engine.IsCallID(r.App.Rules, action.Call)
+		if cell != nil && cell.isRecent(action) || cell == nil && removed && heirs.inherit(ctx, action) {
 			alone := findings{}
 			_ = alone.add(action, map[uint64]bool{}) // It refuses only a line that was not performed.
 			submitting.submit(ctx, alone[action.Call])

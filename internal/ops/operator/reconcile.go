@@ -40,6 +40,7 @@ type Service interface {
 	ParkedAttempts(ctx context.Context, replicaURL, system, parked string) (onceclient.CallAttempts, error)
 	SubmitEvidence(ctx context.Context, tenant, id string, evidence onceclient.Evidence) error
 	Incidents(ctx context.Context, closedToo bool) ([]onceclient.Incident, error)
+	Homes(ctx context.Context, replicaURL string) (func(tenant string) (cell string), error)
 	CellsDeployed() []string
 }
 

@@ -34,6 +34,7 @@ type fakeService struct {
 	attempts  []onceclient.CallAttempt
 	submitted []string
 	cells     []string
+	homes     map[string]string
 }
 
 func callAt(position int) string { return fmt.Sprintf("a:%d:h1:o%[1]d:cabinet:1", position) }
@@ -91,6 +92,13 @@ func (s *fakeService) SubmitEvidence(_ context.Context, _, orderID string, e onc
 
 func (s *fakeService) Incidents(context.Context, bool) ([]onceclient.Incident, error) {
 	return nil, nil
+}
+
+func (s *fakeService) Homes(context.Context, string) (func(string) string, error) {
+	if s.homes == nil {
+		return nil, errors.New("the cell is halted")
+	}
+	return func(tenant string) string { return s.homes[tenant] }, nil
 }
 
 func (s *fakeService) CellsDeployed() []string { return s.cells }

@@ -207,6 +207,10 @@ type reconciling struct {
 
 func (reconciling) CellsDeployed() []string { return nil }
 
+func (reconciling) Homes(context.Context, string) (func(string) string, error) {
+	return func(string) string { return "a" }, nil
+}
+
 func (reconciling) Doubts(context.Context, string) ([]onceclient.Doubt, error) { return nil, nil }
 
 func (reconciling) Incidents(context.Context, bool) ([]onceclient.Incident, error) { return nil, nil }
