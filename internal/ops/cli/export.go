@@ -33,6 +33,9 @@ With no --after, or with 0, it prints all that the cell still has, and that is n
 	}
 	name := cmd.Flags().String("cell", "", "the cell (default: the only one)")
 	after := cmd.Flags().Uint64("after", 0, "begin after this `SLOT`")
+	// --copies gives the tasks that moved in the time that a restore lost: 86 of 1,078 in one run. It
+	// is off because otherwise the cell that ran a task exports it, and a copy would be a second
+	// line. Turn it on after a restore. See journal/bugs/N215-restore-leaves-a-gap-in-the-export.md.
 	copies := cmd.Flags().Bool("copies", false, "also print the records that came with a move, as is needed after a restore")
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		if *name == "" && len(deployment.Cells) > 1 {
