@@ -1,9 +1,11 @@
 package fhir
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -53,4 +55,18 @@ func TestTheUsualCodesForATabletCount(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", unit, order, err)
 		}
 	}
+}
+
+func TestLaterBoundsDoNotHideAnOverdueEvent(t *testing.T) {
+	const now, old = "2027-01-04T08:30:00Z", "2027-01-01T08:30:00Z"
+	timed := func(event, start string) string {
+		return dosage(`"timing":{"event":["` + event + `"],"repeat":{"boundsPeriod":{"start":"` + start + `"}}}`).body()
+	}
+	if _, err := orderOf(timed(now, old), settings.FHIR{}); err != nil {
+		t.Errorf("an event within its bounds: %v", err)
+	}
+	c := &cell{Cell: et.New(t), t: t}
+	c.wantCreate(timed(old, now), http.StatusUnprocessableEntity, "due over a day before")
+	c.Dispense(goodOrder)
+	c.wantCreate(timed(old, now), http.StatusOK, "completed")
 }

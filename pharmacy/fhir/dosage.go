@@ -79,7 +79,7 @@ func (t *translation) readRepeat(repeat r4.TimingRepeat, where string) {
 	case repeat.Period != nil || repeat.PeriodUnit != nil:
 		t.Refuse(where+".period", aCourse)
 	}
-	t.readPeriod(repeat.BoundsPeriod, where+".boundsPeriod", t.Start, t.End)
+	t.readPeriod(repeat.BoundsPeriod, where+".boundsPeriod", t.Effective, t.End)
 }
 
 // readPeriod passes on the first moment of a period's start, and the last of its end.

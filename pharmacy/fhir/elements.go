@@ -55,7 +55,7 @@ var elements = []element{
 	harmless(repeat + ".id"),
 	refused(repeat+".boundsDuration", aCourse), refused(repeat+".boundsRange", aCourse),
 	honoured(repeat+".boundsPeriod", byItsParts),
-	honoured(repeat+".boundsPeriod.start", "When the dose is due."),
+	honoured(repeat+".boundsPeriod.start", "Nothing is released before it. When the dose is due, for want of an event."),
 	honoured(repeat+".boundsPeriod.end", "Nothing is admitted after it."),
 	honoured(repeat+".count", "Must be 1."),
 	refused(repeat+".countMax", aCourse),

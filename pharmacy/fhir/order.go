@@ -39,7 +39,7 @@ type translation struct {
 type translated struct {
 	pharmacy.Order
 	period intake.Period
-	// understood says that it has no flaw but a name that today's tables lack.
+	// understood says that it has no flaw but one that stops only a new order.
 	understood bool
 	// refusal, unless nil, is the answer if the order turns out not to be a resend.
 	refusal error

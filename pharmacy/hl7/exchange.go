@@ -44,7 +44,7 @@ type order struct {
 	period   intake.Period
 	// subject is its patient, if that is known to be the hospital's own number.
 	subject string
-	// understood says that it is all read, and has no flaw but a name that today's tables lack.
+	// understood says that it is all read, and has no flaw but one that stops only a new order.
 	understood bool
 	// problem is why it has not dispensed. It is also nil until it is placed.
 	problem *problem

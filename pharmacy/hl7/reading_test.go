@@ -40,7 +40,7 @@ func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 		{[]string{"TQ1-7", "202701050400-0500"}, tomorrow},
 		{[]string{"ORC-7", "^^^202701050900"}, tomorrow},
 		{[]string{"RXE-1", "^^^202701050900"}, tomorrow},
-		{[]string{"ORC-15", "202701050900", "TQ1-7", "202701040830"}, tomorrow},
+		{[]string{"ORC-15", "202701050900", "TQ1-7", "202701040900"}, tomorrow},
 		{[]string{"TQ1-8", "20270103090000"}, ended},
 		{[]string{"ORC-7", "^^^^20270103090000", "TQ1-8", "20270105"}, ended},
 		{[]string{"RXE-1", "^^^^20270103090000"}, ended},

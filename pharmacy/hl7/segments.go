@@ -49,7 +49,7 @@ var segments = []segmentRules{
 		otherNumber(8, "parent order"),
 		honoured(9, "time of transaction", "`ordered_at`. It or ORC-15 is required.", nil),
 		harmless(10, 14, "entered by, verified by, prescriber, enterer's location, telephone"),
-		honoured(15, "effective time", "When the dose is due. Also `ordered_at`, for want of ORC-9.", (*reading).start),
+		honoured(15, "effective time", "Nothing is released before it. When the dose is due, for want of a start, and `ordered_at`, for want of ORC-9.", (*reading).effective),
 		harmless(16, 24, "reason, entering organization and device, action by, notice, ordering facility"),
 		refused(25, 25, "order status modifier", "changes the status in a way that only its sender knows"),
 		harmless(26, 26, "notice override reason"),

@@ -103,6 +103,8 @@ func (r *reading) notBefore(f field) time.Time {
 
 func (r *reading) start(f field) { r.Start(f.where, r.notBefore(f)) }
 
+func (r *reading) effective(f field) { r.Effective(f.where, r.notBefore(f)) }
+
 func (r *reading) validFrom(f field) { r.ValidFrom(f.where, r.notBefore(f)) }
 
 func (r *reading) end(f field) {

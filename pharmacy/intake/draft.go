@@ -33,8 +33,8 @@ type Problem struct {
 	Where, Why string
 	// Malformed says that the value is wrong in itself, rather than more than we can do.
 	Malformed bool
-	// unlisted says only that today's tables lack a ward, a drug or a patient's kind of number.
-	unlisted bool
+	// ifNew says that the order may have been admitted, under earlier tables or by an earlier build.
+	ifNew bool
 }
 
 // A Draft gathers what a message says about one order. Each method is told where the
@@ -72,13 +72,13 @@ func (d *Draft) Malformed(where, why string) {
 	d.Problems = append(d.Problems, Problem{Where: where, Why: why, Malformed: true})
 }
 
-// refuseUnlisted is Refuse for a name that earlier tables may have had. The reading goes on, with what
-// can be made of the name without them, so that the order can still be compared with its id's record.
-func (d *Draft) refuseUnlisted(where, why string) {
-	d.Problems = append(d.Problems, Problem{Where: where, Why: why, unlisted: true})
+// refuseIfNew is Refuse for what may once have been admitted, such as a name that earlier tables had. The
+// reading goes on, with what can be made of it, so that the order can still be compared with its id's record.
+func (d *Draft) refuseIfNew(where, why string) {
+	d.Problems = append(d.Problems, Problem{Where: where, Why: why, ifNew: true})
 }
 
-// Understood reports whether the message has no problem so far, but for names that today's tables lack.
+// Understood reports whether the message has no problem so far, but for those that stop only a new order.
 func (d *Draft) Understood() bool {
-	return !slices.ContainsFunc(d.Problems, func(p Problem) bool { return !p.unlisted })
+	return !slices.ContainsFunc(d.Problems, func(p Problem) bool { return !p.ifNew })
 }

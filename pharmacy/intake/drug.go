@@ -68,7 +68,7 @@ func (d *Draft) LookUpDrug(where string, codes ...Code) string {
 	case len(drugs) == 1 && !slices.ContainsFunc(unlistedIn, func(system string) bool { return listedIn[system] }):
 		return drugs[0]
 	case len(drugs) == 0 && d.HasDrugTable():
-		d.refuseUnlisted(where, "has no code that is in the site's table of drugs")
+		d.refuseIfNew(where, "has no code that is in the site's table of drugs")
 		return plain.NewDraft().LookUpDrug(where, codes...)
 	default:
 		d.Refuse(where, "must name exactly one drug of the formulary")

@@ -67,7 +67,7 @@ func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) strin
 	case 1:
 		return values[0]
 	case 0:
-		d.refuseUnlisted(where, "has no identifier of the type and authority by which this hospital knows a patient")
+		d.refuseIfNew(where, "has no identifier of the type and authority by which this hospital knows a patient")
 		if d.vocabulary != plain {
 			return plain.NewDraft().Patient(where, hospital, identifiers...)
 		}
@@ -127,7 +127,7 @@ func (d *Draft) Cabinet(where, ward string) string {
 		return cabinet
 	}
 	if len(wards) > 0 && !slices.Contains(slices.Collect(maps.Values(wards)), ward) {
-		d.refuseUnlisted(where, "is not in the site's table of wards")
+		d.refuseIfNew(where, "is not in the site's table of wards")
 		if once.CheckName("", ward) != nil { // A ward's name may be any text, so that is no second problem.
 			return ""
 		}

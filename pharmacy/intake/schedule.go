@@ -15,6 +15,8 @@ const (
 	maxSinglePeriod = 24 * time.Hour
 )
 
+const overADay = "is over a day after the start, and nothing says that there is only one dose"
+
 // onceCodes are the codes and names that mean a single dose. The number is SNOMED CT's "single event".
 var onceCodes = []string{
 	"once", "once only", "one time", "one time only", "one dose", "single dose", "stat", "now", "immediately", "x1", "307486002", "single event",
@@ -58,7 +60,9 @@ type schedule struct {
 	start, end, validFrom, validUntil bound
 	// starts has every start that was given. The latest of them is start.
 	starts []time.Time
-	once   bool
+	// due is the latest start that the dose's own timing gives.
+	due  bound
+	once bool
 }
 
 // Frequency refuses a timing code unless each of its wordings means a single dose. ONCE
@@ -77,6 +81,12 @@ func (d *Draft) Once() { d.schedule.once = true }
 
 // Start notes when the dose is due.
 func (d *Draft) Start(where string, at time.Time) {
+	d.schedule.due = latest(d.schedule.due, bound{at, where})
+	d.Effective(where, at)
+}
+
+// Effective notes when the order takes effect. The dose is due then, unless it has a Start.
+func (d *Draft) Effective(where string, at time.Time) {
 	d.schedule.starts = append(d.schedule.starts, at)
 	d.schedule.start = latest(d.schedule.start, bound{at, where})
 }
@@ -117,10 +127,13 @@ func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	if s.start.given() && s.end.given() {
 		switch {
 		case s.end.at.Sub(s.start.at) > maxSinglePeriod && !s.once:
-			d.Refuse(s.end.where, "is over a day after the start, and nothing says that there is only one dose")
+			d.Refuse(s.end.where, overADay)
 		case isOneMoment(s.start.at, s.end.at):
 			s.end.at = s.start.at.Add(minPeriod)
 		}
+	}
+	if s.due.given() && s.due.at.Before(s.start.at) {
+		d.checkEarlierStart(orderedAt)
 	}
 	from, until := latest(s.start, s.validFrom), earliest(s.end, s.validUntil)
 	if s.start.given() {
@@ -130,6 +143,19 @@ func (d *Draft) Period(quantity int64, orderedAt string) Period {
 		d.Malformed(until.where, "ends the order before "+from.where+" starts it")
 	}
 	return Period{from.nanoseconds(), until.nanoseconds(), from.where, until.where}
+}
+
+// checkEarlierStart is for a dose that was due before its order took effect. The period is counted
+// from the later time, and must stay so, since a resend's is compared with its record's.
+func (d *Draft) checkEarlierStart(orderedAt string) {
+	s := d.schedule
+	written, _ := time.Parse(time.RFC3339, orderedAt) // The door has reported one that is malformed.
+	switch lapses := s.due.at.Add(maxLateness); {
+	case s.end.given() && s.end.at.Sub(s.due.at) > maxSinglePeriod && !s.once:
+		d.refuseIfNew(s.end.where, overADay)
+	case s.start.at.After(lapses) || written.After(lapses):
+		d.refuseIfNew(s.due.where, "says that the dose was due over a day before the order was written or took effect")
+	}
 }
 
 // isOneMoment reports whether a period ends when it starts. An end that is given to the minute

@@ -1,0 +1,24 @@
+# N244. A later effective time hid the dose's own start
+
+**Showed.** With ORC-15 set to now, a week's course of 7 tablets left as one dose, and so did a dose whose TQ1-7 was 3 days old. Both were refused without ORC-15.
+FHIR released an old `timing.event` beside a `boundsPeriod.start` of now.
+
+**Found by** the tester of the doors, with real processes.
+
+**Cause.** Only the latest start was kept, and both the length of the course and the lateness were measured from it.
+
+**Fix.** ORC-15 and `boundsPeriod.start` say when the order takes effect, and the dose is due then only if its timing has no start. A course is measured from the timing's start.
+An order is refused if that start is over a day before it took effect or was written. An earlier effective time changes nothing. Of two timings the later start still holds, since
+the pharmacist may put a dose off. These refusals stop only a new order: it is read to its end, with the same period and occurrence as before, so a resend gets its record even with no digest.
+
+**Test.** `TestALaterEffectiveTimeHidesNeitherACourseNorAnOverdueDose` and `TestLaterBoundsDoNotHideAnOverdueEvent` fail without the fix. Their neighbours show that good orders and resends pass.
+The tester's script now sees both orders refused.
+
+**Tests replaced.** A case of `TestEveryStartAndEndIsCarriedToAdmission` had an ORC-15 that was 24½ hours after TQ1-7, which is the bug. It is now 24 hours, and the old case must be refused.
+
+**Cost.** None.
+
+**Still open:** the cell's clock still counts the 24 hours from the later time. So an order that was in time when it was written, and is then held up, can leave up to 24 hours after it took
+effect, which is at most 48 after it was due. To end the period sooner is one line, but the period is kept with the record and compared with a resend's. An ordinary order that an earlier build
+had dispensed would then be refused as `taken` if its resend's text differed at all, and its sender might order it again. To change that comparison, or to keep a second end, would let two builds
+decide one admission differently. The door's own clock would refuse good orders when it is wrong. `held_up_after_its_effective_time_test.go` shows it.
