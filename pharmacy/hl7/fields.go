@@ -126,11 +126,24 @@ func (r *reading) readStrength() {
 		for _, segment := range r.scope.All(at.segment) {
 			in := field{segment: segment}.sibling
 			if !(in(at.strength).Empty() && in(at.volume).Empty()) && (at.segment == drug.segment.Name() || in(at.drug).String() == code) {
-				r.Strength(amount(in(at.strength), in(at.strength+1)), amount(in(at.volume), in(at.volume+1)))
+				note := r.Strength
+				if at.segment != drug.segment.Name() && !r.namesTheProduct(in(at.drug)) {
+					note = r.OthersStrength
+				}
+				note(amount(in(at.strength), in(at.strength+1)), amount(in(at.volume), in(at.volume+1)))
 				return
 			}
 		}
 	}
+}
+
+// namesTheProduct is for a field that has the same first component as the drug to release. That may be
+// empty, or one local code for several products, so its other codes must not name another.
+func (r *reading) namesTheProduct(f field) bool {
+	codes, released := r.codes(f), r.codes(r.found["drug"])
+	return r.IsDrug(r.order.Drug, codes...) || f.String() != "" && !slices.ContainsFunc(codes, func(code intake.Code) bool {
+		return code.Value != "" && !slices.Contains(released, code)
+	})
 }
 
 // amount joins a number to its coded unit.

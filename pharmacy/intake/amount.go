@@ -79,7 +79,7 @@ func (d *Draft) Beside(a Amount) {
 			return
 		}
 	}
-	if items := d.itemsOfDose(quantity, a.unit()); items == nil || items.Cmp(quantity) != 0 {
+	if items := d.itemsOfDose(quantity, a); items == nil || items.Cmp(quantity) != 0 {
 		d.Refuse(d.stated.UnitWhere, "is required, since the amount to release could be in the unit of "+a.UnitWhere)
 	}
 }
@@ -106,6 +106,15 @@ func (d *Draft) Strength(a, per Amount) {
 	}
 }
 
+// OthersStrength is Strength for a product that the drug to release replaces. No new order may rely on it.
+// It is kept because an earlier build did, and that order's resend must still be read as it was.
+func (d *Draft) OthersStrength(a, per Amount) {
+	other := *d
+	other.Problems = nil
+	other.Strength(a, per)
+	d.strength, d.strengthIsOthers = other.strength, true
+}
+
 // isPack reports whether the site says that an item is not one tablet or one capsule.
 func (d *Draft) isPack() bool {
 	for item := range items {
@@ -117,8 +126,15 @@ func (d *Draft) isPack() bool {
 }
 
 // itemsOfDose is items by the site's table, or else by the message's strength.
-func (d *Draft) itemsOfDose(value *big.Rat, unit string) *big.Rat {
-	return cmp.Or(d.items(value, unit, d.perItem), d.items(value, unit, d.strength))
+func (d *Draft) itemsOfDose(value *big.Rat, a Amount) *big.Rat {
+	if items := d.items(value, a.unit(), d.perItem); items != nil {
+		return items
+	}
+	items := d.items(value, a.unit(), d.strength)
+	if items != nil && d.strengthIsOthers {
+		d.refuseIfNew(a.UnitWhere, "needs a strength, and the message's is not that of the drug to release: the message or the site's vocabulary must say how much one item holds")
+	}
+	return items
 }
 
 // Dose checks what the patient is to be given at one time against the quantity. One
@@ -129,7 +145,7 @@ func (d *Draft) Dose(a Amount) {
 	if value == nil || d.quantity == 0 {
 		return
 	}
-	items := d.itemsOfDose(value, a.unit())
+	items := d.itemsOfDose(value, a)
 	switch quantity := big.NewRat(d.quantity, 1); {
 	case items == nil:
 		d.Refuse(a.UnitWhere, "gives a dose that cannot be turned into a number of items: the message or the site's vocabulary must say how much one item holds")

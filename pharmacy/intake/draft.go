@@ -49,8 +49,9 @@ type Draft struct {
 	vocabulary *Vocabulary
 	// perItem is how much one item of the drug holds, by unit, as the site's table says.
 	perItem map[string]*big.Rat
-	// strength is the same, as the message says.
-	strength map[string]*big.Rat
+	// strength is the same, as the message says, though perhaps of another product.
+	strength         map[string]*big.Rat
+	strengthIsOthers bool
 	// quantity is the number of items to release, or 0, and stated is how it was given.
 	quantity int64
 	stated   Amount

@@ -42,6 +42,11 @@ func (d *Draft) Drug(where string, codes ...Code) string {
 	return drug
 }
 
+// IsDrug reports whether the codes name that drug of the formulary. It notes no problem.
+func (d *Draft) IsDrug(drug string, codes ...Code) bool {
+	return d.vocabulary.NewDraft().LookUpDrug("", codes...) == drug
+}
+
 // LookUpDrug is Drug for a field that is only compared with the drug to release.
 func (d *Draft) LookUpDrug(where string, codes ...Code) string {
 	var drugs, unlistedIn []string
