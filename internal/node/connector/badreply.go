@@ -26,6 +26,8 @@ type BadReply struct {
 	// NoAnswer marks an error or a mere receipt, such as HTTP's 503 or HL7's AE. A
 	// proxy gives those for a system that is away, so they are no sign of life.
 	NoAnswer bool
+	// provenCall is the call that Body is of, if what was no answer still says that it was performed.
+	provenCall string
 	// Why quotes nothing that the system sent, so it may be logged.
 	Why error
 }
@@ -48,6 +50,19 @@ func (b *BadReply) Reports(application *app.Definition) (reports []*wire.BadRepl
 		reports = append(reports, report)
 	}
 	return reports
+}
+
+// Proof returns the unasked reply that came with what was no answer, or nil. An AE may
+// be a mere warning about a call that was performed.
+func (b *BadReply) Proof(application *app.Definition) *wire.Reply {
+	if b.provenCall == "" {
+		return nil
+	}
+	body, _ := application.Abridge(b.provenCall, b.Body, wire.MaxProofBytes)
+	if len(body) == 0 {
+		return nil
+	}
+	return &wire.Reply{Call: b.provenCall, Body: body, Unasked: true}
 }
 
 // newReply returns a *BadReply if the body is too long.

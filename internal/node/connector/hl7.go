@@ -80,7 +80,11 @@ func (h *hl7) Receive() (*wire.Reply, error) {
 	if err != nil || len(ack.All("MSA")) == 0 {
 		return nil, &BadReply{Calls: h.callsNamedIn(frame), Why: errors.New("it is not an HL7 message with an MSA")}
 	}
-	return h.match(ack)
+	reply, err := h.match(ack)
+	if bad, isBad := errors.AsType[*BadReply](err); isBad && bad.NoAnswer {
+		bad.provenCall, bad.Body = zcall.ProofIn(ack)
+	}
+	return reply, err
 }
 
 func (h *hl7) match(ack er7.Message) (*wire.Reply, error) {

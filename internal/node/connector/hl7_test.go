@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/once/mllp"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
@@ -102,5 +104,40 @@ func TestABadACKIsBlamedOnItsCallAndDoesNotEndTheConnection(t *testing.T) {
 		must(t, err)
 		go system.Write(mllp.Append(nil, []byte(strings.Replace(c.ack, "CONTROL", message.Header().Field(10), 1))))
 		wantReceived(t, connection, c.want)
+	}
+}
+
+func TestAnACKThatIsNotAAAnswersNothingButIsProofIfItSaysPerformed(t *testing.T) {
+	listener := listenAnywhere(t)
+	connection := connect(t, config.System{Protocol: config.ProtocolMLLP, Address: listener.Addr().String()}, time.Minute)
+	system, err := listener.Accept()
+	must(t, err)
+	defer system.Close()
+
+	connection.Send([]*wire.Vote{callVote("c")})
+	frame, err := mllp.NewReader(system, wire.MaxReplyBytes).Next()
+	must(t, err)
+	message, err := er7.Parse(frame)
+	must(t, err)
+	const performed = "\rZCL|c|PERFORMED\rOBX|1|ST|ref||r"
+	proof := &wire.Reply{Call: "c", Body: []byte(`{"ref":"r"}`), Unasked: true}
+	for ack, want := range map[string]*wire.Reply{
+		"MSA|AE|CONTROL" + performed:  proof,
+		"MSA|CA|CONTROL" + performed:  proof,
+		"MSA|AE|answered" + performed: proof,
+		"MSA|AE|CONTROL\rZCL|c|VOID":  nil,
+		"MSA|AE|CONTROL":              nil,
+	} {
+		text := append(er7.Header{}.Start(), strings.Replace(ack, "CONTROL", message.Header().Field(10), 1)...)
+		_, err := system.Write(mllp.Append(nil, text))
+		must(t, err)
+		_, err = connection.Receive()
+		bad, isBad := errors.AsType[*BadReply](err)
+		if !isBad || bad.Reports(pharmacy.Definition) != nil {
+			t.Fatalf("%q was taken for an answer: %v", ack, err)
+		}
+		if got := bad.Proof(pharmacy.Definition); !proto.Equal(got, want) {
+			t.Errorf("%q: got %v, want %v", ack, got, want)
+		}
 	}
 }

@@ -55,6 +55,9 @@ func (n *node) takeReply(number uint64, reply *wire.Reply) {
 
 func (n *node) takeBadReply(number uint64, bad *connector.BadReply) {
 	n.complaints.add(bad.Why, bad.Calls...)
+	if proof := bad.Proof(n.deployment.App); proof != nil {
+		n.takeReply(number, proof)
+	}
 	reports := bad.Reports(n.deployment.App)
 	// To wait for the loop keeps a stream of garbage from filling its queue.
 	n.loop.Call(func() {

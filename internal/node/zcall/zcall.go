@@ -78,6 +78,16 @@ func CallOf(message er7.Message) string {
 	return ""
 }
 
+// ProofIn returns the call that any ACK says was performed, and as much of its reply as can be read.
+// The reply is nil if it says no such thing.
+func ProofIn(ack er7.Message) (call string, reply []byte) {
+	if calls := ack.All(name); len(calls) == 1 && calls[0].Field(2) == performedResult {
+		call = calls[0].Field(1)
+		reply, _ = readObservations(ack) // The cell weighs only a reply that its rules understand.
+	}
+	return call, reply
+}
+
 // DecodeAnswer reads the ACK of this question: its reply, or nil if the call is
 // void. Whatever is not plainly one or the other is an error. A bare AA is none
 // of them either, since an interface engine gives that for a message merely queued.

@@ -1,0 +1,14 @@
+# N246. A second ACK that said PERFORMED was dropped unless it was AA
+
+**Showed.** An MLLP cabinet behind an engine that delivers twice released twice, and said so in two ACKs. If the second was AE or CA, there was no incident, and one dose counted of two.
+The integration guide says that any ACK which says `PERFORMED` is weighed as proof.
+
+**Found by** the tester of the doors and connectors, with real processes.
+
+**Cause.** An ACK that is not AA is no answer, and the rest of it was not read. The fix of [C4](C4-second-mllp-ack.md) passed on only an AA.
+
+**Fix.** Such an ACK is still no answer, to a call or to a `settle`. If it says `PERFORMED`, the shim now passes its reply on as an unasked one, which the cell weighs as it does any other.
+
+**Test.** `TestAnACKThatIsNotAAAnswersNothingButIsProofIfItSaysPerformed` fails without the fix. In the tester's script each second dose now raises an incident and counts.
+
+**Cost.** A system that says `PERFORMED` in an AE, and then calls the same call void, leaves it in doubt for a person. It used to be called again.
