@@ -169,10 +169,12 @@ func (r *reading) volumeUnits(f field) {
 	r.Beside(amount(field{}, f))
 }
 
-// giveUnits reads RXE-5. With an amount in RXE-3, it is checked as part of the dose.
-func (r *reading) giveUnits(f field) {
-	if r.unit(f); f.sibling(3).Empty() {
-		r.Beside(amount(f.sibling(3), f))
+// unitOf reads the unit of another field of its segment. If that has an amount, the two are checked together there.
+func unitOf(number int) reader {
+	return func(r *reading, f field) {
+		if r.unit(f); f.sibling(number).Empty() {
+			r.Beside(amount(f.sibling(number), f))
+		}
 	}
 }
 

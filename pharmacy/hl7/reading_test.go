@@ -140,3 +140,16 @@ func TestASiteThatMovesTheQuantityCannotLeaveItsUnitBehind(t *testing.T) {
 	own.wantRefusal(t, with("ZRX-1", "2", "ZRX-2", "mg"), "ZRX-2")
 	own.orderOf(t, with("ZRX-1", "2", "ZRX-2", "TAB"))
 }
+
+func TestABareQuantityThatASiteHasMovedMayBeInTheDispenseUnits(t *testing.T) {
+	for _, quantity := range []string{"RXE-3", "ZRX-1"} {
+		site := settings.Site{Facility: "h1", Fields: map[string][]string{"quantity": {quantity}}}
+		twoOf := func(unit string) string { return with(quantity, "2", "RXE-10", "", "RXE-11", unit) }
+		f := newFixture(t, site)
+		f.wantRefusal(t, twoOf("mg"), "could be in the unit of RXE-11")
+		f.wantRefusal(t, twoOf("mL"), "could be in the unit of RXE-11")
+		f.orderOf(t, twoOf("TAB"))
+		f.orderOf(t, twoOf(""))
+		withNoDigest(t).want(t, &settings.Tables{Sites: []settings.Site{site}}, twoOf("mg"), "AA")
+	}
+}

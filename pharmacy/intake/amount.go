@@ -80,7 +80,7 @@ func (d *Draft) Beside(a Amount) {
 		}
 	}
 	if items := d.itemsOfDose(quantity, a); items == nil || items.Cmp(quantity) != 0 {
-		d.Refuse(d.stated.UnitWhere, "is required, since the amount to release could be in the unit of "+a.UnitWhere)
+		d.refuseIfNew(d.stated.UnitWhere, "is required, since the amount to release could be in the unit of "+a.UnitWhere)
 	}
 }
 

@@ -1,0 +1,13 @@
+# N247. Where a site had moved the quantity, RXE-11 was passed over
+
+**Showed.** A site read the quantity from RXE-3, or from a Z segment. A message had a bare 10 there, no RXE-10, and mg or mL in RXE-11. Ten items were released.
+
+**Found by** the tester of the doors, with real processes.
+
+**Cause.** RXE-11 was only checked to be a known unit. RXE-5, RXO-4 and RXO-12 are also held against a quantity that has no unit.
+
+**Fix.** RXE-5 and RXE-11 now share one reader. The refusal stops only a new order, whichever field causes it, so a resend gets its record even with no digest.
+
+**Test.** `TestABareQuantityThatASiteHasMovedMayBeInTheDispenseUnits` fails without the fix. The tester's script now sees all three orders refused.
+
+**Cost.** None.
