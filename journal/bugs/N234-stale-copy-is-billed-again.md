@@ -14,3 +14,8 @@ as it does a final one. So an order comes back as owed only if any bill of it is
 **Test.** `TestAStaleCopyOfAnOwedBillDoesNotOutliveItsTrueRecord`, with a case for each half. The tester's script passes, and so does N214's.
 
 **Cost.** A parked queue has a new field. If the old cell has forgotten the hand-over too, a bill that has been owed for longer than retention is not copied again, and is left to N214's sign and `--whole-since`.
+
+**Reviewed.** A second tester saw both cases of the test fail without the fix, and played the first case again on real processes, with a retention of 30 s: billed twice without the fix, and once with it.
+A bill that had been owed for longer than retention at the hand-over was made once with no flag, also after the hospital had moved to and fro. If the old cell had been restored too, `unfence` gave the sign `billing:old`,
+and the bill was made once with `--whole-since`. The copy that waits behind other slots was played only by the test. No fault was found. One exception was only read: a hand-over dates no copy while the queue
+still has tasks at its front that an earlier move left behind. Those copies keep an earlier date, which costs the same as a forgotten hand-over.

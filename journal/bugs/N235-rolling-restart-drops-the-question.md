@@ -12,3 +12,8 @@ Its replicas were then restarted one at a time. When a returned, neither cell wa
 **Test.** The second case of `TestTrueDisksThatRememberAMoveWhichAnotherCellHasGoneOnWithoutAreFenced`. The tester's script passes.
 
 **Cost.** Such a replica asks a silent cell once a second until it answers. If it starts while a neighbour serves from a backup, because none of that one's shims is in reach, its own cell is fenced too, as at a roll call.
+
+**Reviewed.** A second tester saw the test's second case fail without the fix, and played the first case again on real processes. Without the fix the dose left twice. With it, b was fenced 0.3 s after a returned, also if two of its replicas
+had come back on empty disks, and each dose left once. In 12 restores of b from before a move, with the shims up and a's replicas just restarted, a was never fenced. Under load on three cells, 277 restarts of single replicas during 292 runs of `move`
+that succeeded and 27 that did not fenced nobody, and lost or doubled no call (1,713 orders). The cost was played too: one restart in a fenced it while a restored b served with every shim down. Cell a then had to be unfenced before b, as the command says, and each dose had left once.
+No fault was found.

@@ -14,3 +14,7 @@ The tests' cells take that refusal for a step that is out of turn, and the searc
 **Test.** `TestTheSourceOfAMoveThatWasUnderWayAtTheBackupCanBeUnfencedBeforeItsDestination` fails without the fix. On real processes the source is now unfenced first, and the destination's true disks may still be put back after that.
 
 **Cost.** None.
+
+**Reviewed.** A second tester saw the test fail without the fix, and played the first case again on real processes, with a deferred order. Without the fix `unfence` for a failed, and with it a was unfenced first. Each dose left once, was billed once and counted,
+whether b was then unfenced or got its true disks back. `move --undo` against such a fenced source undid nothing, whether b had kept its disks or was fenced too, since the command failed or found the hand-over before it sent that step.
+So an undo that reaches a fenced source was only read. It was also only read that a destination still refuses the undo while it has another halt, or if its own replay died after a page. It must then be dealt with first. No fault was found.
