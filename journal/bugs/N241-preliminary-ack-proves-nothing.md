@@ -12,4 +12,4 @@
 
 **Tests replaced.** That test had asked for a preliminary value, and an ID with further parts, to be unreadable, which was the bug.
 
-**Cost.** None.
+**Cost.** It believed a preliminary no as well, which was a bug: [N248](N248-preliminary-no-passes-for-final.md).

@@ -317,3 +317,13 @@ func TestAReplyThatDiffersFromTheLoggedOneOnlyInItsRefIsASecondDose(t *testing.T
 		wantIncidents(t, c, 8, engine.PerformedTwice)
 	}
 }
+
+func TestAnErrorWithARefOfItsOwnHidesNoSecondRelease(t *testing.T) {
+	const first, second = `{"ref":"r1","released":true,"remaining":96}`, `{"ref":"r2","released":true,"remaining":92}`
+	c := et.New(t)
+	call := doubtFour(c)
+	c.ReplyTo(call, first)
+	replyUnasked(c, call, `{"ref":"e7","error":"busy"}`)
+	showLog(c, call, false, first, second)
+	wantIncidents(t, c, 8, engine.PerformedTwice)
+}

@@ -27,9 +27,12 @@ const (
 // jsonData are the components of an ED before its data. The last says that it is not encoded further.
 var jsonData = []string{"", "AP", "JSON", "A"}
 
-// withdrawnStatuses are those of OBX-11 which say that a value could not be obtained, is wrong or is deleted.
-// One that is merely not final is believed, since it may be the only proof of a second performance.
-var withdrawnStatuses = []string{"X", "W", "D"}
+// Under the final statuses of OBX-11 a value holds, and under the withdrawn ones it could not be obtained, is wrong or is
+// deleted. Under any other it is believed, since it may be the only proof of a second performance, unless it is a no.
+var (
+	finalStatuses     = []string{"", "F", "C"}
+	withdrawnStatuses = []string{"X", "W", "D"}
+)
 
 var plainNumber = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
 
@@ -116,14 +119,17 @@ func readValue(obx er7.Segment) ([]byte, error) {
 		return json.Marshal(text)
 	case kind == listType:
 		return json.Marshal(values)
-	case kind == numberType && plainNumber.MatchString(text):
-		return []byte(text), nil
-	case kind == yesNoType && (obx.Field(5) == "Y" || obx.Field(5) == "N"):
-		return json.Marshal(obx.Field(5) == "Y")
+	case kind == numberType && plainNumber.MatchString(obx.Field(5)):
+		return []byte(obx.Field(5)), nil
+	case kind == yesNoType && obx.Field(5) == "Y":
+		return []byte("true"), nil
+	// A no may say that nothing was done, and one that is not the last word would hide what was.
+	case kind == yesNoType && text == "N" && slices.Contains(finalStatuses, obx.Field(11)):
+		return []byte("false"), nil
 	case kind == dataType:
 		return readData(obx)
 	}
-	return nil, errors.New("an OBX is not ST, NM, an ID of Y or N, CWE or ED")
+	return nil, errors.New("an OBX is not ST, NM, an ID of Y or a final N, CWE or ED")
 }
 
 func readData(obx er7.Segment) ([]byte, error) {

@@ -53,9 +53,10 @@ func TestDataThatIsNotOneJSONValueIsUnreadable(t *testing.T) {
 func TestAnObservationIsReadWholeOrNotAtAll(t *testing.T) {
 	for obx, want := range map[string]string{ // One with no value is unreadable.
 		`ST|v||CAB7^1001`: `"CAB7^1001"`, `ST|v||CAB7\S\1001`: `"CAB7^1001"`, `ST|v||CAB7&1`: `"CAB7\u00261"`, `ST|v||CAB7^&`: `"CAB7"`,
-		"ST|v||CAB7^\xff": "", `NM|v||1^5`: "", `ID|v||Y^Yes`: "true", `CWE|v||d1^Aspirin`: `["d1"]`,
+		"ST|v||CAB7^\xff": "", `NM|v||92^tabs`: "92", `ID|v||Y^Yes`: "true", `CWE|v||d1^Aspirin`: `["d1"]`,
 		`ID|v||Y||||||F`: "true", `ID|v||Y||||||C`: "true", `ID|v||N||||||X`: "", `ID|v||N||||||W`: "", `ID|v||N||||||D`: "",
 		`ID|v||Y||||||P`: "true", `ST|v||R2||||||R`: `"R2"`,
+		`ID|v||N`: "false", `ID|v||N||||||F`: "false", `ID|v||N||||||P`: "", `ID|v||N||||||I`: "", `ID|v||N&Y`: "",
 	} {
 		ack, _ := er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\rZCL|c|PERFORMED\rOBX|1|" + obx))
 		got, err := Question{Call: "c"}.DecodeAnswer(ack)

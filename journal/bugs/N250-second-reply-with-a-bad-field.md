@@ -1,0 +1,13 @@
+# N250. A second reply with one bad field is no proof of a second dose
+
+**Showed.** On real processes. A cabinet released a dose twice. Its second reply had another ref and a sound `released`, but its count of the bin was `many`, or was withdrawn by an OBX-11 of X.
+No incident was raised, and the patient got 12 units against a limit of 8. The case with the X dates from [N231](N231-ref-cut-at-a-delimiter.md)'s fix. That stays, since to believe a withdrawn value in a first reply takes only one fault.
+
+**Found by** the tester of N241's fix.
+
+**Cause.** A reply that the rules don't understand shows only that the call was performed (`readable` in engine/reply.go), and the cell knew that already.
+
+**Tried.** Such a reply was weighed as it stood if it had a ref, and differed from the first. The dose then counted. But an error with a ref of its own, such as `{"ref":"e7","error":"busy"}`, then raised a false incident.
+That took the number of the first repeat, so a true second release which `reconcile` later found did not count, and now never would. `TestAnErrorWithARefOfItsOwnHidesNoSecondRelease` holds that case. The attempt was not kept.
+
+**Still open:** `second_reply_with_a_bad_field_test.go` shows it. The dose counts once `reconcile` has read the log. An incident that counts nothing, is numbered apart from the repeats, and sends a person to the log is left to try.
