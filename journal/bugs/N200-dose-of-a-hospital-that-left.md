@@ -29,5 +29,5 @@ To list the copies' calls would have changed what every `reconcile` is sent. To 
 
 **Reviewed.** Another tester saw both tests of the second part fail without its change to the engine, and again without its change to the command. With real engines and the real `unfence`, 24 sequences were played: with and without the register's reply,
 with either cell tried first or a first run refused, and with 0, 1, 1,023 or 1,024 later releases that left no copy. The dose counted for its day in all but the six with 1,024, where it still ended early.
-So the bound of 1,024 lines does not cover every call that may be out, which is up to a quarter of `max_in_flight`. No resume with memory was played on real processes. There, both cells were restored from before a move of 1,300 deferred orders
+So the bound of 1,024 lines does not cover every call that may be out, which is up to a quarter of `max_in_flight` ([N249](N249-many-releases-hide-the-lag.md)). No resume with memory was played on real processes. There, both cells were restored from before a move of 1,300 deferred orders
 with ids of 64 characters: both were unfenced, and each order was released once and billed once.

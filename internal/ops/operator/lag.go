@@ -36,7 +36,8 @@ func keepLater(latest, action *outside.Action) {
 	}
 }
 
-// maxUnlisted leaves room for the calls that were out when the cell was fenced, whose tasks left no copy.
+// maxUnlisted leaves room for calls that were out when the cell was fenced, whose tasks left no copy.
+// More may have been out: see journal/bugs/N249-many-releases-hide-the-lag.md.
 const maxUnlisted = 1024
 
 // keepLastActs is for the lines of a tenant that has left, which the cell does not list. The replay's
