@@ -12,3 +12,6 @@ The next replica to restart refused the placement's signature, as every one woul
 **Test.** `TestASwitchThatStopsShortOfThePlacementCannotBeFollowedByADrop` fails without the fix. On real processes the command was killed at each of the two writes: `drop` was refused, a replica restarted, and the rotation was then finished.
 
 **Cost.** None.
+
+**Reviewed.** A second tester saw the test fail without the fix. On real processes they killed `switch` as it replaced the placement, the authority's key, and a node's certificate, and then ran `keys` and `drop --force`.
+`drop` was refused in the first two cases, and the rotation could then be finished. A replica restarted and served after each kill and each `drop`. Bundles for separate machines were not tried. They found no fault.

@@ -12,3 +12,6 @@ With the cabinet in `orders.defer` all were admitted, and 90 failed by their dea
 **Test.** `TestAFloodIsRefusedOrServedThoughTheSettingsDeferASystemThatOrdersWaitFor` fails for all three systems without the fix. Both runs on real processes now give 429, and fail no order.
 
 **Cost.** An application that defers a call by the configuration alone, with no mark, may get 429 while its tasks queue in memory for that system. Those that are parked don't count.
+
+**Reviewed.** A second tester saw the test fail without the fix, and played the first case on real processes with all four systems in `defer`. Of 200 orders at a slow cabinet, 86 failed without the fix. With it, 151 got 429 and none failed,
+and none failed at a slow formulary. With billing away, 40 more orders were all admitted, and their doses left. The register's case was run only in the test, and no other application was tried. They found no fault.
