@@ -7,7 +7,7 @@ Under `lanes`, with a bin at 400 a second and a hang of 13 s, about 1,600 failed
 
 **Cause.** A call was asked about only once every later call of its lane was concluded, so that none of those could pass it after it was void. Each void took a commit and a round trip, and the lane stood still until the last.
 
-**Fix.** If a call is void and over eight more are in doubt ahead of it, they are asked about together, newest first (`mayBeAskedBehind` in `internal/core/engine/doubt.go`). None is made again until all are concluded.
+**Fix.** If a call is void and over eight more are in doubt ahead of it, they are asked about together, newest first (`mayJoinBatch` in `internal/core/engine/doubt.go`). None is made again until all are concluded.
 A system that takes its questions in order thus settles the lane just as before. The contract does not bind it to that. So only a call whose task is sure to be able to fail is asked about in this way,
 and if a later call does arrive between two questions, that task fails as any overtaken one does. No call is performed twice or out of order.
 
@@ -28,11 +28,30 @@ To ask about those calls together is `SETTLE_IN_ANY_ORDER` in `spec/epochs.pml`,
 **Reviewed.** A second tester saw the two tests fail without the fix, and reran both first cases with no order failed. Then 69 runs with real processes, under `lanes` and `total` and over `lines` and MLLP, held calls in a proxy until questions were being asked.
 In the middle of the questions the held calls arrived, the system was paused, hung or restarted, or its shim or the leader was killed. No call was performed twice, no log was out of order, and every record matched the logs.
 Two of those runs were over HTTP, which can't be `ordered` and so has no batch. The stated cost is real: of 40 runs in which the proxy shuffled the questions, 19 failed from 1 to 65 of 1,200 orders.
-The shim itself puts a repeated question on a connection of its own, so those can pass each other too. That failed no order in eight runs.
 
-The review found one gap. A call was asked about in a batch only once an epoch. So if the link silently lost the batch as well, and the connection stayed open, the lane was settled one at a time again.
-With a link of 0.1 s and two such outages of 4 s, 342 and 392 orders failed.
+## The fix's own bug: a lost batch was repeated apart
 
-**Also open, and caused by the fix:** questions that were lost together on a stalled connection are repeated apart in the next epoch, each on a connection of its own. So they pass each other even at a system that takes them in order.
+**Showed.** Questions that were lost together on a stalled connection were repeated apart in the next epoch, each on a connection of its own. So they passed each other even at a system that takes them in order.
 A proxy held the cabinet's connection for 1.3 s, and let it go just as those questions passed. In 5 of 9 runs under `total`, 1 to 7 orders failed as `cabinet_unavailable`. No call was performed twice or out of order.
-`repeated_questions_go_apart_test.go` shows the cause. To repeat them in turn would bring back the long stop, which is worse. To repeat them all on the calls' connection is left to try.
+
+**Cause.** Every repeated question was marked as apart, since its answer may be a line that never ends ([C14](C14-endless-line.md)).
+
+**Fix.** A batch is repeated on the calls' connection, its first question included (`isAskedApart`). What C14 guards against is kept from that connection in three ways.
+Each epoch still asks about the lane's newest call alone and apart, and only a void starts a batch. So at a system that answers in order, an endless answer is the newest from then on, and stays apart.
+A call that has had a bad reply stays apart. And a call goes with the calls in three batches at most, for a system that answers out of order. The shim is unchanged, and HTTP has no batches.
+
+**Test.** `TestQuestionsThatAreAskedTogetherAgainKeepToOneConnection`, `TestABatchThatIsLostThreeTimesGoesApart` and `TestACallWithABadReplyIsAskedApartFromItsBatch` fail without the fix.
+With real processes, a proxy held 60 calls of one bin and then their batch, delayed each new connection by 50 to 80 ms, and let the calls go amid the repeats. Under `total` and `lanes`,
+each of nine runs failed 2 to 9 orders before the fix, and none of nine failed any with it. `endless-line-stops-other-orders.py` holds. With an endless answer that came first in every batch, all 50 orders of other bins were dispensed.
+
+**Cost.** Another field in a call's binding. An endless answer in a batch can silence up to two more connections. A batch that has been lost three times goes apart as before, and so has the first fix's cost at any system.
+
+## Still open: a batch that is lost on a connection that stays open
+
+The review found this gap. A call is asked about in a batch only once an epoch. So if the link silently loses the batch as well, and the connection stays open, the lane is settled one at a time again.
+With a link of 0.1 s and two such outages of 4 s, 342 and 392 orders failed. With the second fix in place, a proxy lost 261 calls under `total` and then all but three of their questions, and 871 of 1,208 orders failed.
+`batch_lost_on_an_open_connection_test.go` shows it.
+
+**Tried.** A build repeated a batch within its epoch once it was overdue, twice at most. That case then failed no order. But the cell can't tell a lost batch from a slow one.
+A cabinet that took 60 ms over each question of a connection lost 139 and 150 calls in two runs, got 4,005 and 3,501 questions, and 470 and 267 orders failed. Without that change it lost 217 calls, got 415 questions, and no order failed.
+That takes one fault where the gap takes two, so the change was not kept. To repeat a batch only when none of its answers has come for `timing.call` is left to try.

@@ -154,14 +154,14 @@ func (c *call) bind(request []byte) {
 	if c.state() == probing {
 		e.noteProbe(c.system)
 	}
-	e.vote(c, request)
+	e.vote(c, request, false)
 	e.wakeBehind(&c.claim)
 }
 
 // vote asks the system's shim to make the call or, with no request, to settle it.
-func (e *Engine) vote(c *call, request []byte) {
+func (e *Engine) vote(c *call, request []byte, apart bool) {
 	e.assert(c.system.Open && e.Halt() == "", "a vote is cast only in an open epoch of a cell that is not halted")
-	vote := &wire.Vote{Call: c.attemptID(), Request: request, Apart: c.isAskedApart()}
+	vote := &wire.Vote{Call: c.attemptID(), Request: request, Apart: apart}
 	c.system.Stream = append(c.system.Stream, vote)
 	c.system.streamBytes += len(request)
 	e.table.digest.add(vote.Call, request)
@@ -241,8 +241,8 @@ func (e *Engine) conclude(c *call, body []byte) {
 		c.answer(body)
 	}
 	for _, doubt := range doubts {
-		if len(body) == 0 && len(doubts) > maxSettledInTurn && doubt.mayBeAskedBehind() {
-			e.askIfDue(doubt)
+		if len(body) == 0 && len(doubts) > maxSettledInTurn && doubt.mayJoinBatch() {
+			e.askIfDue(doubt, true)
 		} else {
 			e.trySettle(doubt)
 		}

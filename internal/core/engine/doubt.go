@@ -16,11 +16,11 @@ func (e *Engine) trySettle(call *call) {
 	if !call.Overtaken && call.canBeOvertaken() {
 		return
 	}
-	e.askIfDue(call)
+	e.askIfDue(call, false)
 }
 
 // askIfDue is for a call in doubt, and has no regard for its lane.
-func (e *Engine) askIfDue(call *call) {
+func (e *Engine) askIfDue(call *call, inBatch bool) {
 	system, binding := call.system, call.Binding
 	if binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.maxOut() || e.Halt() != "" {
 		return
@@ -35,7 +35,10 @@ func (e *Engine) askIfDue(call *call) {
 	if call.inGrace() {
 		return
 	}
-	e.vote(call, nil)
+	e.vote(call, nil, call.isAskedApart(inBatch))
+	if inBatch {
+		binding.Batches++
+	}
 	binding.SettleEpoch, binding.SettleTick, binding.SettleMs = system.Number, e.state.Ticks, e.state.NowMs
 	system.Health.AskedTick = e.state.Ticks
 	if !slices.Contains(binding.Settlers, system.Shim) {
@@ -53,9 +56,19 @@ func (c *call) questionIsOverdue() bool {
 // From backedOffVoids on, a call's attempts are made at their slowest pace.
 const backedOffVoids = 3
 
+// maxBatchesWithCalls bounds the connections that one answer can silence by being asked for in a batch.
+const maxBatchesWithCalls = 3
+
 // isAskedApart reports whether the call's answer is suspect. One that was bad, or was asked for
 // and did not come, may be a line that never ends, which no other could pass on its socket.
-func (c *call) isAskedApart() bool { return c.Binding.BadReplies > 0 || c.Binding.SettleEpoch != 0 }
+//
+// But questions that go apart pass each other, and a batch was most likely lost as a whole. So it
+// is repeated with the calls, where it keeps its order.
+func (c *call) isAskedApart(inBatch bool) bool {
+	b := c.Binding
+	keepsOrder := inBatch && b.Batches < maxBatchesWithCalls
+	return b.BadReplies > 0 || b.SettleEpoch != 0 && !keepsOrder
+}
 
 // graceTicks is how long an attempt is left alone before it is settled.
 //
@@ -107,14 +120,14 @@ func (c *call) nextOut() *call {
 // maxSettledInTurn is how many of a lane's doubts may each wait for the answer about the one behind it.
 const maxSettledInTurn = 8
 
-// mayBeAskedBehind reports whether the question about a call in doubt may follow that about the next
-// one, without waiting for its answer. Hundreds of calls may be void, and a round trip for each would outlast the deadline.
+// mayJoinBatch reports whether the question about a call in doubt may lead a batch, or follow that about the next
+// call without waiting for its answer. Hundreds of calls may be void, and a round trip for each would outlast the deadline.
 //
 // A system that takes its questions in order still settles the lane from its newest call back. None is bound
 // to, so this is only for a call whose task can fail, as it must if a later call arrives between two questions.
-func (c *call) mayBeAskedBehind() bool {
+func (c *call) mayJoinBatch() bool {
 	next, epoch := c.nextOut(), c.system.Number
-	return c.inDoubt() && c.Binding.Alone && c.task.canFailBut(c) && c.Binding.SettleEpoch != epoch && next != nil && next.Binding.SettleEpoch == epoch
+	return c.inDoubt() && c.Binding.Alone && c.task.canFailBut(c) && c.Binding.SettleEpoch != epoch && (next == nil || next.Binding.SettleEpoch == epoch)
 }
 
 func (e *Engine) resolve(resolve *wire.Resolve) Receipt {

@@ -2235,7 +2235,9 @@ type Binding struct {
 	// it was abridged or unasked. Nobody may settle the attempt in a way that contradicts it.
 	Heard []byte `protobuf:"bytes,13,opt,name=heard,proto3" json:"heard,omitempty"`
 	// Its task has stopped to wait for it, and has started nothing else that could keep it from failing.
-	Alone         bool `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
+	// How often it has been asked about together with the rest of its lane.
+	Batches       uint32 `protobuf:"varint,16,opt,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2408,6 +2410,13 @@ func (x *Binding) GetAlone() bool {
 		return x.Alone
 	}
 	return false
+}
+
+func (x *Binding) GetBatches() uint32 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
 }
 
 // LogHead is rewritten with every sync of the Raft log.
@@ -3004,7 +3013,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\x06NEEDED\x10\x02\x12\t\n" +
 	"\x05BOUND\x10\x03\x12\f\n" +
-	"\bANSWERED\x10\x04\"\xb5\x04\n" +
+	"\bANSWERED\x10\x04\"\xcf\x04\n" +
 	"\aBinding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3028,7 +3037,8 @@ const file_state_proto_rawDesc = "" +
 	"\bsettlers\x18< \x03(\tR\bsettlers\x12\x18\n" +
 	"\astopped\x18= \x01(\bR\astopped\x12\x14\n" +
 	"\x05heard\x18\r \x01(\fR\x05heard\x12\x14\n" +
-	"\x05alone\x18\x0f \x01(\bR\x05alone\"\xaf\x02\n" +
+	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x18\n" +
+	"\abatches\x18\x10 \x01(\rR\abatches\"\xaf\x02\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +

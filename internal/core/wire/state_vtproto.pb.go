@@ -1037,6 +1037,9 @@ func (this *Binding) EqualVT(that *Binding) bool {
 	if this.Alone != that.Alone {
 		return false
 	}
+	if this.Batches != that.Batches {
+		return false
+	}
 	if len(this.Settlers) != len(that.Settlers) {
 		return false
 	}
@@ -3211,6 +3214,13 @@ func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.Batches != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Batches))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Alone {
 		i--
 		if m.Alone {
@@ -4422,6 +4432,9 @@ func (m *Binding) SizeVT() (n int) {
 	}
 	if m.Alone {
 		n += 2
+	}
+	if m.Batches != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Batches))
 	}
 	if len(m.Settlers) > 0 {
 		for _, s := range m.Settlers {
@@ -9969,6 +9982,25 @@ func (m *Binding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Alone = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Batches", wireType)
+			}
+			m.Batches = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Batches |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settlers", wireType)
@@ -16413,6 +16445,25 @@ func (m *Binding) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Alone = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Batches", wireType)
+			}
+			m.Batches = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Batches |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settlers", wireType)
