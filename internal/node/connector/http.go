@@ -141,8 +141,8 @@ func (p *pool) handBackQueue() {
 
 // mayTake reports whether a socket may write the call now. If not, it hands the call back.
 // One that has waited long would leave after its deadline, or be in doubt before its reply.
-func (p *pool) mayTake(call queued, stirred <-chan struct{}) bool {
-	if !isClosed(stirred) && time.Since(call.at) <= p.CallTime/queueShare {
+func (p *pool) mayTake(call queued, socket *idleSocket) bool {
+	if !isClosed(socket.stirred) && !hasHungUp(socket.Conn) && time.Since(call.at) <= p.CallTime/queueShare {
 		return true
 	}
 	p.deliver(received{err: &Unsent{call.vote}})

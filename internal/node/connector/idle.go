@@ -30,7 +30,7 @@ func (p *pool) next(socket *idleSocket) (vote *wire.Vote, renewed net.Conn) {
 	for waiting := true; waiting && renewed == nil && !socket.spent; {
 		select {
 		case call, open := <-p.queue:
-			if waiting = open; open && p.mayTake(call, socket.stirred) {
+			if waiting = open; open && p.mayTake(call, socket) {
 				return call.vote, nil
 			}
 		case <-p.closed.Done():

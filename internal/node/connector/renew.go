@@ -81,11 +81,15 @@ func (p *pool) proveSparingACanary(ctx context.Context, old *idleSocket) bool {
 
 // closeWrite sends no alert over TLS, since a server that closes a socket with bytes unread resets it.
 func closeWrite(socket net.Conn) error {
-	if secured, is := socket.(*tls.Conn); is {
-		socket = secured.NetConn()
-	}
-	if halves, is := socket.(interface{ CloseWrite() error }); is {
+	if halves, is := beneathTLS(socket).(interface{ CloseWrite() error }); is {
 		return halves.CloseWrite()
 	}
 	return errors.ErrUnsupported
+}
+
+func beneathTLS(socket net.Conn) net.Conn {
+	if secured, is := socket.(*tls.Conn); is {
+		return secured.NetConn()
+	}
+	return socket
 }

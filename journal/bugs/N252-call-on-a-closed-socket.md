@@ -1,0 +1,17 @@
+# N252. After a short pause, an HTTP shim wrote calls on sockets that the server had closed
+
+**Showed.** A healthy cabinet with no `settle` kept idle sockets for 2 s, and its shim was paused 15 times for 0.9 s. Of 1,409 orders, 17 were left in doubt for a person. None had reached the cabinet.
+
+**Found by** the tester of the doors and connectors, with real processes.
+
+**Cause.** Only the goroutine that reads an idle socket noticed its end. When the process woke, a waiting call could reach the socket before that goroutine had run.
+
+**Fix.** Before a socket takes a call, the kernel is asked whether the server has closed it. If so, no byte is written, and the call is handed back as any unsent one is.
+
+**Test.** `TestASocketThatTheServerClosedDuringAPauseTakesNoCall` fails without the fix. In seven runs of the tester's script, with 137 pauses and 13,204 orders, one order was left in doubt.
+
+**Cost.** One more system call for each HTTP call.
+
+**Still open:** that one order was not traced. By reading, a pause can leave a socket idle until the very moment when the server closes it, and the close is then still on its way when the call is written.
+To go by the socket's age was weighed, and not built: a pause also lengthens the shim's estimate of the keep-alive, since it notices a close late, so that estimate must be mended first.
+The kernel is asked only on Linux. `call_at_the_end_of_a_keep_alive_test.go` shows the first gap.
