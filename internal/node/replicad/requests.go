@@ -50,7 +50,7 @@ func (n *Node) Begin(ctx context.Context, requests []*replica.Request, wait time
 	for i, request := range requests {
 		answerTo := func(answer replica.Answer) {
 			requests[i] = nil
-			answered(i, answer)
+			answered(i, n.blameHalt(answer))
 			b.countDown()
 		}
 		request.AnswerTo = answerTo
@@ -82,6 +82,20 @@ func (n *Node) Begin(ctx context.Context, requests []*replica.Request, wait time
 		stopWatching()
 	}
 	b.countDown()
+}
+
+// blameHalt names the halt as the reason why a task or a read found no room. A halted cell
+// fills with resends, and it would have refused that request anyway.
+func (n *Node) blameHalt(answer replica.Answer) replica.Answer {
+	if answer.Refusal != engine.Overloaded {
+		return answer
+	}
+	request, last := answer.Request, n.standing.Load()
+	barred := request.Command.GetAdmit() != nil || request.Command == nil && !request.EvenHalted && !request.InReplay
+	if barred && last != nil && last.Halt != "" {
+		answer.Refusal, answer.Why = engine.Halted, last.Halt
+	}
+	return answer
 }
 
 // Vouch passes on the operator's word that this replica's disk is current. by names

@@ -31,7 +31,7 @@ func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Dur
 	line := n.scans.join(request.Reader)
 	if line == nil {
 		answer.Refusal, answer.Why = engine.Overloaded, engine.CauseQueue
-		return answer
+		return n.blameHalt(answer)
 	}
 	defer n.scans.leave(request.Reader)
 	ctx, cancel := context.WithTimeout(ctx, wait)
