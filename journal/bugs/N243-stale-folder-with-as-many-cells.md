@@ -14,8 +14,6 @@ and the dose leaves once. The current folder is taken.
 
 **Cost.** The header has names for a number, and so has `CellsDeployed`. While a cell is down, a client asks for the placement after its first list.
 
-**A cut log while a cell is out of reach.** N227's review also doubted this, and it was played. With a current folder, c down and the same cut log, the command voids a's call, names c and exits 1.
-The dose leaves twice, and the next `reconcile` with the whole log raises `voided_but_performed`. That is left as it is. It takes a false word from the operator, who attests that the log is whole, and the only
-proof against that word is on the disks of c. To the cells in reach, this log is the same as a whole one from a day on which c made no call. So a rule that refused it would refuse every true log too,
-and a's doses would wait for a dead cell, which is [R8](R8-dead-cell-stops-reconcile.md). An old folder is another matter, since the operator can mend that at once. The runbook and the promises did not say that
-the signs come only from the cells in reach, and now do.
+**Still open:** a cut log is also taken while a cell is out of reach, which is [N254](N254-cut-log-while-a-cell-is-down.md).
+
+**Reviewed.** Another tester saw each test fail when its comparison of names was put back to one of numbers. On real processes the old folder was refused, with b stopped and with b running, and the dose left once.

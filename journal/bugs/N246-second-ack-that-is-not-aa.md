@@ -12,3 +12,10 @@ The integration guide says that any ACK which says `PERFORMED` is weighed as pro
 **Test.** `TestAnACKThatIsNotAAAnswersNothingButIsProofIfItSaysPerformed` fails without the fix. In the tester's script each second dose now raises an incident and counts.
 
 **Cost.** A system that says `PERFORMED` in an AE, and then calls the same call void, leaves it in doubt for a person. It used to be called again.
+
+**Reviewed.** Another tester saw the test fail without the change to the connector. No test of `shimd` fails without the lines that pass the proof on. On real processes the first case held, a second AR counted too,
+and a CA or AE that repeated the AA's reply raised nothing. Two cases did not hold:
+
+- On a question's own connection, `awaitAnswer` still drops such an ACK. A system that answered one `settle` with an AE that said `PERFORMED`, and the next with `VOID`, was called again, in two runs of three.
+- The fix has a cost that is new. If a CA gives a preliminary count of the bin, and the AA another with the same ref, one release raises `performed_twice` and counts twice. The order stays in doubt, `reconcile` exits 1 with a 422,
+  and `resolve` takes only the preliminary count. Before the fix that order was dispensed, with no incident.

@@ -15,3 +15,7 @@ A second ACK whose count is withdrawn, or is no number, is [N250](N250-second-re
 **Tests replaced.** That test had asked for an NM with further parts to be unreadable, which was the bug. The two cases of N that N241 had dropped are back.
 
 **Cost.** A system that sends `N^No`, or never sends a final value after a preliminary N, gives bad replies.
+
+**Reviewed.** Another tester saw four cases of the test fail without the fix, and the first cases hold on real processes. The replaced case is as strict: it asks for the exact number, and both cases of N are back as they were.
+A final or corrected N rejected its order. After a preliminary N, `settle` ended the order either way, and a `VOID` left it in doubt. A preliminary number is still believed: if a second AA with the same ref gives another count of the bin,
+one release raises `performed_twice` and counts twice, as it did before this fix.

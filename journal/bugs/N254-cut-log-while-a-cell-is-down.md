@@ -1,0 +1,21 @@
+# N254. While a cell is out of reach, `reconcile` takes a cut log, and a dose leaves twice
+
+**Showed.** On real processes. A call of cell a was in doubt, though performed, and the log lacked both that call and an answered call of cell c. With a current folder and c down, `reconcile --void-absent` voids a's call, names c and exits 1.
+The dose leaves twice, and the next `reconcile` with the whole log raises `voided_but_performed`. With the other cell up, the same log is refused.
+
+**Found by** the tester of the fix for [N227](N227-old-folder-takes-a-cut-log.md), from reading. The author of [N243](N243-stale-folder-with-as-many-cells.md)'s fix played it.
+
+**Cause.** Since [R8](R8-dead-cell-stops-reconcile.md)'s fix, `Run` (operator/reconcile.go) holds the log only against the cells in reach.
+
+**Weighed.** N243's author left it as it is. It takes a false word from the operator, who attests that the log is whole, and the only proof against that word is on the disks of c. To the cells in reach, this log is the same as
+a whole one from a day on which c made no call. So a rule that refused it would refuse every true log too, and a's doses would wait for a dead cell, which is R8. An old folder is another matter, since the operator can mend that at once.
+The runbook now says that the signs come only from the cells in reach. The promise was narrowed to match, but that is no fix, so it has its old words again.
+
+**Reviewed.** A second engineer played it again, and agrees that no rule in `reconcile` alone can tell the two logs apart. But that does not show that no fix is possible. There are two ways, and neither was tried in code.
+
+- The command could void nothing for being absent while a cell of that system is missed. Calls that the log shows as performed or void would still be settled, so R8's own case would hold. But a call that never arrived
+  would wait for the dead cell, or for a person's `resolve`, which checks no log at all. That is part of R8 again, and breaks the promise that a cell's failure stays with its own hospitals.
+- The cells share the system's shim, which heard the reply to c's call. It could tell each cell the last call that was answered for any, and `reconcile` could look for that in the log. That would not bring back R8.
+  It changes the protocol and the cell's state, and does not help if the shim dies before it has told.
+
+**Still open:** `cut-log-while-a-cell-is-down.py` shows it. Until it is fixed, compare the copy of the log with the original before you give it to `--void-absent`.
