@@ -78,6 +78,9 @@ func (e *Engine) raiseFence(testimony *wire.Testimony) {
 // never changes it, so it may be kept.
 func (e *Engine) Fence() *wire.Fence { return e.state.Fence }
 
+// Incarnation changes each time that a fence is lifted.
+func (e *Engine) Incarnation() uint64 { return e.state.Incarnation }
+
 // liftFence ends a replay, and adds the witnesses' evidence to the record of the act. It is the
 // one step that takes a call's absence from the logs for proof that it was never made. The cell
 // goes on as a new incarnation.

@@ -45,7 +45,7 @@ type Request struct {
 	// AnswerTo is where the shell should deliver the answer. The core never looks at it.
 	AnswerTo any
 
-	admission, position                           uint64
+	admission, position, incarnation              uint64
 	watching, reading, hurried, answered, created bool
 }
 
@@ -143,15 +143,16 @@ func (r *Replica) answer(answer Answer) {
 // task.
 func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 	c := &r.clients
+	request.position, request.incarnation = r.engine.LastPosition(), r.engine.Incarnation()
 	switch {
 	case request.answered:
 	case request.Read != nil && !c.readers.Room(request.Share(), maxReading):
 		// There is no room for it to wait, but most reads need not, so it gets one try.
-		if request.position = r.engine.LastPosition(); !r.tryRead(request) {
+		if !r.tryRead(request) {
 			r.answer(Answer{Request: request, Unavailable: true})
 		}
 	case request.Read != nil:
-		request.position, request.reading = r.engine.LastPosition(), true
+		request.reading = true
 		c.reading = append(c.reading, request)
 		c.readers.Take(request.Share())
 	case receipt.Admission != 0:
@@ -180,7 +181,12 @@ func (r *Replica) retryReads() {
 }
 
 func (r *Replica) tryRead(request *Request) (answered bool) {
-	answer, done := r.read(request, request.position)
+	// A fence can be lifted among the entries that are applied before a read is tried. Its
+	// position is then from before the tasks that the replay brought back.
+	answer, done := Answer{Request: request, Unavailable: true}, true
+	if request.incarnation == r.engine.Incarnation() {
+		answer, done = r.read(request, request.position)
+	}
 	if done {
 		r.answer(answer)
 	}

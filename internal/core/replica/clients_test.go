@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,5 +79,36 @@ func TestOneReaderCannotTakeEveryPlaceAmongTheReadsThatWait(t *testing.T) {
 	c.run(500 * time.Millisecond)
 	if tries["quiet"] < 2 {
 		t.Errorf("the other reader's read was tried %d times, and not kept waiting", tries["quiet"])
+	}
+}
+
+// Its position is from before the replay, so it would leave out the doses that were brought back.
+func TestAReadThatAFenceIsLiftedBehindIsNotAnsweredAtItsOldPosition(t *testing.T) {
+	for name, readAt := range map[string]int{"before the fence": 0, "in the replay": 1, "after the fence": 2} {
+		c := newCell(t)
+		run := &wire.Replay{Run: 7}
+		read := &replica.Request{Read: func(e *engine.Engine, position uint64) bool {
+			if position != e.LastPosition() {
+				t.Errorf("a read %s stood at %d of %d", name, position, e.LastPosition())
+			}
+			return true
+		}}
+		for _, request := range slices.Insert([]*replica.Request{
+			{Command: &wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run}}}},
+			{Command: &wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 8, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: run}}}}}},
+		}, readAt, read) {
+			c.replicas[1].Submit(request)
+		}
+		var answers []replica.Answer
+		for range 10 {
+			answers = append(answers, c.step(1)...)
+			for id := uint64(2); id <= replica.Size; id++ {
+				c.step(id)
+			}
+		}
+		i := slices.IndexFunc(answers, func(answer replica.Answer) bool { return answer.Request == read })
+		if i < 0 || answers[i].Unavailable != (readAt < 2) || c.replicas[1].Engine().LastPosition() == 0 {
+			t.Errorf("with a read %s, the answers were %+v", name, answers)
+		}
 	}
 }
