@@ -19,3 +19,5 @@ and a CA or AE that repeated the AA's reply raised nothing. Two cases did not ho
 - On a question's own connection, `awaitAnswer` still drops such an ACK. A system that answered one `settle` with an AE that said `PERFORMED`, and the next with `VOID`, was called again, in two runs of three.
 - The fix has a cost that is new. If a CA gives a preliminary count of the bin, and the AA another with the same ref, one release raises `performed_twice` and counts twice. The order stays in doubt, `reconcile` exits 1 with a 422,
   and `resolve` takes only the preliminary count. Before the fix that order was dispensed, with no incident.
+
+Those are fixed: [N259](N259-proof-on-a-questions-connection.md) and [N258](N258-receipt-passes-for-a-release.md).

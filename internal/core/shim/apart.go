@@ -78,6 +78,11 @@ func (s *Shim) Unheard(call string) {
 	}
 }
 
+// Proved takes an unasked reply that came in the course of an Ask, and does not end it.
+func (s *Shim) Proved(proof *wire.Reply) {
+	s.questions.askers[proof.Call].outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: proof}})
+}
+
 // Answered ends an Ask, with a reply or a void, with a bad reply, or with bytes that were neither.
 func (s *Shim) Answered(call string, reply *wire.Reply, bad *wire.BadReply) {
 	c := s.questions.askers[call]

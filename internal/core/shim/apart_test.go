@@ -139,3 +139,15 @@ func TestOverHTTPAQuestionThatStillHoldsAnOldSocketIsAskedApart(t *testing.T) {
 		t.Errorf("it asked %d times with the calls, and %d times apart", len(r.forwarded), len(r.asked))
 	}
 }
+
+func TestProofThatComesToAQuestionAskedApartIsReportedAheadOfItsVoid(t *testing.T) {
+	r := newRig(t)
+	r.askInVain("call")
+	r.ask(2, &wire.Vote{Call: "call", Apart: true})
+	r.Proved(&wire.Reply{Call: r.asked[0], Body: []byte("done"), Unasked: true})
+	r.Answered(r.asked[0], &wire.Reply{Call: r.asked[0]}, nil)
+	r.wait(heartbeat)
+	if replies := reported(r, (*wire.Command).GetReply); len(replies) != 2 || !replies[0].Unasked || len(replies[1].Body) > 0 {
+		t.Errorf("it reported %v", replies)
+	}
+}

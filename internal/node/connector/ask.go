@@ -12,10 +12,11 @@ import (
 
 // Ask settles one call on a connection of its own, and gives up after CallTime. It returns
 // the answer, or else a bad reply if one came. Nothing else was asked, so that is the call's.
-// heard says whether any byte came at all.
+// heard says whether any byte came at all. If something that is no answer says that the call was performed,
+// proved gets the first such at once, since another question may be told meanwhile that the call is void.
 //
 // It may reach a system that has restarted, since a question performs nothing.
-func (c *Connector) Ask(ctx context.Context, call string) (reply *wire.Reply, bad *BadReply, heard bool) {
+func (c *Connector) Ask(ctx context.Context, call string, proved func(*BadReply)) (reply *wire.Reply, bad *BadReply, heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.CallTime)
 	defer cancel()
 	dial, err := newDialer(c.System)
@@ -35,7 +36,7 @@ func (c *Connector) Ask(ctx context.Context, call string) (reply *wire.Reply, ba
 	}
 	context.AfterFunc(ctx, connection.Close)
 	connection.Send([]*wire.Vote{{Call: call}})
-	reply, bad = awaitAnswer(connection, call)
+	reply, bad = awaitAnswer(connection, call, proved)
 	return reply, bad, anyByte.Load()
 }
 
@@ -53,13 +54,16 @@ func (l listening) Read(buffer []byte) (int, error) {
 	return n, err
 }
 
-func awaitAnswer(connection Connection, call string) (*wire.Reply, *BadReply) {
+func awaitAnswer(connection Connection, call string, proved func(*BadReply)) (*wire.Reply, *BadReply) {
 	var garbled *BadReply
 	for {
 		reply, err := connection.Receive()
 		switch bad, isBad := errors.AsType[*BadReply](err); {
 		case err == nil && reply.Call == call:
 			return reply, nil
+		case isBad && bad.provenCall == call && proved != nil:
+			proved(bad)
+			proved = nil
 		case err == nil, isBad && bad.NoAnswer:
 		case !isBad:
 			return nil, garbled

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/once/mllp"
 )
 
 func TestAQuestionAskedApartEndsWhateverComesOfIt(t *testing.T) {
@@ -33,7 +35,7 @@ func TestAQuestionAskedApartEndsWhateverComesOfIt(t *testing.T) {
 		}()
 		connector := &Connector{System: &config.System{Address: listener.Addr().String()}, CallTime: c.callTime}
 		got := "nothing"
-		switch reply, bad, _ := connector.Ask(t.Context(), "c"); {
+		switch reply, bad, _ := connector.Ask(t.Context(), "c", nil); {
 		case reply != nil && reply.Call == "c":
 			got = "reply"
 		case bad != nil && bad.Performed:
@@ -58,7 +60,7 @@ func TestAQuestionAskedApartTellsSilenceFromHalfAnAnswer(t *testing.T) {
 			}
 		}()
 		connector := &Connector{System: &config.System{Address: listener.Addr().String()}, CallTime: time.Minute}
-		if reply, bad, heard := connector.Ask(t.Context(), "c"); reply != nil || bad != nil || heard != (sent != "") {
+		if reply, bad, heard := connector.Ask(t.Context(), "c", nil); reply != nil || bad != nil || heard != (sent != "") {
 			t.Errorf("%q gave %v and %v, and heard is %v", sent, reply, bad, heard)
 		}
 	}
@@ -67,8 +69,29 @@ func TestAQuestionAskedApartTellsSilenceFromHalfAnAnswer(t *testing.T) {
 func TestAQuestionAskedApartOverHTTPOpensOneSocket(t *testing.T) {
 	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"call":"c","void":true}`) })
 	connector := &Connector{System: &config.System{Protocol: config.ProtocolHTTP, Address: system.Listener.Addr().String(), Sockets: 64}, CallTime: time.Minute}
-	reply, bad, heard := connector.Ask(t.Context(), "c")
+	reply, bad, heard := connector.Ask(t.Context(), "c", nil)
 	if reply.GetCall() != "c" || len(reply.Body) > 0 || !heard || system.sockets.Load() != 1 {
 		t.Errorf("it got %v and %v on %d sockets", reply, bad, system.sockets.Load())
+	}
+}
+
+func TestAnACKThatSaysPerformedToAQuestionAskedApartIsProofBeforeItsVoid(t *testing.T) {
+	listener := listenAnywhere(t)
+	go func() {
+		if socket, err := listener.Accept(); err == nil {
+			defer socket.Close()
+			frame, _ := mllp.NewReader(socket, maxMessageBytes).Next()
+			question, _ := er7.Parse(frame)
+			for _, ack := range []string{"MSA|AE|CONTROL\rZCL|c|PERFORMED\rOBX|1|ST|ref||r", "MSA|AA|CONTROL\rZCL|c|VOID"} {
+				ack = strings.Replace(ack, "CONTROL", question.Header().Field(10), 1)
+				_, _ = socket.Write(mllp.Append(nil, append(er7.Header{}.Start(), ack...)))
+			}
+			_, _ = io.Copy(io.Discard, socket)
+		}
+	}()
+	connector := &Connector{System: &config.System{Protocol: config.ProtocolMLLP, Address: listener.Addr().String()}, CallTime: time.Minute}
+	var proof string
+	if reply, _, _ := connector.Ask(t.Context(), "c", func(bad *BadReply) { proof = string(bad.Body) }); reply == nil || proof != `{"ref":"r"}` {
+		t.Errorf("the answer was %v, and the proof %q", reply, proof)
 	}
 }

@@ -127,6 +127,7 @@ func TestAnACKThatIsNotAAAnswersNothingButIsProofIfItSaysPerformed(t *testing.T)
 		"MSA|AE|answered" + performed: proof,
 		"MSA|AE|CONTROL\rZCL|c|VOID":  nil,
 		"MSA|AE|CONTROL":              nil,
+		"MSA|CA|CONTROL" + performed + "\rOBX|2|NM|remaining||100||||||P": nil,
 	} {
 		text := append(er7.Header{}.Start(), strings.Replace(ack, "CONTROL", message.Header().Field(10), 1)...)
 		_, err := system.Write(mllp.Append(nil, text))

@@ -70,7 +70,11 @@ func (n *node) takeBadReply(number uint64, bad *connector.BadReply) {
 // ask settles a call on a connection of its own.
 func (n *node) ask(call string) {
 	var report *wire.BadReply
-	reply, bad, heard := n.connector.Ask(n.ctx, call)
+	reply, bad, heard := n.connector.Ask(n.ctx, call, func(bad *connector.BadReply) {
+		if proof := bad.Proof(n.deployment.App); proof != nil {
+			n.loop.Post(func() { n.core.Proved(proof) })
+		}
+	})
 	if !heard {
 		n.loop.Post(func() { n.core.Unheard(call) })
 		return

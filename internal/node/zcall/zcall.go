@@ -15,6 +15,7 @@ package zcall
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"larchfield.example/unidose/once/er7"
 )
@@ -79,9 +80,11 @@ func CallOf(message er7.Message) string {
 }
 
 // ProofIn returns the call that any ACK says was performed, and as much of its reply as can be read.
-// The reply is nil if it says no such thing.
+// The reply is nil if it says no such thing, or if a value is not final: the answer that follows a
+// receipt may give another, which would pass for a second performance.
 func ProofIn(ack er7.Message) (call string, reply []byte) {
-	if calls := ack.All(name); len(calls) == 1 && calls[0].Field(2) == performedResult {
+	provisional := slices.ContainsFunc(ack.All("OBX"), func(obx er7.Segment) bool { return !slices.Contains(finalStatuses, obx.Field(11)) })
+	if calls := ack.All(name); len(calls) == 1 && calls[0].Field(2) == performedResult && !provisional {
 		call = calls[0].Field(1)
 		reply, _ = readObservations(ack) // The cell weighs only a reply that its rules understand.
 	}

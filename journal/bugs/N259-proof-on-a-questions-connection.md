@@ -1,0 +1,14 @@
+# N259. An AE that said `PERFORMED` was still dropped on a question's own connection
+
+**Showed.** On real processes. A cabinet answered one `settle` with an AE that said `PERFORMED`, and the next with `VOID`. The call was made again, and one dose counted of two.
+
+**Found by** the tester of [N246](N246-second-ack-that-is-not-aa.md)'s fix, which had missed this path.
+
+**Cause.** `awaitAnswer` skipped everything that is no answer.
+
+**Fix.** It hands the first such proof to the shim at once, which reports it as an unasked reply, and waits on for the answer. A first attempt kept the proof until the question ended, but by then another question had been told `VOID`.
+
+**Test.** `TestAnACKThatSaysPerformedToAQuestionAskedApartIsProofBeforeItsVoid` and `TestProofThatComesToAQuestionAskedApartIsReportedAheadOfItsVoid`. Both use what the fix added, so they don't build without it.
+In three runs of the tester's script the call was made once, and stayed in doubt for a person.
+
+**Cost.** As N246's.

@@ -1,0 +1,13 @@
+# N260. Over `mllp`, a preliminary value in an AA is believed
+
+**Showed.** On real processes. A cabinet answered with an AA whose count of the bin was marked as preliminary, and then with a second AA that had the same ref and another count.
+The one dose raised `performed_twice` and counted twice, so the patient's next order was rejected. By reading, a formulary's preliminary limit is believed too.
+
+**Found by** the tester of N246's fix, which did not cause it.
+
+**Cause.** Only a no must be final ([N248](N248-preliminary-no-passes-for-final.md)), and two replies that differ are taken for two performances.
+
+**Tried.** [N231](N231-ref-cut-at-a-delimiter.md)'s fix refused every value that is not final. A second release then went uncounted, and a person could void a call that had been performed
+([N241](N241-preliminary-ack-proves-nothing.md)). A dose that counts twice is the lesser harm, so that was undone.
+
+**Still open:** `preliminary_count_test.go` shows it. A fix needs a reply that proves a performance and yet yields to a later one with its ref, which is a change of the protocol.
