@@ -46,6 +46,14 @@ each of nine runs failed 2 to 9 orders before the fix, and none of nine failed a
 
 **Cost.** Another field in a call's binding. An endless answer in a batch can silence up to two more connections. A batch that has been lost three times goes apart as before, and so has the first fix's cost at any system.
 
+**Reviewed.** Another tester saw the three tests fail without the fix, and reran the first case: each of four runs failed 1 to 5 orders before it, and none of seven with it, though one of those lost no batch.
+In 27 more runs a proxy lost up to four batches, and in some the held calls arrived, the shim, the leader or every replica was killed, or a replica was wiped. No call was performed twice, no lane was out of order, and every record matched the cabinet's log.
+With an endless answer in each of one to eight lanes, 14 runs failed no order of another bin. Those waited up to 13 s, as they could before the fix.
+The fourth batch still went apart after every replica was restarted. The engine's tests compare a restored engine after each entry, which covers the new field in a snapshot. No move was run, since a move takes no call that is out.
+
+The review found a cost that is not listed above. A repeated batch is now served in series, as a first one is, where it used to go 16 at a time. Under `total`, a cabinet took 0.15 s over each question of a connection, and that was reset amid the batch.
+With 111 to 303 calls lost, three of four runs failed 88 to 1,097 orders. Before the fix, with 154 to 225 lost, none of four failed any. Without the reset such a cabinet failed orders before the fix too: 861, with 206 calls lost.
+
 ## Still open: a batch that is lost on a connection that stays open
 
 The review found this gap. A call is asked about in a batch only once an epoch. So if the link silently loses the batch as well, and the connection stays open, the lane is settled one at a time again.
