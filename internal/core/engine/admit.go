@@ -224,7 +224,7 @@ func (e *Engine) surveyLanes(tenant string, plan *Plan) (wait outlook, full bool
 		wait.addPlaced(l.last, stepped)
 		wait.addReserved(l.newest, stepped)
 	}
-	return wait, e.isChainTooLong(wait)
+	return wait, e.isChainTooLong(tenant, wait)
 }
 
 // isFullFor is for the lane of a stored value. A claim that is only reserved may have any tag,

@@ -38,30 +38,68 @@ var likelyWork, possibleWork = allowance{40, 6}, allowance{48, 12}
 // isBacklogged reports whether a new task of the tenant would wait too long.
 func (e *Engine) isBacklogged(tenant string) bool {
 	for _, s := range e.systems {
-		// The settings may name any system, but a task that waits for its reply, or in its lane, is never parked.
-		if parks := s.marked && e.mayDefer(s); !parks && (e.overfills(tenant, s) || e.overfillsProbation(tenant, s)) {
+		if !e.parksFor(s) && (e.overfills(tenant, s) || e.overfillsProbation(tenant, s)) {
 			return true
 		}
 	}
 	return e.state.Settings.GetTotal() && e.isLineTooLong(tenant)
 }
 
-// exceeds judges a queue of that length, for a tenant that holds that much of it.
+// The settings may name any system, but a task that waits for its reply, or in its lane, is never parked.
+func (e *Engine) parksFor(s *system) bool { return s.marked && e.mayDefer(s) }
+
+// turns measures a queue of that length, for a tenant that holds that much of it.
+func (a allowance) turns(length, held, perTurn int) int64 {
+	return (int64(length) + int64(held)/a.ratio) / int64(perTurn)
+}
+
+func (e *Engine) allowedUS(a allowance) int64 {
+	return e.state.Settings.GetDeadlineMs() * 1000 / 100 * a.percent
+}
+
 func (e *Engine) exceeds(a allowance, length, held, perTurn int, turnUS int64) bool {
-	turns := (int64(length) + int64(held)/a.ratio) / int64(perTurn)
-	return turns*turnUS > e.state.Settings.GetDeadlineMs()*1000/100*a.percent
+	return a.turns(length, held, perTurn)*turnUS > e.allowedUS(a)
+}
+
+// A system that few tasks need must not stop the others, as it would if it were gone for good.
+func (e *Engine) isDoneWithout(s *system) bool {
+	return s.fewNeedIt() && e.outOfReach(s) && e.state.Ticks > s.Health.LostTick+e.briefOutageTicks()
 }
 
 func (e *Engine) overfills(tenant string, s *system) bool {
-	// A system that few tasks need must not stop the others, as it would if it were gone for good.
-	fewNeedIt := s.fewNeedIt()
-	if fewNeedIt && e.outOfReach(s) && e.state.Ticks > s.Health.LostTick+e.briefOutageTicks() {
+	if e.isDoneWithout(s) {
 		return false
 	}
-	window, turnUS := e.sureWindow(s), e.turnUS(s)
 	needed, planned := e.callsOf(tenant, s)
-	return e.exceeds(possibleWork, s.needed+s.planned, needed+planned, window, turnUS) ||
-		(needed > 0 || !fewNeedIt) && e.exceeds(likelyWork, s.needed+s.likely(s.planned), needed+s.likely(planned), window, turnUS)
+	return e.exceeds(possibleWork, s.needed+s.planned, needed+planned, e.sureWindow(s), e.turnUS(s)) ||
+		(needed > 0 || !s.fewNeedIt()) && e.likelyWaitUS(tenant, s, 0) > e.allowedUS(likelyWork)
+}
+
+// likelyWaitUS is how long the system's likely work holds up a new task of the tenant, less some calls that are counted elsewhere.
+func (e *Engine) likelyWaitUS(tenant string, s *system, counted int) int64 {
+	needed, planned := e.callsOf(tenant, s)
+	length := max(0, s.needed+s.likely(s.planned)-counted)
+	return likelyWork.turns(length, needed+s.likely(planned), e.sureWindow(s)) * e.turnUS(s)
+}
+
+// jointPercent of the deadline is for a backlog and the rounds behind it. It is under a half even if turns are a tenth slower than learnt.
+const jointPercent = 45
+
+// areTooManyRounds judges the rounds that a new task would wait for, of which its tenant holds so many.
+// They may begin only once the longest backlog has cleared. So the part of jointPercent which that takes
+// is lost to their allowance too. It counts for no more than likelyWork, so a flood leaves others a few rounds.
+func (e *Engine) areTooManyRounds(tenant string, a allowance, rounds, held int, roundUS int64) bool {
+	if rounds == 0 {
+		return false
+	}
+	var backlogUS int64
+	for _, s := range e.systems {
+		if !e.parksFor(s) && !e.isDoneWithout(s) {
+			backlogUS = max(backlogUS, e.likelyWaitUS(tenant, s, s.likely(rounds))) // A round stands for one task's call.
+		}
+	}
+	backlogUS = min(backlogUS, e.allowedUS(likelyWork))
+	return a.turns(rounds, held, 1)*roundUS+backlogUS*a.percent/jointPercent > e.allowedUS(a)
 }
 
 // overfillsProbation is for a system that tasks have been sparing: they need it, act, and then have

@@ -155,8 +155,8 @@ func (t *Task) chainBehind(ahead *Task) {
 var chainWork = allowance{percent: 42, ratio: 1}
 
 // isChainTooLong allows a new task as many rounds as a lane that goes one at a time has calls, and fewer if
-// the systems are slow or the deadline is short.
-func (e *Engine) isChainTooLong(wait outlook) bool {
+// the systems are slow or have a backlog, or the deadline is short.
+func (e *Engine) isChainTooLong(tenant string, wait outlook) bool {
 	rounds := wait.placed.depth + wait.unplaced().depth
-	return rounds > maxSteppedLane || e.exceeds(chainWork, rounds, 0, 1, e.loneRoundUS())
+	return rounds > maxSteppedLane || e.areTooManyRounds(tenant, chainWork, rounds, 0, e.loneRoundUS())
 }

@@ -85,7 +85,7 @@ func (e *Engine) isLineTooLong(tenant string) bool {
 	}
 	likely := func(tasks int) int { return int(int64(tasks) * e.state.FoundRoundsPpm / million) }
 	held := e.rounds.Held(tenant) + likely(min(unread, e.share.Held(tenant)))
-	return e.exceeds(likelyWork, e.rounds.Total()+likely(unread), held, 1, e.roundUS())
+	return e.areTooManyRounds(tenant, likelyWork, e.rounds.Total()+likely(unread), held, e.roundUS())
 }
 
 // roundUS is half as long again as a lone task's round, since it may have to wait for the slowest of many calls.
