@@ -22,3 +22,8 @@ The tester's script now sees both orders refused.
 effect, which is at most 48 after it was due. To end the period sooner is one line, but the period is kept with the record and compared with a resend's. An ordinary order that an earlier build
 had dispensed would then be refused as `taken` if its resend's text differed at all, and its sender might order it again. To change that comparison, or to keep a second end, would let two builds
 decide one admission differently. The door's own clock would refuse good orders when it is wrong. `held_up_after_its_effective_time_test.go` shows it.
+
+**Reviewed.** A tester who did not write the fix saw its tests and the first case fail without it, and pass with it. On real processes, 432 HL7 and FHIR timings were sent before and after an upgrade.
+Each order that had left got its record when it was resent, also with a changed text, and each that is newly refused is also refused without its effective time. The replaced case is as strict:
+it wants the same period, which only ORC-15 can give, and the old case is now among the refusals.
+One gap remains, as before the fix: the later of two timings holds even if it is not the pharmacist's. With a start of now in ORC-7, both orders of the first case were still released.

@@ -11,3 +11,6 @@
 **Test.** `TestABareQuantityThatASiteHasMovedMayBeInTheDispenseUnits` fails without the fix. The tester's script now sees all three orders refused.
 
 **Cost.** None.
+
+**Reviewed.** A tester who did not write the fix saw its test and the first case fail without it, and pass with it. On real processes, 84 orders with various units were sent before and after an upgrade.
+The only six that are newly refused have a bare, moved quantity beside mg or mL in RXE-11. Each order that had left got its record when it was resent, also with a changed text.

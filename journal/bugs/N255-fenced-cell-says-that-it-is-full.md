@@ -12,3 +12,6 @@ So is a token that is over its own limits.
 **Test.** `TestAHaltedCellThatIsFullOfResendsSaysThatItIsHalted` fails without the fix. In the tester's script all 102,852 answers were 503.
 
 **Cost.** None.
+
+**Reviewed.** A tester who did not write the fix saw its test fail without it. The first case got 429 in 801 answers without the fix, and in none with it. On real processes, a fenced cell that was flooded
+gave AR to HL7, and 503 to FHIR and to reads, while it still listed its incidents. `unfence` worked under the flood. After it a backlog got 429 again and no 503, and no order was released twice.
