@@ -15,5 +15,5 @@ and the strength is no longer held against the site's table for the other produc
 **Cost.** None.
 
 **Reviewed.** A tester who did not write the fix saw its test and the first case fail without it, and pass with it. On real processes, 184 orders with two drug codes and a strength were sent before and after an upgrade.
-Each that had left got its record when it was resent, also with a changed text. Eight are newly refused. In four of them RXO-1 may mean the same product, but has only a name, or a code that neither RXE-2 nor the table has.
+Each that had left got its record when it was resent, also with a changed text. Ten are newly refused. In four of them RXO-1 may mean the same product, but has only a name, or a code that neither RXE-2 nor the table has.
 Five, whose dose is in tablets, newly pass.
