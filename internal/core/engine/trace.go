@@ -220,7 +220,11 @@ func (t *Task) takeLogged(attempt *wire.Evidence) bool {
 		call.Voids++
 		return true
 	}
-	call.BoundAfterUs = max(0, e.timeOf(attempt)*1000-t.StampUs)
+	// A later replay measures each system's clock by this time, and a harmless call may have come
+	// long before the act that dates its task. An act keeps the later time, which is the safer.
+	if call.BoundAfterUs = e.timeOf(attempt)*1000 - t.StampUs; !call.spec.Harmless {
+		call.BoundAfterUs = max(0, call.BoundAfterUs)
+	}
 	call.AnsweredAfterUs = call.BoundAfterUs
 	for _, incident := range e.incidentsUnder(attempt.Call + "/") {
 		if incident.Kind == VoidedButPerformed || incident.Kind == Unexplained {

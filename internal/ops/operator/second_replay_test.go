@@ -3,6 +3,7 @@ package operator_test
 import (
 	"context"
 	"errors"
+	"reflect"
 	"testing"
 	"time"
 
@@ -134,4 +135,53 @@ func TestAReplayedDoseCountsForAWholeDayThoughTheTimeWasPutRightBetweenTwoRuns(t
 	w.confirmAndUnfence()
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
+}
+
+// replayAnOrderThatWaited leaves the cell with a last lookup that came from a log, and long before its release.
+func (w *ward) replayAnOrderThatWaited() {
+	w.dispense("kept", "ann", et.Free)
+	backup := w.Backup()
+	w.Tick(time.Second)
+	w.Offer(w.Order("waited", "bob", "saline"))
+	w.answer("formulary", et.Free)
+	w.Tick(10 * time.Second)
+	w.finish()
+	w.restore(backup)
+	w.unfence()
+}
+
+func TestAReplayedOrdersWaitForItsReleaseIsNoSignOfASlowFormulary(t *testing.T) {
+	w := newWard(t)
+	w.replayAnOrderThatWaited()
+	backup, order := w.Backup(), w.Order("twice", "cyd", "saline")
+	w.Tick(time.Second)
+	w.Offer(order)
+	w.perform("formulary", et.Free)
+	w.Tick(20 * time.Second)
+	w.restore(backup.Backup())
+	w.unfence()
+	w.Offer(order)
+	w.answer("formulary", et.Free)
+	w.finish()
+	was := w.Lookup("twice")
+	w.Tick(time.Minute)
+	w.restore(backup)
+	w.unfence()
+	if now := w.Lookup("twice"); !now.AdmittedAt.Equal(was.AdmittedAt) || !reflect.DeepEqual(now.Replies, was.Replies) {
+		t.Errorf("it had the date %v and the replies %s, and has %v and %s", was.AdmittedAt, was.Replies, now.AdmittedAt, now.Replies)
+	}
+}
+
+func TestAReplayedOrderStillShowsALaterReplayThatTheSystemsClocksAreSlow(t *testing.T) {
+	w := newWard(t)
+	w.lead = -5 * time.Hour
+	w.replayAnOrderThatWaited()
+	backup := w.Backup()
+	w.Tick(time.Hour)
+	w.dispense("lost", "cyd", et.Free)
+	w.Tick(time.Hour)
+	w.restore(backup)
+	w.unfence()
+	w.Tick(23*time.Hour - time.Second)
+	w.wantCounted("cyd", 1, 0)
 }
