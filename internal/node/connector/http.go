@@ -166,7 +166,10 @@ func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 	for keepAlive := &p.beforeFirstCall; ; keepAlive = &p.betweenCalls {
 		limited.N = maxResponseBytes
 		// Reading while idle shows a socket that was closed before it costs a call.
-		idle := &idleSocket{Conn: socket, keepAlive: keepAlive, since: time.Now(), stirred: make(chan struct{})}
+		idle := &idleSocket{
+			Conn: socket, responses: responses, previous: previous,
+			keepAlive: keepAlive, since: time.Now(), stirred: make(chan struct{}),
+		}
 		go func() {
 			idle.err = awaitResponse(responses) // The next read meets the error again.
 			close(idle.stirred)
@@ -233,14 +236,7 @@ func isSuccess(response *http.Response) bool {
 // taken for this call's, each later call on the socket would get the one before's, and be in doubt.
 func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vote *wire.Vote, previous string) (reusable bool) {
 	response, body, err := readResponse(responses)
-	for err == nil && isSuccess(response) && previous != vote.Call {
-		late, bad := DecodeLine(body)
-		if bad != nil || late.Call != previous {
-			break
-		}
-		if len(late.Body) > 0 { // A void out of place may be another call's, under the wrong id. It can be asked for again.
-			p.deliver(received{reply: late})
-		}
+	for err == nil && previous != vote.Call && p.passOn(response, body, previous) {
 		response, body, err = readResponse(responses)
 	}
 	calls := []string{vote.Call}
@@ -258,6 +254,21 @@ func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vo
 		p.deliver(received{reply, err})
 	}
 	return !response.Close
+}
+
+// passOn reports whether a response answers the socket's previous call, and if so delivers its reply.
+func (p *pool) passOn(response *http.Response, body []byte, previous string) bool {
+	if !isSuccess(response) {
+		return false
+	}
+	late, bad := DecodeLine(body)
+	if bad != nil || late.Call != previous {
+		return false
+	}
+	if len(late.Body) > 0 { // A void out of place may be another call's, under the wrong id. It can be asked for again.
+		p.deliver(received{reply: late})
+	}
+	return true
 }
 
 func decodeBody(body []byte, vote *wire.Vote) (*wire.Reply, error) {

@@ -1,15 +1,22 @@
 package connector
 
 import (
+	"bufio"
 	"net"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
 
+// lastWordsTime is how long a socket that stirred while idle is read before it is closed.
+const lastWordsTime = 200 * time.Millisecond
+
 // An idleSocket is one that waits for a call, and is being read meanwhile.
 type idleSocket struct {
 	net.Conn
+	responses *bufio.Reader
+	// previous is the last call that it took, if any.
+	previous  string
 	keepAlive *keepAlive
 	since     time.Time
 	// stirred is closed when that read returns, with err.
@@ -47,7 +54,7 @@ func (p *pool) next(socket *idleSocket) (vote *wire.Vote, renewed net.Conn) {
 			proved <- renewed != nil
 		case <-socket.stirred:
 			socket.keepAlive.ended(socket.since)
-			socket.Close()
+			p.hangUp(socket)
 			return nil, nil
 		}
 	}
@@ -58,7 +65,12 @@ func (p *pool) next(socket *idleSocket) (vote *wire.Vote, renewed net.Conn) {
 // giveUp closes a socket, or leaves it open as a canary.
 func (p *pool) giveUp(socket *idleSocket) {
 	if socket.spent || !p.keepsCanaries() || !socket.keepAlive.adopt(socket.since) {
-		socket.Close()
+		p.hangUp(socket)
+		return
+	}
+	if isClosed(socket.stirred) { // A canary may outlive the pool, so it could deliver nothing.
+		socket.keepAlive.ended(socket.since)
+		p.hangUp(socket)
 		return
 	}
 	_ = socket.SetReadDeadline(socket.since.Add(maxKeepAlive)) // It fails only for a socket that has ended.
@@ -67,6 +79,21 @@ func (p *pool) giveUp(socket *idleSocket) {
 		socket.keepAlive.ended(socket.since)
 		socket.Close()
 	}()
+}
+
+// hangUp closes an idle socket. What stirred it may be another reply to its previous call, and
+// the only sign of a second performance. Anything else, such as a 408, is a plain end.
+func (p *pool) hangUp(socket *idleSocket) {
+	defer socket.Close()
+	if !isClosed(socket.stirred) || socket.err != nil || socket.previous == "" {
+		return
+	}
+	_ = socket.SetReadDeadline(time.Now().Add(lastWordsTime)) // It fails only for a socket that has ended.
+	for {
+		if response, body, err := readResponse(socket.responses); err != nil || !p.passOn(response, body, socket.previous) {
+			return
+		}
+	}
 }
 
 func isClosed(signal <-chan struct{}) bool {

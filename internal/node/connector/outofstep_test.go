@@ -3,6 +3,7 @@ package connector
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -59,6 +60,35 @@ func TestWhatIsLeftOfOneResponseCostsTheSocketsNextCallsNothing(t *testing.T) {
 				connection := connectToScript(t, c.first, c.leftOver+answerTo("b"), answerTo("c"))
 				connection.Send([]*wire.Vote{callVote("a"), callVote("b"), callVote("c")})
 				wantReceived(t, connection, append(c.want, "b {}", "c {}")...)
+			})
+		})
+	}
+}
+
+func TestAnIdleSocketPassesOnOnlyRepliesToItsPreviousCallBeforeItEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		leftOver string
+		repeats  int
+	}{
+		"a second reply":          {answerTo("a"), 1},
+		"a second and a third":    {answerTo("a") + "\r\n" + answerTo("a"), 2},
+		"a reply and a farewell":  {answerTo("a") + response(408, ""), 1},
+		"a farewell":              {response(408, `{"call":"a","reply":{}}`), 0},
+		"another call's reply":    {answerTo("z"), 0},
+		"a void":                  {response(200, `{"call":"a","void":true}`), 0},
+		"a reply that never ends": {strings.TrimSuffix(answerTo("a"), "}"), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				connection, began := connectToScript(t, answerTo("a")+c.leftOver), time.Now()
+				connection.Send([]*wire.Vote{callVote("a")})
+				wantReceived(t, connection, slices.Repeat([]string{"a {}"}, 1+c.repeats)...)
+				if reply, err := connection.Receive(); !errors.Is(err, ErrWorn) || time.Since(began) > lastWordsTime {
+					t.Fatalf("got %v, %v after %v", reply, err, time.Since(began))
+				}
+				if unsent := drain(t, connection); len(unsent) > 0 {
+					t.Errorf("handed back %v", unsent)
+				}
 			})
 		})
 	}
