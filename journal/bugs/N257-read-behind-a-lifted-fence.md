@@ -17,4 +17,4 @@ To refuse it as its entry is applied would have missed a read that came just bef
 **Reviewed.** A second engineer saw the test fail without the fix, and the first case gave no wrong answer in three restores. With real processes, two paused followers of each cell were then sent both reads at the JSON and FHIR doors,
 and resends by JSON, HL7 and a stream. Of about 31,000 requests, across 4 restores, 13 moves, 10 installed snapshots and 10 runs of `confirm-time`, none got a stale answer. Without the fix, the same script got six in five restores, all from the JSON read of doses.
 A halt for the clocks was not played. An operator's read that works during a halt can now also get 503 just as a fence is lifted.
-An order that waits has a gap of the same kind, which this fix does not close. If the replay puts a different order under its id, and its wait ends after the fence is lifted, `Cancel` answers it with that order's record.
+An order that waits has a gap of the same kind, which this fix does not close: [N264](N264-waiting-order-gets-anothers-record.md).

@@ -103,9 +103,11 @@ func (r *Replica) Cancel(request *Request) {
 		return
 	case request.watching:
 		admit := request.Command.GetAdmit()
-		if answer = (Answer{Request: request, Refusal: engine.Halted}); r.engine.Halt() == "" {
-			answer = Answer{Request: request, Record: r.engine.Record(admit.Tenant, admit.Id)}
-			answer.Unavailable = answer.Record == nil // Lifting a fence has discarded the task.
+		if r.engine.Halt() != "" {
+			answer = Answer{Request: request, Refusal: engine.Halted}
+		} else if request.incarnation == r.engine.Incarnation() { // A replay can discard the task, or put another under its id.
+			answer.Record = r.engine.Record(admit.Tenant, admit.Id)
+			answer.Unavailable = answer.Record == nil
 		}
 		if c.watching[request.admission] = slices.DeleteFunc(c.watching[request.admission], is); len(c.watching[request.admission]) == 0 {
 			delete(c.watching, request.admission)

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
@@ -110,5 +112,40 @@ func TestAReadThatAFenceIsLiftedBehindIsNotAnsweredAtItsOldPosition(t *testing.T
 		if i < 0 || answers[i].Unavailable != (readAt < 2) || c.replicas[1].Engine().LastPosition() == 0 {
 			t.Errorf("with a read %s, the answers were %+v", name, answers)
 		}
+	}
+}
+
+func TestAnOrderThatWaitsThroughAReplayIsNotToldOfAnotherOrderUnderItsID(t *testing.T) {
+	c := newCell(t)
+	r, now := c.replicas[1], time.Unix(1_800_000_000, 0).Add(c.now/2)
+	admit, err := pharmacytest.Admit(pharmacy.Order{Hospital: "h", OrderID: "o", Patient: "bob", Cabinet: "c", Drug: "d", Quantity: 1, OrderedAt: now.Format(time.RFC3339Nano)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	commit := func(command *wire.Command) *replica.Request {
+		request := &replica.Request{Tenant: "h", Command: command}
+		r.Submit(request)
+		c.run(100 * time.Millisecond)
+		return request
+	}
+	waiting := commit(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}}) // There are no shims, so it stays in flight.
+	commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: &wire.Testimony{Disputed: true, Point: &wire.Point{Cell: "a"}}}})
+	annsDose := &wire.Trace{Attempts: []*wire.Evidence{
+		{Call: "a:5:h:o:formulary:1", Request: []byte(`{"drug":"d"}`), Replies: [][]byte{[]byte(enginetest.Free)}, AtUs: now.UnixMicro()},
+		{
+			Call: "a:5:h:o:cabinet:1", Replies: [][]byte{[]byte(enginetest.Released)}, AtUs: now.UnixMicro(),
+			Request: []byte(`{"hospital":"h","order_id":"o","patient":"ann","cabinet":"c","drug":"d","quantity":4}`),
+		},
+	}}
+	run := &wire.Replay{Run: 7}
+	commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run}}})
+	commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run, Traces: []*wire.Trace{annsDose}}}})
+	commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 8, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: &wire.Replay{Run: 7, Pages: 1}}}}}})
+	if record := r.Engine().Record("h", "o"); r.Engine().Halt() != "" || !bytes.Contains(record, []byte("ann")) {
+		t.Fatalf("the halt is %q, and the record %q", r.Engine().Halt(), record)
+	}
+	r.Hurry(waiting)
+	if answers := c.step(1); len(answers) != 1 || !answers[0].Unavailable {
+		t.Errorf("it was answered with %+v", answers)
 	}
 }
