@@ -10,9 +10,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/mllp"
@@ -23,8 +24,9 @@ import (
 const (
 	maxMessageBytes = 256 << 10
 	maxOrders       = 64 // in one message
-	// maxOwed bounds a connection's messages that have had a CA and await the rest.
-	maxOwed = 32
+	// maxOwedBytes bounds the exchangeBytes of a connection's messages that have had a CA and await
+	// the rest. At that it is read no further, which loses no ACK, as the gate's eviction would.
+	maxOwedBytes = 32 << 20
 
 	// A connection is closed when its next message takes this long to arrive:
 	// maxStranger until it has shown a token, and then maxIdle.
@@ -73,9 +75,9 @@ func (d *Door) TCP() once.TCPDoor {
 // attend takes a connection's messages one at a time, so that their orders are
 // admitted in the order sent.
 func (d *Door) attend(ctx context.Context, socket once.Conn) {
-	var owed errgroup.Group
-	owed.SetLimit(maxOwed)
+	var owed sync.WaitGroup
 	defer owed.Wait()
+	room := semaphore.NewWeighted(maxOwedBytes)
 
 	reader := mllp.NewReader(socket, maxMessageBytes)
 	for patience := maxStranger; ; patience = maxIdle {
@@ -91,11 +93,11 @@ func (d *Door) attend(ctx context.Context, socket once.Conn) {
 		}
 		held := exchangeBytes(frame)
 		socket.Hold(held)
-		if send(socket, x.answer(ctx)); x.owesOutcome {
-			owed.Go(func() error {
+		if send(socket, x.answer(ctx)); x.owesOutcome && room.Acquire(ctx, int64(held)) == nil {
+			owed.Go(func() {
+				defer room.Release(int64(held))
 				defer socket.Release(held)
 				send(socket, x.outcome(ctx))
-				return nil
 			})
 		} else {
 			socket.Release(held)
