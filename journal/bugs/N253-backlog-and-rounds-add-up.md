@@ -22,3 +22,8 @@ The row `hot-bin` at 600 orders a second met no 429 before the fix or with it. S
 **Cost.** Behind a backlog, rounds get 429 sooner. At the stand-ins' pace, a bin that goes one at a time takes about 27 orders behind one hospital's full flood, and about 12 behind that of many, where it took 64.
 Some of those refused would have been served: the rule does not know how much of the backlog a chain's first call has already passed, nor whether its orders will need a register that has one.
 As in O1, no rule at admission can foresee that a system, or the cell's own machine, will become much slower than it has been. Rounds behind a full backlog have a margin of about a tenth for that.
+
+**Reviewed.** By a tester who did not write the fix. The first two tests fail when the backlog is left out of the sum. In the first case, on real processes, no order failed, and the longest wait was 27.5 s.
+In a like case with other traffic beside it, 9 orders failed with the backlog left out, and none with the fix. These met no 429 either way, in one run each: 300 orders a second under either ordering,
+with 400 more on one ordered bin or with a pause of the cabinet for 14 s, and 55 at once for a bin that goes one at a time. In lanes, a flood at a narrow cabinet refused no other hospital's orders, though some came three at once for a patient.
+The peak of 3,000 a second was not played.

@@ -12,3 +12,6 @@ The one dose raised `performed_twice` and counted twice, the order stayed in dou
 **Test.** `TestAnACKThatIsNotAAAnswersNothingButIsProofIfItSaysPerformed` has the case. In the tester's script that order is now dispensed, with no incident. With an AA in place of the CA it is [N260](N260-preliminary-value-is-believed.md).
 
 **Cost.** A second release that is reported only by such an ACK does not count until `reconcile` is run, as before N246.
+
+**Reviewed.** By a tester who did not write the fix. Its test fails when `ProofIn` ignores OBX-11. In the first case, on real processes, the order was dispensed with no incident,
+`reconcile` passed, and the patient's next order was dispensed. The same run still showed N260. By reading, one value that is not final is enough to drop the proof, even if `released` is final.

@@ -12,3 +12,8 @@
 In three runs of the tester's script the call was made once, and stayed in doubt for a person.
 
 **Cost.** As N246's.
+
+**Reviewed.** By a tester who did not write the fix. Each test fails when its half of the fix does nothing. No test of `shimd` covers the lines in `ask` that join the two.
+In the first case, on real processes, the call was made once. So was each of 44 calls whose questions got such proof in other ways: 300 times over, as the question timed out, under a wrong MSA-2,
+after proof for other calls, or before junk, silence or a hang-up. With the fix taken out, 17 of them were made twice.
+The shim did not panic. By reading, `Proved` always finds its asker: only the end of that same `Ask` removes it, and that is queued after the proof.

@@ -14,3 +14,7 @@ To pass over logged calls would have lost that measure once the cell's own had e
 **Test.** `TestAReplayedOrdersWaitForItsReleaseIsNoSignOfASlowFormulary`. `TestAReplayedOrderStillShowsALaterReplayThatTheSystemsClocksAreSlow` passes with or without the fix, and checks that a dose still counts for a whole day.
 
 **Cost.** A stored call's times may be before its task's stamp, as they already could after a change of leader. It is part of format 11.
+
+**Reviewed.** By a tester who did not write the fix. The first test fails when the time is held to the stamp again. In the first case, on real processes, the replies were the same and the date was the cabinet's line.
+With the fix taken out, a reply changed and a date was 10 s late. Two random runs of backups and restores under load, with 13,187 orders, broke no check.
+By reading, the timeline shows such a call at its task's stamp, and an earlier time only makes `reconcile` more careful. Slow clocks were not played on real processes.
