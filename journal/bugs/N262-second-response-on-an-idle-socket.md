@@ -14,3 +14,7 @@ Nothing is written, and the keep-alive is noted before the read, as it was.
 
 **Cost.** A set whose idle socket gets such a reply, or part of a response, is replaced up to 0.2 s later. A socket that has been given up counts as hung up, even if it stays open as a canary:
 a reply that comes on it later is not read, nor is one that takes over 0.2 s to arrive whole. Only `reconcile` finds those, as docs/promises.md says.
+
+**Reviewed.** A second engineer saw the three cases fail without the fix, and the first case gave one incident and `dose_limit` in each of its three forms. Then 900 orders went to an HTTP cabinet, without TLS, that misbehaved on 36 of them in 12 ways.
+All were dispensed, and no call was sent twice. Fifteen that were performed again had an incident, and the extra dose counted, whether its reply came plain, chunked, in pieces, with a third or before a 408. A copy of the first reply, a 408, garbage and half a status line raised none.
+Two kinds still went unread, so that their doses did not count: a reply that took 0.5 s to arrive, and one behind a response that said `Connection: close`, at which the shim hangs up.

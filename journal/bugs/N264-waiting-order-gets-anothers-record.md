@@ -12,3 +12,6 @@ That sender got AA, 201 or 200, though its dose never left.
 **Test.** `TestAnOrderThatWaitsThroughAReplayIsNotToldOfAnotherOrderUnderItsID` fails without the fix. The tester's script got 503, 503 and AR in two runs of two.
 
 **Cost.** An order that is still pending when its wait ends gets 503 and not 202, if a fence was lifted during that wait.
+
+**Reviewed.** A second engineer saw the test fail without the fix, and the first case got 503, 503 and AR. With real processes, orders under reused ids then waited through `unfence` at all five replicas.
+In two runs all ten got 503, and 422 when sent again. Without the fix all five of one run got Ann's record. A true resend that waited beside them got its own `dispensed`, and no dose left twice. Streams were not played.
