@@ -12,7 +12,9 @@ from ..senders import Senders
 from .barrage import Barrage
 from .clocks import ClockFaults
 from .disks import DiskFaults
+from .doors import Doors
 from .edges import Edges
+from .lanes import LaneFaults
 from .links import LinkFaults
 from .moves import MoveFaults
 from .operations import Operations
@@ -25,8 +27,8 @@ from .systems import SystemFaults
 from .vocabularies import Vocabularies
 
 
-class Storm(Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults, ClockFaults, Operations, MoveFaults, People, Restores, Returns, Spares,
-            Vocabularies, Edges, Senders, Faults):
+class Storm(Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults, LaneFaults, ClockFaults, Operations, MoveFaults, People, Restores, Returns,
+            Spares, Vocabularies, Doors, Edges, Senders, Faults):
     def __init__(self, machine, network, relays, folder, seed):
         super().__init__(machine, folder, seed)
         self._network, self._relays, self._folder = network, relays, folder

@@ -52,6 +52,42 @@ class Returns:
             time.sleep(8)
         self._machine.start(*others[:2])
 
+    def unreached_suspect(self, damage, way):
+        """A replica comes back damaged, and only its link to the leader is cut. It must be trusted, and then serve as one of three."""
+        leader, suspect, other, *_ = self._replicas()
+        self._prepare(damage, [suspect])
+        self._machine.kill(suspect)
+        self._damage(damage, [suspect])
+        self._network.cut(self._links([suspect], [leader], way))
+        self._machine.start(suspect)
+        self._await_trust(suspect)
+        self._machine.kill(leader, other)
+        with self._outage([leader, other]):
+            time.sleep(6)
+        self._network.heal()
+        self._machine.start(leader, other)
+
+    def vouch_for_old_disks(self, then):
+        """Two replicas find their disks rolled back. Then comes a "reboot", another "rollback" or a mere crash ("keep"). No vouch may be taken."""
+        replicas = self._random.sample(self._replicas(), 5)
+        old = replicas[:2]
+        self._prepare("rollback", old)
+        self._machine.kill(*replicas)
+        with self._outage(replicas):
+            self._machine.roll_back(*old)
+            self._machine.start(*replicas[:3])
+            time.sleep(3)
+            self._machine.kill(*old)
+            self._damage(then, old)
+            self._machine.start(old[0])  # One is vouched for while it runs, and the other while it is stopped.
+            time.sleep(2)
+            for name in old:
+                if "REFUSED" not in self._try("vouch", name):
+                    self._found("forgotten", f"a vouch for {name} was taken though it had found its disk rolled back, in {self._line['fault']}")
+            self._machine.start(old[1])
+            time.sleep(2)
+        self._machine.start(*replicas[3:])
+
     def _await_trust(self, name):
         give_up = time.monotonic() + 40
         while not self._status(name).get("trusted"):

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from driver.record import now_us
 
 from ..network import between
-from ..watchers import new_order
+from ..watchers import Lookout, new_order
 
 
 class SlowFaults:
@@ -48,6 +48,39 @@ class SlowFaults:
             with self._slowness(15):
                 time.sleep(20)
         self._machine.start(*others[:2])
+
+    def snapshot_senders_die(self, sync_s):
+        """Leaders keep dying while a follower on an empty, slow disk takes its snapshot. It must be trusted."""
+        time.sleep(5)
+        late = self._replicas()[-1]
+        self._machine.kill(late)
+        self._machine.wipe(late)
+        self._machine.start(late)
+        with self._slow_syncs([late], float(sync_s)), self._outage([late]):
+            for _ in range(4):
+                time.sleep(self._random.uniform(0.5, 3))
+                leader = next(name for name in self._replicas() if name != late)
+                self._machine.kill(leader)
+                time.sleep(0.5)
+                self._machine.start(leader)
+            self._await_trust(late)
+
+    def slow_third(self, sync_s):
+        """Three are down for 10 s, and one of them returns on a slow disk. Four more operators run `unidose status` meanwhile."""
+        victims = self._replicas()[self._random.choice([0, 1]):][:3]
+        self._machine.kill(*victims)
+        with self._outage(victims):
+            time.sleep(10)
+        lookouts = [Lookout(self._deployment, self._folder) for _ in range(4)]
+        self._machine.start(victims[0])
+        with self._slow_syncs(victims[:1], float(sync_s)):
+            for lookout in lookouts:
+                lookout.start()
+                time.sleep(0.25)
+            time.sleep(10)
+        for lookout in lookouts:
+            lookout.stopping.set()
+        self._machine.start(*victims[1:])
 
     def hung_disk(self, count, *company):
         """The syncs of the leader and count - 1 others take 10 s. It excuses nothing."""

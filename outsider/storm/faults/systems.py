@@ -134,6 +134,14 @@ class SystemFaults:
         self._machine.resume(*paused)
         time.sleep(5)
 
+    def short_cut(self, system, way, for_s):
+        """Packets between a shim and its system are dropped for under half the deadline. TCP sends them again, so no order may fail."""
+        self._line |= {"holds_calls": True, "fails_none": True}
+        self._network.cut(self._links(["shim-" + system], ["standin-" + system], way))
+        time.sleep(float(for_s))
+        self._network.heal()
+        time.sleep(15)
+
     def hung(self, system, for_s, *company):
         """A system takes calls and answers none."""
         self._excuse(system)
