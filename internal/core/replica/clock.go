@@ -87,8 +87,9 @@ func (r *Replica) noteUptime(p *peer, heartbeat *wire.Heartbeat) {
 
 // toldTheTime reports whether a peer's last heartbeat is recent for certain. One from before a
 // pause of this process says nothing of how long that was, or whether it was a jump of our clock.
+// One that answers no stamp may be as old as this process.
 func (r *Replica) toldTheTime(p *peer) bool {
-	return p.knowsUs && !p.uptime.unvouched && p.uptime.after >= max(r.resumedAt, p.uptime.doubtedAt) &&
+	return p.knowsUs && p.uptime.after > 0 && !p.uptime.unvouched && p.uptime.after >= max(r.resumedAt, p.uptime.doubtedAt) &&
 		r.now-p.uptime.after <= r.timeout()+r.farTime()+maxReadingAge
 }
 

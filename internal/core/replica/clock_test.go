@@ -106,3 +106,16 @@ func hearAll(r *Replica, at, sent, after time.Duration) {
 		r.noteUptime(p, p.heartbeat)
 	}
 }
+
+// Its doubt would be as long as this process has run. When that fell, the engine would take the time since for a mended link.
+func TestAHeartbeatThatAnswersNoStampTellsNoTime(t *testing.T) {
+	const ms = time.Millisecond
+	r := &Replica{Config: Config{ID: 1, Election: 400 * ms}}
+	var tick wire.Entry
+	if hearAll(r, 3500*ms, 3500*ms, 0); r.addTick(&tick) {
+		t.Errorf("the tick is %v", &tick)
+	}
+	if hearAll(r, 3550*ms, 3550*ms, 3545*ms); !r.addTick(&tick) || tick.Uptimes[1].DoubtMs > 5 {
+		t.Errorf("after a round trip the tick is %v", &tick)
+	}
+}

@@ -201,6 +201,7 @@ func (w *world) demandEntries(guesses map[string]guess, raised map[string]int) {
 }
 
 // checkProofStopsAttempts fails if a call that is known to have been performed waits to be made again.
+// A parked task takes its proof only as it resumes, so its call may wait, but must never go out.
 func (r *replicaNode) checkProofStopsAttempts() {
 	e := r.core.Engine()
 	if !r.w.setup.guessing || e.OpenIncidents() == 0 {
@@ -208,7 +209,14 @@ func (r *replicaNode) checkProofStopsAttempts() {
 	}
 	for _, incident := range e.Incidents() {
 		tenant, id, _ := engine.ParseCall(incident.Call)
-		if calls := r.w.decodeRecord(e.Record(tenant, id)).Calls; len(calls) > 0 && calls[r.w.callOf(incident.Call)].Stage == wire.Call_NEEDED {
+		record := r.w.decodeRecord(e.Record(tenant, id))
+		if len(record.Calls) == 0 {
+			continue
+		}
+		switch call := record.Calls[r.w.callOf(incident.Call)]; {
+		case call.Stage == wire.Call_NEEDED && record.Parked:
+			r.w.provenWhileParked[incident.Id] = true
+		case call.Stage == wire.Call_NEEDED, call.Stage == wire.Call_BOUND && !call.Binding.GetStopped() && r.w.provenWhileParked[incident.Id]:
 			r.w.fail("%s would make %s again, in spite of %s", r, id, incident.Id)
 		}
 	}

@@ -64,13 +64,15 @@ type world struct {
 	reached     Counts
 	fingerprint *xxhash.Digest
 	trace       io.Writer
+	// provenWhileParked has the incidents that found their call waiting in a parked task.
+	provenWhileParked map[string]bool
 }
 
 func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 	w := &world{
 		setup: setup, load: setup.load, random: rand.New(rand.NewPCG(seed, 1)),
 		forwarded: map[string]bool{}, hearings: map[string][]hearing{}, counted: map[string]bool{},
-		reached: Counts{}, fingerprint: xxhash.New(), trace: trace,
+		reached: Counts{}, provenWhileParked: map[string]bool{}, fingerprint: xxhash.New(), trace: trace,
 	}
 	w.newBuild(false)
 	for i := range setup.cells {
