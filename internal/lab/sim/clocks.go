@@ -44,7 +44,9 @@ type timeWatch struct {
 	// nowMS is the cell's time at that entry, and corrections are all that it had made by then.
 	nowMS       int64
 	corrections correction.Spans
-	hidden      hiddenTime
+	// slews has a thousandth of each long stop that a slewed correction covers, which is what that shelters.
+	slews  correction.Spans
+	hidden hiddenTime
 	// worstError is the most that it was off, either way, while the cell was not halted.
 	worstError time.Duration
 	// worstSlew is the most that it was off by no more than a slew. The worst error won't do for that:
@@ -182,7 +184,7 @@ func (c *cell) checkTime(r *replicaNode) {
 	}
 	if c.forgetful && e.LastAdmission() == 0 && t.leastLead != nil {
 		// It was restored with no task. Those that it rebuilds are dated by the action logs, which have the true time.
-		*t.leastLead = max(*t.leastLead, -t.correctedBy(w.clock().UnixMilli()))
+		*t.leastLead = max(*t.leastLead, -t.unagedBy(w.clock().UnixMilli()))
 	}
 	c.checkGaps(e.Timekeeping())
 	c.noteHiddenTime(r.last.Applied)
@@ -224,7 +226,7 @@ func (c *cell) checkTime(r *replicaNode) {
 	if t.lead > slack+clocksAgree {
 		w.fail("the time of cell %s is %v ahead, so all that it holds expires early", c.name, t.lead)
 	}
-	if lead := t.lead - t.correctedBy(e.NowMS()); t.leastLead != nil && lead-*t.leastLead > slack {
+	if lead := t.lead - t.unagedBy(e.NowMS()); t.leastLead != nil && lead-*t.leastLead > slack {
 		w.fail("cell %s takes a task to be %v older than it is", c.name, lead-*t.leastLead)
 	}
 }
@@ -232,7 +234,7 @@ func (c *cell) checkTime(r *replicaNode) {
 // noteAdmission is told of every record that a client gets.
 func (w *world) noteAdmission(j *job) {
 	t, lead := &w.cell(j.record.Cell).time, time.UnixMilli(j.record.AdmittedMs).Sub(j.sentAt)
-	if lead -= t.correctedBy(j.record.AdmittedMs); t.leastLead == nil || lead < *t.leastLead {
+	if lead -= t.unagedBy(j.record.AdmittedMs); t.leastLead == nil || lead < *t.leastLead {
 		t.leastLead = &lead
 	}
 }

@@ -19,6 +19,10 @@ func (c *cell) checkCorrections(e *engine.Engine, lastMS int64) {
 	}
 	for _, made := range e.Timekeeping().Corrections {
 		span := correction.Span{FromUS: made.FromMs * 1000, ToUS: made.ToMs * 1000}
+		if sinceMS := max(made.FromMs, lastMS); made.Slewed && made.ToMs-sinceMS > clocksAgree.Milliseconds() {
+			// The slack of checkTime has room for the slew of a running cell, but not for that of a long stop.
+			t.slews = append(t.slews, correction.Span{FromUS: span.ToUS - (made.ToMs - sinceMS), ToUS: span.ToUS})
+		}
 		if made.Slewed || slices.Contains(t.corrections, span) {
 			continue
 		}
@@ -35,8 +39,15 @@ func (c *cell) checkCorrections(e *engine.Engine, lastMS int64) {
 }
 
 // correctedBy is the sum of the corrections up to that time of the cell.
-func (t *timeWatch) correctedBy(atMS int64) (sum time.Duration) {
-	for _, span := range t.corrections {
+func (t *timeWatch) correctedBy(atMS int64) time.Duration { return sumThrough(t.corrections, atMS) }
+
+// unagedBy is how much of the cell's time up to then ages nothing.
+func (t *timeWatch) unagedBy(atMS int64) time.Duration {
+	return t.correctedBy(atMS) + sumThrough(t.slews, atMS)
+}
+
+func sumThrough(spans correction.Spans, atMS int64) (sum time.Duration) {
+	for _, span := range spans {
 		if span.ToUS <= atMS*1000 {
 			sum += time.Duration(span.ToUS-span.FromUS) * us
 		}
