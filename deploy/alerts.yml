@@ -1,4 +1,4 @@
-# Prometheus alert rules. Each runbook annotation names a section of docs/runbook.md.
+# Prometheus alert rules. Each runbook annotation is the path of the section that says what to do.
 # They expect the job names of prometheus.yml. Disks are for your node exporter.
 groups:
   - name: unidose
@@ -9,28 +9,28 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} {{ $labels.system }} calls of cell {{ $labels.cell }} are in doubt, and need a pharmacist"
-          runbook: a-call-in-doubt
+          runbook: docs/operating/doubts.md#a-call-in-doubt
 
       - alert: UnidoseIncident
         expr: max by (cell) (unidose_incidents_open and on (cell, node) (unidose_replica_serving == 1 or on (cell, node) unidose_cell_halted == 1)) > 0
         labels: {severity: page}
         annotations:
           summary: "Cell {{ $labels.cell }} has {{ $value }} open incidents: a patient may have had a wrong dose"
-          runbook: an-incident
+          runbook: docs/operating/doubts.md#an-incident
 
       - alert: UnidoseReportRefused
         expr: sum by (cell) (increase(unidose_refused_reports_total[15m])) > 0
         labels: {severity: page}
         annotations:
           summary: "A shim of cell {{ $labels.cell }} made a report that it had no right to make: its key may have been stolen"
-          runbook: a-refused-report
+          runbook: docs/operating/doubts.md#a-refused-report
 
       - alert: UnidoseCellFenced
         expr: max by (cell) (unidose_cell_fenced) == 1
         labels: {severity: page}
         annotations:
           summary: "Cell {{ $labels.cell }} has forgotten something, and releases nothing until an operator acts"
-          runbook: a-fenced-cell
+          runbook: docs/operating/disaster-recovery.md#a-fenced-cell
 
       - alert: UnidoseCellNotServing
         expr: sum by (cell) (unidose_replica_serving) == 0 or (count by (cell) (up{job="unidose-replica"}) unless count by (cell) (unidose_replica_serving))
@@ -38,7 +38,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No replica of cell {{ $labels.cell }} is taking orders"
-          runbook: a-lost-majority
+          runbook: docs/operating/disaster-recovery.md#a-lost-majority
 
       - alert: UnidoseNoReplicaToSpare
         expr: sum by (cell) (unidose_replica_serving) <= 3 > 0
@@ -46,7 +46,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Cell {{ $labels.cell }} is down to {{ $value }} serving replicas: one more loss stops it"
-          runbook: a-lost-zone
+          runbook: docs/operating/outages.md#a-lost-zone
 
       - alert: UnidoseNodeDown
         expr: up{job=~"unidose-.*"} == 0 or unidose_responsive == 0
@@ -54,7 +54,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is not responding"
-          runbook: a-lost-machine
+          runbook: docs/operating/outages.md#a-lost-machine
 
       - alert: UnidoseReplicaNotServing
         expr: unidose_replica_serving == 0
@@ -62,14 +62,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} is running but takes no orders; its /readyz says why"
-          runbook: a-lost-machine
+          runbook: docs/operating/outages.md#a-lost-machine
 
       - alert: UnidoseDiskSetAside
         expr: unidose_replica_disk_lost{how="set_aside"} == 1
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} found its disk damaged, and has not caught up yet"
-          runbook: a-diverged-or-damaged-replica
+          runbook: docs/operating/outages.md#a-diverged-or-damaged-replica
 
       - alert: UnidoseClockWrong
         expr: max by (cell, replica) (unidose_clock_wrong) == 1
@@ -77,14 +77,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.replica }} disagrees with the time of cell {{ $labels.cell }}"
-          runbook: a-wrong-clock
+          runbook: docs/operating/clocks.md#a-wrong-clock
 
       - alert: UnidoseMostClocksWrong
         expr: sum by (cell) (max by (cell, replica) (unidose_clock_wrong)) >= 3
         labels: {severity: page}
         annotations:
           summary: "Most clocks of cell {{ $labels.cell }} disagree with its time; at an hour apart, it halts"
-          runbook: a-wrong-clock
+          runbook: docs/operating/clocks.md#a-wrong-clock
 
       - alert: UnidoseSystemOutOfReach
         expr: max by (cell, system) ((unidose_system_open - unidose_system_on_probation) and on (cell, node) unidose_replica_serving == 1) < 1
@@ -92,7 +92,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Cell {{ $labels.cell }} cannot reach {{ $labels.system }}, or it has fallen silent"
-          runbook: an-outside-system-out-of-reach
+          runbook: docs/operating/outages.md#an-outside-system-out-of-reach
 
       - alert: UnidoseOrdersDeferred
         expr: max by (cell) (unidose_orders_deferred and on (cell, node) unidose_replica_serving == 1) > 0
@@ -100,7 +100,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} orders of cell {{ $labels.cell }} are released and not yet billed"
-          runbook: deferred-calls
+          runbook: docs/operating/outages.md#deferred-calls
 
       # One hospital is refused at half of the limit.
       - alert: UnidoseDeferredNearLimit
@@ -108,28 +108,28 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Cell {{ $labels.cell }} owes so many calls that it will soon refuse orders"
-          runbook: deferred-calls
+          runbook: docs/operating/outages.md#deferred-calls
 
       - alert: UnidoseBadReplies
         expr: increase(unidose_shim_bad_replies_total[15m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.system }} gave replies that could not be used; the log of {{ $labels.node }} names the calls"
-          runbook: a-bad-reply
+          runbook: docs/operating/doubts.md#a-bad-reply
 
       - alert: UnidoseReplicaOutvoted
         expr: increase(unidose_shim_dissents_total[1h]) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.replica }} voted for a different {{ $labels.system }} call than its peers"
-          runbook: a-diverged-or-damaged-replica
+          runbook: docs/operating/outages.md#a-diverged-or-damaged-replica
 
       - alert: UnidoseOrdersFailing
         expr: sum by (cell) (increase(unidose_order_answers_total{outcome="failed"}[5m])) > 0
         labels: {severity: page}
         annotations:
           summary: "Orders of cell {{ $labels.cell }} have failed, and released nothing"
-          runbook: slow-refused-or-failing-orders
+          runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
 
       - alert: UnidoseOverloaded
         expr: sum by (cell) (rate(unidose_order_answers_total{outcome="overloaded"}[1m])) > 0
@@ -137,7 +137,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Cell {{ $labels.cell }} keeps answering 429"
-          runbook: slow-refused-or-failing-orders
+          runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
 
       - alert: UnidoseAuthenticationFailing
         expr: sum by (cell, door) (increase(unidose_failed_authentications_total[5m])) > 10
@@ -145,7 +145,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Clients of cell {{ $labels.cell }} keep showing bad tokens at the {{ $labels.door }} door"
-          runbook: tokens
+          runbook: docs/operating/keys.md#tokens
 
       - alert: UnidoseOrdersSlow
         expr: histogram_quantile(0.99, sum by (cell, le) (rate(unidose_order_wait_seconds_bucket[5m]))) > 2.5
@@ -153,7 +153,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "One order in a hundred waits over 2.5 s in cell {{ $labels.cell }}"
-          runbook: slow-refused-or-failing-orders
+          runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
 
       # A certificate lasts 45 days and is renewed daily, so this is a week of failed renewals.
       - alert: UnidoseCertificateNotRenewed
@@ -162,7 +162,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.node }} has not been renewed for a week"
-          runbook: renewing-certificates
+          runbook: docs/operating/keys.md#renewing-certificates
 
       - alert: UnidoseCertificateExpiring
         expr: unidose_certificate_expiry_timestamp_seconds - time() < 21 * 86400
@@ -170,7 +170,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The {{ $labels.of }} certificate that {{ $labels.node }} uses expires within three weeks"
-          runbook: renewing-certificates
+          runbook: docs/operating/keys.md#renewing-certificates
 
       - alert: UnidoseAuthorityExpiring
         expr: min(unidose_certificate_expiry_timestamp_seconds{of="authority"}) - time() < 180 * 86400
@@ -178,7 +178,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate authority expires within 180 days"
-          runbook: replacing-the-authority
+          runbook: docs/operating/keys.md#replacing-the-authority
 
       - alert: UnidosePortFlooded
         expr: increase(unidose_evicted_connections_total[5m]) > 0
@@ -186,11 +186,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A port of {{ $labels.node }} is full, and keeps closing the connections of a {{ $labels.of }}"
-          runbook: a-flood
+          runbook: docs/operating/slow-orders.md#a-flood
 
       - alert: UnidoseLeaderFlapping
         expr: max by (cell) (changes(unidose_replica_term[15m])) > 6
         labels: {severity: ticket}
         annotations:
           summary: "Cell {{ $labels.cell }} keeps holding elections"
-          runbook: slow-refused-or-failing-orders
+          runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders

@@ -14,7 +14,7 @@ tests:
         eval_time: 45s
         exp_alerts:
           - exp_labels: {cell: a, system: cabinet, severity: page}
-            exp_annotations: {summary: "2 cabinet calls of cell a are in doubt, and need a pharmacist", runbook: a-call-in-doubt}
+            exp_annotations: {summary: "2 cabinet calls of cell a are in doubt, and need a pharmacist", runbook: docs/operating/doubts.md#a-call-in-doubt}
       - {alertname: UnidoseCallInDoubt, eval_time: 2m, exp_alerts: []}
 
   - name: owed calls page before they reach their limit
@@ -29,7 +29,7 @@ tests:
         eval_time: 90s
         exp_alerts:
           - exp_labels: {cell: a, severity: page}
-            exp_annotations: {summary: Cell a owes so many calls that it will soon refuse orders, runbook: deferred-calls}
+            exp_annotations: {summary: Cell a owes so many calls that it will soon refuse orders, runbook: docs/operating/outages.md#deferred-calls}
 
   - name: a cell pages whether its replicas refuse orders or are all gone
     interval: 15s
@@ -44,9 +44,9 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {cell: a, severity: page}
-            exp_annotations: {summary: No replica of cell a is taking orders, runbook: a-lost-majority}
+            exp_annotations: {summary: No replica of cell a is taking orders, runbook: docs/operating/disaster-recovery.md#a-lost-majority}
           - exp_labels: {cell: b, severity: page}
-            exp_annotations: {summary: No replica of cell b is taking orders, runbook: a-lost-majority}
+            exp_annotations: {summary: No replica of cell b is taking orders, runbook: docs/operating/disaster-recovery.md#a-lost-majority}
 
   # The test's clock starts at zero, so each value is the seconds that are left.
   - name: a certificate opens a ticket when its renewals stop, and pages well before it expires
@@ -61,19 +61,19 @@ tests:
         eval_time: 90m
         exp_alerts:
           - exp_labels: {node: a2, of: node, severity: ticket}
-            exp_annotations: {summary: The certificate of a2 has not been renewed for a week, runbook: renewing-certificates}
+            exp_annotations: {summary: The certificate of a2 has not been renewed for a week, runbook: docs/operating/keys.md#renewing-certificates}
           - exp_labels: {node: a3, of: node, severity: ticket}
-            exp_annotations: {summary: The certificate of a3 has not been renewed for a week, runbook: renewing-certificates}
+            exp_annotations: {summary: The certificate of a3 has not been renewed for a week, runbook: docs/operating/keys.md#renewing-certificates}
       - alertname: UnidoseCertificateExpiring
         eval_time: 90m
         exp_alerts:
           - exp_labels: {node: a3, of: node, severity: page}
-            exp_annotations: {summary: The node certificate that a3 uses expires within three weeks, runbook: renewing-certificates}
+            exp_annotations: {summary: The node certificate that a3 uses expires within three weeks, runbook: docs/operating/keys.md#renewing-certificates}
       - alertname: UnidoseAuthorityExpiring
         eval_time: 90m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: The certificate authority expires within 180 days, runbook: replacing-the-authority}
+            exp_annotations: {summary: The certificate authority expires within 180 days, runbook: docs/operating/keys.md#replacing-the-authority}
 
   - name: a system pages when it is closed or silent
     interval: 15s
@@ -87,7 +87,7 @@ tests:
         eval_time: 75s
         exp_alerts:
           - exp_labels: {cell: a, system: billing, severity: page}
-            exp_annotations: {summary: "Cell a cannot reach billing, or it has fallen silent", runbook: an-outside-system-out-of-reach}
+            exp_annotations: {summary: "Cell a cannot reach billing, or it has fallen silent", runbook: docs/operating/outages.md#an-outside-system-out-of-reach}
       - {alertname: UnidoseSystemOutOfReach, eval_time: 2m, exp_alerts: []}
 
   - name: an incident pages until it is closed, even from a halted cell, but not on a stale replica's word
@@ -105,9 +105,9 @@ tests:
         eval_time: 15s
         exp_alerts:
           - exp_labels: {cell: a, severity: page}
-            exp_annotations: {summary: "Cell a has 2 open incidents: a patient may have had a wrong dose", runbook: an-incident}
+            exp_annotations: {summary: "Cell a has 2 open incidents: a patient may have had a wrong dose", runbook: docs/operating/doubts.md#an-incident}
           - exp_labels: {cell: b, severity: page}
-            exp_annotations: {summary: "Cell b has 2048 open incidents: a patient may have had a wrong dose", runbook: an-incident}
+            exp_annotations: {summary: "Cell b has 2048 open incidents: a patient may have had a wrong dose", runbook: docs/operating/doubts.md#an-incident}
       - {alertname: UnidoseIncident, eval_time: 1m, exp_alerts: []}
 
   - name: one refused report pages
@@ -122,4 +122,4 @@ tests:
           - exp_labels: {cell: a, severity: page}
             exp_annotations:
               summary: "A shim of cell a made a report that it had no right to make: its key may have been stolen"
-              runbook: a-refused-report
+              runbook: docs/operating/doubts.md#a-refused-report

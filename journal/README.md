@@ -66,6 +66,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [any-application](any-application.md) | The client, the operator's commands and chaos, without the pharmacy |
 | [driver](driver.md), [bench](bench.md) | How speed is measured |
 | [earlier benchmarks](earlier-benchmarks.md) | The figures up to 6033e26 |
+| [benchmarks of January 6](benchmarks-of-january-6.md) | The figures of 2027-01-04 beside those of 6033e26, and what the fixes after them cost |
+| [checks](checks.md) | What each independent check and each long run found |
 
 ## The bugs since 4d6f7d2
 

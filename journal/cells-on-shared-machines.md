@@ -77,7 +77,7 @@ Parsing without copying was tried in `waits`, and made no difference.
 
 ## What separate machines showed
 
-[The runs](../docs/runs/several-cells.md) were on five 8-core machines in three zones, whose network is emulated on their own cores. Three guesses above were wrong.
+[The runs](runs/several-cells.md) were on five 8-core machines in three zones, whose network is emulated on their own cores. Three guesses above were wrong.
 
 | We had guessed | What we found |
 | --- | --- |

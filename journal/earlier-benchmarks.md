@@ -1,6 +1,6 @@
 # Earlier benchmarks
 
-These were measured up to 6033e26, and "now" means the commit that each section names. [Today's figures](../docs/benchmarks.md) replace them.
+These were measured up to 6033e26, and "now" means the commit that each section names. [Today's figures](benchmarks-of-january-6.md) replace them.
 The figures for Restate are unfair to it, since it ran untuned on a busy machine.
 
 *Added wait* is an order's wait from its scheduled send, less the outside systems' time on its critical path. A failed
@@ -269,7 +269,7 @@ was still rising by about 1 MiB a minute at the end, which the row's tolerance p
 
 At f932330, on machines and zones like those above, with 6,100 uneven hospitals. Each cell has five 2-core replica
 machines, and one 8-core machine for its own four shims, four stand-ins and driver. It is offered 6,500 orders/s for 15
-to 20 s. Each line is one run, and the [commands](../docs/cells.md) are `load --cells`, `audit --cells` and `merge`.
+to 20 s. Each line is one run, and the [commands](../docs/operating/cells.md) are `load --cells`, `audit --cells` and `merge`.
 
 ![Orders a second and added wait, by the number of cells](scaling.svg)
 

@@ -44,7 +44,7 @@ Only about three of a link's 64 samples show such a loss, and three of the four 
 
 ## What real processes showed
 
-Every run is in [the benchmarks](../docs/benchmarks.md). At 3,000 orders/s they found two faults of the design, and one miss that stands.
+Every run is in [the benchmarks](benchmarks-of-january-6.md). At 3,000 orders/s they found two faults of the design, and one miss that stands.
 
 **The trial hid a fault.** The lead settles beside the shims a few seconds after a start, and `late-leader` sometimes struck during the new leader's
 trial. It then kept the lead for over 2 s, and the p99 was 2.8 times calm. A trial now excuses a far worse cost only if the predecessor had one too.

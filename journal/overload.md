@@ -87,8 +87,8 @@ Counted from the flood's start the last is 3.1 times calm, which **misses** the 
 
 - The product grew by about 170 lines. The window and the price of frames are new, and outweigh what was deleted.
 - On an idle machine, twice the capacity was normal again within 2 s, but ten times took 15, 3 and 2 s. A ping flood cost the others 4.4 to 7.0 times their calm p99.
-  [The runs](../docs/runs/one-machine.md) have the rest. `storm` and `slow-storm` were not run there, and the window's own effect on capacity was not measured.
+  [The runs](runs/one-machine.md) have the rest. `storm` and `slow-storm` were not run there, and the window's own effect on capacity was not measured.
 - `chaos` at capacity failed in all three runs. With a fault every second the cell served 2,350 to 2,920 of the 5,000 orders a second that were offered, and the load gave up on its
-  backlog. We first suspected the client's budget, but the backlog cleared at 6,500 to 9,400 a second once the faults ended. [Promises](../docs/promises.md#chaos-at-capacity) has the runs.
+  backlog. We first suspected the client's budget, but the backlog cleared at 6,500 to 9,400 a second once the faults ended. [Promises](checks.md#chaos-at-capacity) has the runs.
 - An order is parsed before it is refused, so that a bad one gets its 400. A refused `PUT` still costs a whole HTTP request.
 - When a queue is first cut, its oldest orders are refused whoever sent them.

@@ -3,7 +3,7 @@
 **Problem.** With a request for each order, a replica has a goroutine, a header, a timer and several hand-offs for each. That was nearly a third
 of the replicas' CPU at 8,000 orders/s.
 
-**Chosen.** `POST /v1/stream` carries lines of JSON both ways ([how to use it](../docs/integration.md#many-orders-on-one-stream)). One goroutine reads
+**Chosen.** `POST /v1/stream` carries lines of JSON both ways ([how to use it](../docs/integration/json.md#many-orders-on-one-stream)). One goroutine reads
 all the lines that have arrived and gives them to the loop as one event. Another writes all the answers that are ready. Neither has a timer.
 A request of its own is now a batch of one, so there is one way into the loop.
 

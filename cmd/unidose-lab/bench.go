@@ -81,7 +81,7 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 	flags.BoolVar(&f.json, "json", false, "print each row as a line of JSON, and the summary on standard error")
 	flags.BoolVar(&f.brief, "brief", false, "print only a line for each row, with its seed and figures")
 	// --plain shows what a client that is not ours would see. No gain was measured: with a slow leader
-	// its p99 was 18.6 ms, against 16.8 with ours (docs/benchmarks.md). Turn it on if your senders
+	// its p99 was 18.6 ms, against 16.8 with ours (docs/performance.md). Turn it on if your senders
 	// will go through a balancer. journal/bench.md describes it, but does not say why it is off.
 	flags.BoolVar(&f.Plain, "plain", false, "send plain HTTP requests through a balancer that polls /readyz, in place of the Go client")
 	// --parallel gets several rows done sooner, by how much was not measured. It is 1 because the rows

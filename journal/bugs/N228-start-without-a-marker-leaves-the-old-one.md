@@ -13,7 +13,7 @@ That was mended, and three replicas were given their copies, with no reboot. The
 On real processes with no boot id, the three old disks now wait, and the order is there once the other two are back.
 
 **Cost.** A replica that may not even look for its marker, as when a folder above `marker_dir` is closed to it, exits at its first write and names the path. One that could not write its marker already did.
-If `marker_dir` merely does not exist and can't be made, it runs as before. A marker in a folder that is moved away and later put back has been restored, which the [promises](../../docs/promises.md) exclude.
+If `marker_dir` merely does not exist and can't be made, it runs as before. A marker in a folder that is moved away and later put back has been restored, which the [promises](../../docs/guarantees.md) exclude.
 
 **Reviewed.** A second tester saw both tests fail without the fix, and played the first case on real processes with the boot's id hidden. Without the fix, the three old disks said that they were ready, and the cell stopped when the others came back.
 With it they waited, and the order was there. A replica whose `marker_dir` could not be made, on a read-only file system, still served. A `marker_dir` that is closed to the replica was not tried. They found no fault.

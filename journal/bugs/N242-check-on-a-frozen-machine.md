@@ -8,7 +8,7 @@
 
 **Found by** the tester of the promises.
 
-**Cause.** The first four met wrong clocks on every machine at once, which [the promises](../../docs/promises.md#if-clocks-are-wrong) exclude. For the other two it was most likely the full cores and disk, as in [N196](N196-check-on-full-cores.md).
+**Cause.** The first four met wrong clocks on every machine at once, which [the promises](../../docs/guarantees.md#if-clocks-are-wrong) exclude. For the other two it was most likely the full cores and disk, as in [N196](N196-check-on-full-cores.md).
 That was not shown. An order that waits through one outage after another can always be made to miss its deadline, but a faster cell would have cleared that backlog between these two.
 
 **Fix.** None. No rule or scenario has changed.

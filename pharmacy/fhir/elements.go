@@ -4,7 +4,7 @@ import "larchfield.example/unidose/pharmacy/intake"
 
 // elements is the allow-list: every element of R4's MedicationRequest, by its path
 // with no indexes. An element that has others listed under it is judged by those, and
-// any other is judged whole. What is not here is refused. docs/fhir-elements.md is
+// any other is judged whole. What is not here is refused. docs/integration/fhir-elements.md is
 // generated from it.
 var elements = []element{
 	honoured("resourceType", "Must be MedicationRequest."),

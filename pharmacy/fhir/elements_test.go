@@ -42,5 +42,5 @@ func TestTheDocumentsListEveryElement(t *testing.T) {
 	}
 	table("MedicationRequest", elements)
 	table("The contained Medication", medicationElements)
-	intaketest.CheckPage(t, "../../docs/fhir-elements.md", page.String())
+	intaketest.CheckPage(t, "../../docs/integration/fhir-elements.md", page.String())
 }

@@ -2,7 +2,7 @@ package hl7
 
 // segments is the allow-list, with the field numbers of version 2.8, which only adds
 // to those before it. A segment or a field that is not here is refused, except that Z
-// segments are ignored. docs/hl7-fields.md is generated from it.
+// segments are ignored. docs/integration/hl7-fields.md is generated from it.
 var segments = []segmentRules{
 	fieldByField("MSH", "message header",
 		harmless(1, 2, "delimiters"),

@@ -55,5 +55,5 @@ func TestTheDocumentsListEveryField(t *testing.T) {
 		}
 	}
 	table("TQ: the components of ORC-7 and RXE-1", "TQ.", timingComponents)
-	intaketest.CheckPage(t, "../../docs/hl7-fields.md", page.String()+others)
+	intaketest.CheckPage(t, "../../docs/integration/hl7-fields.md", page.String()+others)
 }

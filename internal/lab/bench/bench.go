@@ -1,5 +1,5 @@
 // Package bench measures a deployment on one machine, one row of
-// docs/benchmarks.md at a time. Only an audited run yields figures.
+// docs/performance.md at a time. Only an audited run yields figures.
 package bench
 
 import (

@@ -26,7 +26,7 @@ stand-in. One that is not on loopback needs ,tls after its address, or else
 ,insecure to say that its network is trusted.
 
 With --hosts it lays the nodes out over those machines, and writes for each a
-bundle that holds only its own keys: see docs/cells.md.`,
+bundle that holds only its own keys: see docs/operating/deploying.md.`,
 		Example: `  {name} init run
   {name} init run --hosts hosts.toml --data /var/lib/{name}
   {name} init run --base-port 9000 --outside {system}=10.0.0.7:4100,ordered,settle,tls

@@ -102,7 +102,7 @@ func TestALogThatIsNotWholeSettlesNothing(t *testing.T) {
 	}
 }
 
-// This is the limit that docs/promises.md states.
+// This is the limit that docs/guarantees.md states.
 func TestALogCutCleanlyAfterTheLastAnsweredCallCannotBeToldFromAWholeOne(t *testing.T) {
 	d := newDay()
 	d.attempts = d.attempts[:5]

@@ -37,7 +37,7 @@ type Host struct {
 	Runs []config.Role `toml:"runs"`
 }
 
-// ParseHosts reads a hosts file: see docs/cells.md.
+// ParseHosts reads a hosts file: see docs/operating/deploying.md.
 func ParseHosts(text []byte) ([]Region, error) {
 	var file struct {
 		Regions []Region `toml:"region"`

@@ -1,4 +1,4 @@
-# Benchmarks
+# Benchmarks as of 2027-01-06
 
 These figures were measured on 2027-01-04. *Previous* is commit 6033e26. *Now* is the code of that evening, and the pages of single runs name each commit.
 
@@ -22,7 +22,7 @@ Every figure for unidose is from a run with TLS and fsync on, a fresh seed and a
 
 ## What the fixes since 4d6f7d2 cost
 
-Every other section was measured before [these fixes](../journal/README.md#the-bugs-since-4d6f7d2). On 2027-01-06, 4d6f7d2 and aba79c63 ran in turn on one 32-core
+Every other section was measured before [these fixes](README.md#the-bugs-since-4d6f7d2). On 2027-01-06, 4d6f7d2 and aba79c63 ran in turn on one 32-core
 machine, three times each, with clean audits.
 
 | `unidose-lab bench` | Figure | 4d6f7d2 | aba79c63 |
@@ -41,13 +41,13 @@ So a cell still carries the peak. The median order is about 1.5 ms later, and th
 - With 7c24c5d, a p50 of 22.7, 12.0, 10.6 against 11.5, 10.8, 12.1, and a p99 of 105.1, 18.1, 15.5 against 30.0, 16.4, 18.7. The host starved the first runs. The nodes took 8% more processor time.
 - With 0448b05, a p50 of 12.8, 12.4, 15.0 against 11.1, 11.5, 12.7, and a dead leader about 30 ms dearer (86, 94, 119 against 66, 60, 83).
 
-On two cores, which carry less than that rate, 4d6f7d2 served `slow-storm --rate 5000` at 35 to 47%. It was [later](../journal/bugs/O11-client-hangs-up.md) served at 31 to 74%, but at 10 to 12% on a machine whose host withheld its processors.
+On two cores, which carry less than that rate, 4d6f7d2 served `slow-storm --rate 5000` at 35 to 47%. It was [later](bugs/O11-client-hangs-up.md) served at 31 to 74%, but at 10 to 12% on a machine whose host withheld its processors.
 
 These changed too. Each bug's file in the journal has its whole cost.
 
 | What | Change |
 | --- | --- |
-| Format and protocol | The format is now 11. Disks and peers of formats 7 to 10 are refused, and the disks are left as they are. [An upgrade](runbook.md#disks-of-an-earlier-format) stops the cell and rebuilds its orders from the action logs. The cells of a region must reach each other's peer ports (R7), and compare their homes at a roll call (N209). A heartbeat says what log the leader keeps for snapshots (N198). |
+| Format and protocol | The format is now 11. Disks and peers of formats 7 to 10 are refused, and the disks are left as they are. [An upgrade](../docs/operating/upgrades.md#disks-of-an-earlier-format) stops the cell and rebuilds its orders from the action logs. The cells of a region must reach each other's peer ports (R7), and compare their homes at a roll call (N209). A heartbeat says what log the leader keeps for snapshots (N198). |
 | Disks | Each replica may keep 192 MiB of log for a peer that takes a snapshot, whatever the setting (N127, N198). A replica keeps up to three executables (R6), and exits if it has no room for a snapshot (D8). Its state is up to 4 MiB larger (A16), and each entry has a checksum (N72). A tenant's plain values take twice the room once it has moved back (N52). A replica exits if it may not look into `marker_dir` (N228). |
 | Commands | `grow` never gives a name twice, and keeps a list of them in `keys/cell-names` (N199). `unfence` needs `--log` for every system (R1), and has the new flag `--whole-since` (N51). `export` has the new flag `--copies`, for after a restore, and its route and the trail's take `copies` (N215). `reconcile` marks its resolutions as `logged` (N57). `vouch` for a stopped replica must run as its folder's owner (R10). `doubts`, `incidents` and `reconcile` work on the cells in reach, and exit 1 if one is not (R8). `reconcile` refuses a folder that lacks a cell (N227, N243), and raises incidents for the unexplained calls of a removed cell (N240). `status` exits 1 while any order is held up (O9). `confirm-time` only chooses between times that are near (R9). `token list` says where a token differs (S8). `acts` lists moves, vouches and replays (S10). Every command prints UTC (L3). `resolve` takes a reply to a read-only call, and a doubt says if it `needs_nobody` (N211). |
 | Refused at a door | An order with no date (F1). A patient's id from an authority that is not listed (F3). A FHIR search by `Patient/` where that is not the hospital's number (F4). An HL7 order of over 8 KiB (S2), or from a facility with no table if its hospital's site moves the order's id (N162). A FHIR extension that forbids or replaces the order (N121). Some doubtful texts and dates (N8, N9, N10, F10). An unprintable token or subject (S9, N1). An HTTP/1.1 connection ends with its stream (F8). A 422 for an order that is too far ahead has the `cause` `too_early` (N173). A FHIR read by the digest that stands for an id which FHIR cannot spell gets 400, and that digest has a new form (N219). The routes of doubts and incidents send the headers `Unidose-Cells` and `Unidose-Cell` (N218, N233, N243). An order whose period of under 5 minutes has ended (N222). A course, or an overdue dose, whose order takes effect later than its start (N244). An HL7 dose in mg whose only strength is another product's (N245). A bare quantity that a site has moved, beside a measure in RXE-11 (N247). |
@@ -70,8 +70,8 @@ These changed too. Each bug's file in the journal has its whole cost.
 | | p99.9, ms | 127 | 77 | 0.6 of previous | **missed**: 0.66 |
 | a small machine, with zones | p50, p99 and p99.9, ms | 53, 80, 132 | 32, 53, 64 | 0.8, 0.8 and 0.6 of previous | met, but previous was short of processors |
 
-Two designs were meant to shorten the wait across zones: [a lead that settles beside the shims](../journal/lead.md), and
-[followers that count syncs themselves](../journal/commit-notice.md). Both need machines of one zone to be closer than those of two, and the five machines were not.
+Two designs were meant to shorten the wait across zones: [a lead that settles beside the shims](lead.md), and
+[followers that count syncs themselves](commit-notice.md). Both need machines of one zone to be closer than those of two, and the five machines were not.
 
 ## When one thing is slow
 
@@ -97,7 +97,7 @@ Two designs were meant to shorten the wait across zones: [a lead that settles be
 | `wiped-on-zones` | A wiped machine fetches 22 million orders, one run | large machines | times calm | not run | 1.0 | 1.5 | met |
 | `jitter` | 20 minutes with 30 ms of jitter, one run | a small machine | elections, and moves of the lead | 0, 0 | 0, 1 | 0, 1 | met |
 
-A leader that is cut off costs about 170 ms, and a split vote up to 200 more. [Two other designs](../journal/lead.md#what-real-processes-showed) did no better.
+A leader that is cut off costs about 170 ms, and a split vote up to 200 more. [Two other designs](lead.md#what-real-processes-showed) did no better.
 
 ## When disks crawl, or an outside system is away
 
@@ -189,7 +189,7 @@ so its added waits, of 42 ms at p50 and 720 at p99, say little.
 | memory of the cabinet's shim | 54 | 54 | 53 | 54 | 55 | 55 |
 
 The row's tolerance passes all of these as flat. After the first 15 minutes three replicas grew by 7 MiB at most, but **the fourth grew by 0.4 MiB a minute**,
-and no profile was taken. An earlier build, ce28215, grew by about 1 MiB a minute. [Profiles of a later run](../journal/bugs/A17-memory-in-the-soak.md), 25 minutes at the peak,
+and no profile was taken. An earlier build, ce28215, grew by about 1 MiB a minute. [Profiles of a later run](bugs/A17-memory-in-the-soak.md), 25 minutes at the peak,
 found a flat live heap. Only Pebble's cache and some pools grew, in steps, and each has a limit.
 
 ## Beside Restate
@@ -217,5 +217,5 @@ go build ./cmd/unidose-lab
 ```
 
 Inside the source tree the tool builds `unidose` afresh for each run. Elsewhere it uses the `unidose` beside it, or the one that `$UNIDOSE` names.
-Rows on zones need Linux and root. [The journal](../journal/bench.md) says what each fault and figure means, and keeps the
-[earlier figures](../journal/earlier-benchmarks.md), among them those for a leader or a zone that is killed, which were not measured again.
+Rows on zones need Linux and root. [The journal](bench.md) says what each fault and figure means, and keeps the
+[earlier figures](earlier-benchmarks.md), among them those for a leader or a zone that is killed, which were not measured again.

@@ -1,6 +1,6 @@
 # When something is slow or away
 
-These are the single runs behind [the benchmarks](../benchmarks.md). Every figure in ms is *added wait*: an order's wait, less the time that the outside systems took. The rate is 3,000 orders/s unless a row says 23.
+These are the single runs behind [the benchmarks](../benchmarks-of-january-6.md). Every figure in ms is *added wait*: an order's wait, less the time that the outside systems took. The rate is 3,000 orders/s unless a row says 23.
 A maximum is over the orders that were behind no other in a lane. Every run had a fresh seed and a clean audit.
 
 | Build | What it is |

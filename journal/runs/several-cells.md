@@ -1,6 +1,6 @@
 # Several cells on five machines, and 130,000 orders/s
 
-These are the single runs behind [the benchmarks](../benchmarks.md). *Now* is 2444eef on the five machines and aaebbd4 on the fifteen. *Previous* is 6033e26. The driver, stand-ins and audit are always
+These are the single runs behind [the benchmarks](../benchmarks-of-january-6.md). *Now* is 2444eef on the five machines and aaebbd4 on the fifteen. *Previous* is 6033e26. The driver, stand-ins and audit are always
 *now*'s. Waits are added waits in ms, with TLS and fsync on, the Go client on streams and `--skew 0.5`. Each line is one run, and
 its audit was clean, with no order failed. CPU is in cores, summed over the processes. The seeds are at the end.
 

@@ -1,6 +1,6 @@
 # On one quiet machine
 
-These are the single runs behind [the benchmarks](../benchmarks.md). *Previous* is 6033e26 with the new rows added to its lab. The host is a virtual machine with 32 vCPUs (AMD EPYC), which also runs the driver and the
+These are the single runs behind [the benchmarks](../benchmarks-of-january-6.md). *Previous* is 6033e26 with the new rows added to its lab. The host is a virtual machine with 32 vCPUs (AMD EPYC), which also runs the driver and the
 stand-ins. Runs of the two builds alternate. Each has a fresh seed, TLS, fsync and a clean audit. Three numbers are three runs, in the order they were
 made. Waits are added wait in ms. The *host's wait* is how long, in all, a round's processors waited for the host to run them.
 
