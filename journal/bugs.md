@@ -343,7 +343,7 @@ call. `TestAStolenShimKeyCannotVoidALiveCall` fails at 8cd06f5.
 
 ## The doors believed one half of a message that contradicted itself
 
-Found by a second person, who sent fresh messages to real processes after the doors had become allow-lists, and read the
+Found by a second model, which sent fresh messages to real processes after the doors had become allow-lists, and read the
 cabinet's log. Each field was allowed on its own. What was missing was to hold it against the rest of the message.
 
 | what happened | the fix | test |
@@ -424,7 +424,7 @@ several calls to one system could meet it. Test: `TestALateReplyIsReadAsThatOfIt
 
 ## One odd reply could stop a cell, and some proof was still thrown away
 
-Somebody who wrote none of the fixes above attacked 0521736 with stand-ins of their own, written from the contract. Each row was
+A model that wrote none of the fixes above attacked 0521736 with stand-ins of their own, written from the contract. Each row was
 reproduced with real processes, except those marked *, which were found by reading and reproduced in their tests.
 
 | What happened | Cause | Fix | Test |

@@ -4,7 +4,7 @@ What each independent check, and each long run of our own, found. Every checker 
 
 ## The last independent check
 
-It was made on 2027-01-06 at 8b8df6bf, with the seed 492543, by somebody who wrote none of the product. The numbers are those of [the checker's list](../outsider/promises.md).
+It was made on 2027-01-06 at 8b8df6bf, with the seed 492543, by a model that wrote none of the product. The numbers are those of [the checker's list](../outsider/promises.md).
 Each of the 142 scenarios was played once, with 2,328,335 orders in all. **All 142 held, and none was played again.**
 
 **That does not show that every promise is kept.** This check aimed no case at the [known issues](../docs/known-issues.md), which are all still open.
@@ -115,7 +115,7 @@ whose window was 60 s. Nothing outside a replica shows when it has counted syncs
 `admitted_at` is held to within 5 s of the clients' clock. A read that is stale by a millisecond or so escapes the checker, or by
 50 ms on real machines.
 
-### The authors' own runs
+### Our own runs
 
 - **`chaos --rate 3000 --count 100`** kept all five promises at f7e84dd, over 388,210 orders, with seed 4278163609. Seventeen of its faults were slow disks, links or processors.
 - **`chaos --floods 30s`** passed three times running on 8 cores at fc7ab43. On 4 cores, one run of two had an election. [The journal](bugs/T2-flood-moves-the-lead.md) has the runs.

@@ -67,7 +67,7 @@ what that does to a whole cell. Flat tasks, which the work on capacity calls for
 
 ## What tripped a newcomer
 
-Someone who had read only the guide wrote a warehouse in a module of their own: five calls to four systems, a `State` and a daily limit.
+A model that had read only the guide wrote a warehouse in a module of their own: five calls to four systems, a `State` and a daily limit.
 They then made 16 mistakes in it on purpose. The first three rows are mistakes that they made without meaning to.
 
 | What tripped them | What changed |

@@ -86,5 +86,5 @@ Nine bugs were planted in the product, one at a time, and each was caught in one
 It can also pass. With rough trial fixes of the bugs named above, 23 of the broken scenarios were seen to hold. That was not shown for `restarts`, `retention`, `renamed`, `hostile`,
 `majorities`, `moves` or `neighbours`. In `burst-formulary` a plain window of calls (O1) was not enough: orders that had waited out their deadline still failed as `formulary_unavailable`, where P11 asks for `deadline`.
 
-A second engineer checked the later changes to the checker. A killed node's reads may be lost up to its death, and not only up to the note before its signal. The reason `fenced`, and
+A second model checked the later changes to the checker. A killed node's reads may be lost up to its death, and not only up to the note before its signal. The reason `fenced`, and
 what a restore forgets, are allowed only in a scenario that restores the cell.

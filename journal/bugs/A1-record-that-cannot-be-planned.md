@@ -12,4 +12,4 @@ up no other, and goes on once the rules are mended and its incident is closed. A
 
 **Cost** `Page` has a new field, and `move` a new refusal. The histories of such a record are not pruned when it expires, and its subject's trail lacks it.
 
-**Reviewed.** A second engineer read each place where a stored request is planned, and found [N37](N37-resend-that-cannot-be-planned.md).
+**Reviewed.** A second model read each place where a stored request is planned, and found [N37](N37-resend-that-cannot-be-planned.md).

@@ -13,4 +13,4 @@ harmless call gets its second chance too.
 
 **Tests replaced.** `TestABadReplyIsAskedForEverMoreRarelyAndAnEndlessOneNever` asserted the bug. Its successor demands the same waits of both kinds of reply.
 
-**Reviewed.** A second engineer compared the replaced test with the old one: it demands the same waits, and that the question is asked apart. Nothing was found.
+**Reviewed.** A second model compared the replaced test with the old one: it demands the same waits, and that the question is asked apart. Nothing was found.

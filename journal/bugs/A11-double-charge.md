@@ -15,5 +15,5 @@ Nor is the ref of any other resolution taken for the system's, since a person ma
 
 **Cost.** A system's `settle` must give the `ref` that its reply gave, or the cell raises `performed_twice`.
 
-**Reviewed.** A second engineer tried refs after each kind of resolution. Two replies that both followed one raised nothing, which is now
+**Reviewed.** A second model tried refs after each kind of resolution. Two replies that both followed one raised nothing, which is now
 [N46](N46-replies-after-a-resolution.md). Not to trust a resolution's ref is right, since the API takes any.

@@ -15,5 +15,5 @@ miss it. A new slot moves and expires as any other does.
 resend. The first resend through another door gets 503 or AR while its hospital is frozen for a move, or during the whole move if the order is parked.
 Two applications that resend one order through one door, with no namespace, are now told apart, as they were if one of them had sent it first.
 
-**Reviewed.** A second engineer read the copy that a resend files against a move under way, a move back, pages sent again, parked and left-behind
+**Reviewed.** A second model read the copy that a resend files against a move under way, a move back, pages sent again, parked and left-behind
 orders, expiry, the export and the trail, and found nothing.

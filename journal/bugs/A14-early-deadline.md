@@ -12,7 +12,7 @@
 
 **Tests replaced.** None. The simulator's runs with a short memory configure a deadline that is half a second shorter, so that the cell has the same settings as before.
 
-**Reviewed.** A second engineer checked that the runs with a short memory give the cell the same deadline and retention as before. So only the scenario covers the longer retention.
+**Reviewed.** A second model checked that the runs with a short memory give the cell the same deadline and retention as before. So only the scenario covers the longer retention.
 
 **Ported.** Since [N208](N208-waits-chain-through-a-bin.md)'s fix the cell answers 429 to the orders that the reproduction queued for one bin, so none reaches its deadline, and it gives no verdict.
 In a copy, each order has a bin of its own, the formulary's shim is killed, and a failure counts whatever its reason. In two runs each, 22 and 20 of 50 orders failed early at 4d6f7d2, and none at 8b8df6bf.

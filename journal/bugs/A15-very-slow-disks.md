@@ -16,5 +16,5 @@ wait is shorter than a commit gets 503 until it waits longer.
 **Tests replaced.** `TestEveryRequestIsDequeuedOnceWhetherItIsAppliedOrAbandoned` had its requests abandoned by stuck disks, which is this bug. It now
 cuts the replica off, and demands the same.
 
-**Reviewed.** A second engineer followed each use of `fresh`, and found that the fix had undone part of C13: see [N42](N42-dose-after-the-deadline-on-hung-disks.md).
+**Reviewed.** A second model followed each use of `fresh`, and found that the fix had undone part of C13: see [N42](N42-dose-after-the-deadline-on-hung-disks.md).
 The replaced test demands the same as before.

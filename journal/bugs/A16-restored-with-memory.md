@@ -16,9 +16,9 @@ restored sees the fork. A point whose hash is no longer kept is judged by its in
 **Cost.** The state grows by up to 4 MiB. A message to a shim has 4 bytes more for each new entry. A shim that was away for over 256 entries
 may wait for one commit before it forwards again. If every shim stays away for a million entries, a day in an idle cell, such a restore still goes unnoticed.
 
-**Reviewed.** A second engineer read it for false fences and missed ones: the edges of pages, snapshots, lost messages, an old shim's disk and a lifted fence.
-Nothing was found, except that an entry which is damaged in one replica's memory, and still decodes, would pass for a fork. A third engineer played that, and it did: see [N72](N72-spoiled-entry-fences-the-cell.md).
+**Reviewed.** A second model read it for false fences and missed ones: the edges of pages, snapshots, lost messages, an old shim's disk and a lifted fence.
+Nothing was found, except that an entry which is damaged in one replica's memory, and still decodes, would pass for a fork. A third model played that, and it did: see [N72](N72-spoiled-entry-fences-the-cell.md).
 
 `TestALongTrailIsFoundWholeAndExpiresWithTheRecords` counted every key on the disk. It now leaves out the pages of hashes, and still demands that one other key is left.
-A second engineer checked that change. What it leaves out is a ring of at most 4,096 pages, and no key of an event or a record has their prefix, so the
+A second model checked that change. What it leaves out is a ring of at most 4,096 pages, and no key of an event or a record has their prefix, so the
 test is as strict about the trail as before.

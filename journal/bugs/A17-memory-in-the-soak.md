@@ -29,5 +29,5 @@ The 90 minutes have not been run again, so this does not prove that their rise w
 
 **Cost.** None.
 
-**Reviewed.** A second engineer planted a leak of 4 bytes an order, and the test failed, with 80 KB against its slack of 32. Without it the test passed five times in five. It covers the engine alone,
-so for the replica, the doors and Pebble the profiles above are the only evidence, and those at the peak cover 25 minutes. The reviewer sees nothing to mend.
+**Reviewed.** A second model planted a leak of 4 bytes an order, and the test failed, with 80 KB against its slack of 32. Without it the test passed five times in five. It covers the engine alone,
+so for the replica, the doors and Pebble the profiles above are the only evidence, and those at the peak cover 25 minutes. The reviewing model sees nothing to mend.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read how a field is named, ran no further case, and found nothing.
+**Reviewed.** A second model read how a field is named, ran no further case, and found nothing.

@@ -21,6 +21,6 @@ AR or 503, and its final refusal comes later. An order that a restore rebuilt ha
 **Tests replaced.** `TestAnOrderWithNoZoneThatEndedBeforeItWasSentHasLapsed` looked at a flag that is now named `ResendOnly`. It checks the answer
 instead.
 
-**Reviewed.** A second engineer followed each refusal of both doors to see that the id is looked up first. One was not
+**Reviewed.** A second model followed each refusal of both doors to see that the id is looked up first. One was not
 ([N17](N17-too-long-for-a-resend.md)), and a record with no digest was hidden ([N16](N16-refusal-hides-a-record.md)). The test of the lapsed order
 asks as much as it did.

@@ -10,5 +10,5 @@
 
 **Cost.** `OPTIONS *` gets 400, where it got 200.
 
-**Reviewed.** A second engineer read the count of handled streams for a way to save up credit, and for other requests that the library answers by
+**Reviewed.** A second model read the count of handled streams for a way to save up credit, and for other requests that the library answers by
 itself, and found nothing.

@@ -10,5 +10,5 @@
 
 **Cost.** A door that reads its next message before the last one's `Submit` has returned gets no refund for it, so it is slowed above some 800 messages a second for each core. The HL7 door does not read ahead.
 
-**Reviewed.** A second engineer timed messages against their charge, and found some that cost over thirty times as much, or were refunded: see
+**Reviewed.** A second model timed messages against their charge, and found some that cost over thirty times as much, or were refunded: see
 [N14](N14-many-parts-unpaid.md).

@@ -15,4 +15,4 @@ for up to half as long as it was silent.
 
 **Tests replaced.** `TestEveryReplyIsHeardAfterASystemHasHungForThreeMinutes` is now the test of an hour.
 
-**Reviewed.** A second engineer tried the hang with connections that wear, as over HTTP, and found [N21](N21-hung-http-system.md). The test of an hour is stricter than the one that it replaced.
+**Reviewed.** A second model tried the hang with connections that wear, as over HTTP, and found [N21](N21-hung-http-system.md). The test of an hour is stricter than the one that it replaced.

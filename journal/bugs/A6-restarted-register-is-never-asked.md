@@ -35,7 +35,7 @@ the promise of one probe forbids. The other signs were weighed:
 `TestOthersAreServedOnceARegisterThatLostItsProbeHasAnsweredAnotherCell` and `TestAProbeGivesUpItsTurnOnlyIfTheSystemHasPassedOverItsOwnCall` show it.
 A shim that saw the restart and then died is [N86](N86-news-of-a-restart-dies-with-its-shim.md).
 
-**Reviewed.** A second engineer read each way in which a connection ends. The simulator's changed count
+**Reviewed.** A second model read each way in which a connection ends. The simulator's changed count
 excuses only a call from an earlier epoch, at a system without `settle` that has hung up.
 
 A third read the argument for what is still open, and sees no fix left: the two registers show a new shim the same until one more dose leaves. A report that the system answers another cell

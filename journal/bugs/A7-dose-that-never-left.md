@@ -11,6 +11,6 @@ whole. That raises `performed_but_void`. A list with no time goes by when the lo
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it for empty and undated lists, rotated logs, and parked and moved orders. A call that could not be shown to its cell held up every
+**Reviewed.** A second model read it for empty and undated lists, rotated logs, and parked and moved orders. A call that could not be shown to its cell held up every
 void: see [N31](N31-evidence-for-a-dead-cell.md).
 It could also raise a false alarm: see [N49](N49-false-alarm-for-an-unsent-attempt.md).

@@ -14,4 +14,4 @@ which a quiet system stays on.
 **Tests replaced.** `TestABacklogFailsOrdersOnlyIfTheirSystemIsOutOfReach` asserted the early failure. The test above replaces it, and the one after
 it still holds that a busy system is not blamed.
 
-**Reviewed.** A second engineer checked that the replaced test holds the opposite of the bug, after a longer outage.
+**Reviewed.** A second model checked that the replaced test holds the opposite of the bug, after a longer outage.

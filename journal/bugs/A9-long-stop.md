@@ -15,5 +15,5 @@ After a power cut the halt stays. So it does on other systems than Linux, where 
 
 **Tests replaced.** The simulator's scenarios of an outage now reboot the machines' clocks, which is what they had stood for. Their demands are the same.
 
-**Reviewed.** A second engineer's search under H1 included stops with and without reboots. From reading, a jump of a clock that replicas share is still denied
+**Reviewed.** A second model's search under H1 included stops with and without reboots. From reading, a jump of a clock that replicas share is still denied
 by three wall clocks. The outage scenarios make the same demands as before.

@@ -22,5 +22,5 @@ register's shim can have a call repeated every 12 s, until the true reply comes.
 allowed three orders that need a person, and now allows none. The simulator no longer excuses or resolves `repeated_voids`, and does not count a retry
 as a probe of its own system.
 
-**Reviewed.** A second engineer worked through the waits: a fifth void can't come before 1.1 deadlines, as SECURITY.md says. A folded void is still
+**Reviewed.** A second model worked through the waits: a fifth void can't come before 1.1 deadlines, as SECURITY.md says. A folded void is still
 found by a late reply, and `reconcile` shows the cell any performed attempt that it does not list. The replaced tests are as strict.

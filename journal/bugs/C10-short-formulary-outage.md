@@ -13,4 +13,4 @@ orders had failed by then.
 
 **Tests replaced.** That test wanted the failure after twice `timing.call`. It now wants it at the new tick, as exactly.
 
-**Reviewed.** A second engineer read the new wait against the deadline, and found nothing. The replaced test is as exact.
+**Reviewed.** A second model read the new wait against the deadline, and found nothing. The replaced test is as exact.

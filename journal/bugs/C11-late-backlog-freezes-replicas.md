@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer checked that nothing changes a lane while a tick finds its failures.
+**Reviewed.** A second model checked that nothing changes a lane while a tick finds its failures.

@@ -17,5 +17,5 @@ looks for.
 
 **Tests replaced.** None, but the serial check's lone machine gave every task position 1. It now counts positions, by which a history is ordered.
 
-**Reviewed.** A second engineer read pruning against slow tasks, amendments and moves, and found no entry that is lost or kept too long. The lone
+**Reviewed.** A second model read pruning against slow tasks, amendments and moves, and found no entry that is lost or kept too long. The lone
 machine is no less strict for counting positions, and the planted bug only follows the new layout.

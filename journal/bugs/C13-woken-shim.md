@@ -28,10 +28,10 @@ its first, is past its point of no return once they are bound. Those calls have 
 **Tests replaced.** `TestAThirdVoteThatComesAfterTheCellHasLongStoodStillForwardsNothing` and `TestReplicasThatReachOnlyTheShimsForAWholeDeadlineLoseTheirEpochs` held the rule
 that is gone. The shim's test above, and `TestNoDoseLeavesOnceTheReplicasHaveReachedOnlyTheShimsForAWholeDeadline`, hold what it was for.
 
-**Reviewed.** A second engineer played 2,500 runs in which a bin's orders, under `lanes` and `total`, were let go just before their deadline while the shim or replicas were paused, links were
+**Reviewed.** A second model played 2,500 runs in which a bin's orders, under `lanes` and `total`, were let go just before their deadline while the shim or replicas were paused, links were
 cut or slowed, or counters jumped. None was stuck, left late, or broke the simulator's checks of order and of second doses. That and reading found [N100](N100-slow-voter-lets-a-late-dose-go.md),
 [N101](N101-two-builds-cast-unlike-votes.md), [N102](N102-two-jumps-fail-the-waiting-orders.md), N103 and [N104](N104-handed-back-early.md). The deadline is part of the saved vote, so a
 snapshot or a later setting can't make replicas differ in it. The tests that replace the old ones demand that no dose leaves, as those did.
 
-**Tests checked.** A third engineer compared `shim/pause_test.go` and the simulator's `deadline_test.go` with their text at 89678f9. The shim's test still forwards nothing late, and now after one
+**Tests checked.** A third model compared `shim/pause_test.go` and the simulator's `deadline_test.go` with their text at 89678f9. The shim's test still forwards nothing late, and now after one
 silence where it waited for forty. The scenario has the same deadline and cut, and judges the dose itself where it had judged the epoch's number.

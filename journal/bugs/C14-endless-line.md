@@ -13,5 +13,5 @@ calls' connection. A first question still goes with the calls: after a shim's cr
 
 **Cost.** A system with `settle` must accept 16 more connections. A new field in a vote.
 
-**Reviewed.** A second engineer looked at systems that can't answer apart ([N22](N22-never-answered-apart.md)) and at HTTP ([N35](N35-endless-settle-over-http.md)).
+**Reviewed.** A second model looked at systems that can't answer apart ([N22](N22-never-answered-apart.md)) and at HTTP ([N35](N35-endless-settle-over-http.md)).
 The second silent connection costs other orders one more `timing.call`, and the reproduction fails none of them.

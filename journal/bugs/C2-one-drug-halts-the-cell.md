@@ -33,7 +33,7 @@ hospital's share. Over HTTP, such calls also take their share of the sockets.
 memory, which `TestBillingThatSettlesButPerformsNothingIsSeldomProbed` forbids. To park dropped bills while billing is well would put them ahead of later bills, again and again.
 That needs a second queue for each hospital, which moves and replays would have to carry too.
 
-**Reviewed.** A second engineer found no harm in a void ending a read-only system's probation, since that holds back no dose that another system
+**Reviewed.** A second model found no harm in a void ending a read-only system's probation, since that holds back no dose that another system
 should.
 
 A third read `passTurn` against a false void whose proof comes while the order is parked or after it has moved. The incident is kept, even once closed, for as long as the order is, and is

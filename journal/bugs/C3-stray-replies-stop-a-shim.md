@@ -15,4 +15,4 @@ journal that is already stuck. The shim passes on only whole ids of its own syst
 
 **Tests replaced.** `TestASecondReplyGoesToTheCellThatSentTheCall` sent a billing call through the cabinet's shim. Only its id has changed.
 
-**Reviewed.** A second engineer read the shim's filter and `vet`, also for the ids that [C4](C4-second-mllp-ack.md) now lets in, and found nothing.
+**Reviewed.** A second model read the shim's filter and `vet`, also for the ids that [C4](C4-second-mllp-ack.md) now lets in, and found nothing.

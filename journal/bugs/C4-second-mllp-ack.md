@@ -16,6 +16,6 @@ any connection. A void still counts only under the control id of its question.
 **Tests replaced.** `TestAnACKIsCreditedOnlyToTheCallThatItAnswers` expected the drop. It now wants those ACKs passed on and marked as unasked, and
 has four more that must still be dropped.
 
-**Reviewed.** A second engineer followed copied, stray and late ACKs from the connector to the chart. A copy of one ACK charts nothing. But the shim
+**Reviewed.** A second model followed copied, stray and late ACKs from the connector to the chart. A copy of one ACK charts nothing. But the shim
 dropped an ACK on a new connection ([N47](N47-unasked-reply-on-a-new-connection.md)), and a lone unasked one could chart a dose that never left
 ([N46](N46-replies-after-a-resolution.md)). The replaced test is as strict.

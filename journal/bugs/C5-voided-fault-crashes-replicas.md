@@ -13,4 +13,4 @@ it is closed.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read `run` and `overdue` for waits that are left over, also after a halt or a restart, and found none.
+**Reviewed.** A second model read `run` and `overdue` for waits that are left over, also after a halt or a restart, and found none.

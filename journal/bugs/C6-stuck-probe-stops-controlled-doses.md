@@ -19,6 +19,6 @@ minutes. `SystemHealth` has new fields.
 **Tests replaced.** `TestAProbeThatIsInDoubtAtAnotherSystemHoldsBackTheRestUntilItIsResolved` asserted the bug, and the first test above replaces it.
 The simulator's count of probes leaves out one that is held up before its call to the system.
 
-**Reviewed.** A second engineer held each way to lose a turn against the promise of one probe, and found one that needs no fault but the hang
+**Reviewed.** A second model held each way to lose a turn against the promise of one probe, and found one that needs no fault but the hang
 ([N45](N45-probe-behind-a-hung-call.md)). A hung cabinet also passes the turn on, but the cell can't tell that from one lost reply. The replaced test is
 exact. The simulator's count excused any probe that had yet to call its system, and was tightened for N45.

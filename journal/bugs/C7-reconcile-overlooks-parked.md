@@ -11,4 +11,4 @@ afterwards, up to the last page's newest slot. So a task that is resumed, parked
 
 **Cost.** `reconcile` reads the parked orders too. The route has a parameter `parked`.
 
-**Reviewed.** A second engineer followed, by reading, a task that is resumed, parked again, ended or moved between any two pages, and found none that is missed.
+**Reviewed.** A second model followed, by reading, a task that is resumed, parked again, ended or moved between any two pages, and found none that is missed.

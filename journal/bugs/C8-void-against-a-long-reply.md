@@ -20,5 +20,5 @@ function that is gone. They are the cases "a long member" and "a doubled member"
 The simulator's flaws "not UTF-8" and "too deep" gave false fields beside a flawed note, and so wanted such a reply to prove nothing. They now give
 the true fields, and a void against them must be refused. The audit still catches a record that holds such a reply.
 
-**Reviewed.** A second engineer read `Abridge` and its callers in all three protocols, and found nothing. A reply that never ends is still no proof. The
+**Reviewed.** A second model read `Abridge` and its callers in all three protocols, and found nothing. A reply that never ends is still no proof. The
 simulator's two changed flaws no longer lie, but a void against them must now be refused, and other flaws still lie.

@@ -13,5 +13,5 @@ or a person's wrong count, still adds no dose.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer found that an unasked reply need not follow another, so one reply and a wrong count charted two doses.
+**Reviewed.** A second model found that an unasked reply need not follow another, so one reply and a wrong count charted two doses.
 [N46](N46-replies-after-a-resolution.md) replaces the look for `performed_but_void`. This bug's test passes unchanged.

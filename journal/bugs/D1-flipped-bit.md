@@ -13,10 +13,10 @@ its sender checked, so the receiver needs no pass at the end.
 
 **Cost.** Each end reads and decompresses each table once more. A segment's header in the archive has a checksum.
 
-**Reviewed.** A second engineer read both ends against the entry's traps. Three senders then sent 1,398 snapshots, and a receiver installed one sender's, while
+**Reviewed.** A second model read both ends against the entry's traps. Three senders then sent 1,398 snapshots, and a receiver installed one sender's, while
 the store wrote 7,100 checkpoints through memory tables of 1 MiB, so that tables were compacted and segments expired throughout. None failed, and nobody was
 stopped.
 
-A third engineer played over 150 cases on real processes under load. Each flipped, zeroed, cut, deleted or rolled back one kind of file, at one or two replicas or a shim,
+A third model played over 150 cases on real processes under load. Each flipped, zeroed, cut, deleted or rolled back one kind of file, at one or two replicas or a shim,
 running, stopped or in a power cut, while another replica was wiped or fell behind. The cell always became whole by itself, with no order lost or changed and no call made twice.
 The store was also opened on 15,840 states with up to three such injuries each. Each was whole, or a whole earlier checkpoint, or was found to be damaged.

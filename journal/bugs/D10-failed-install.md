@@ -12,4 +12,4 @@ once. A `Call` during which the core fails reports false, so what it read from a
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the paths from a failed `Install` to the core, the shell and the next start, and found nothing.
+**Reviewed.** A second model read the paths from a failed `Install` to the core, the shell and the next start, and found nothing.

@@ -16,6 +16,6 @@ three trusted peers does not leap, since no later term can have been won, and it
 
 **Tests replaced.** `TestAVoteGoesOnlyToTheIncarnationThatAskedForIt` asked a vouched replica for its vote in term 1, and now asks in that replica's next term.
 
-**Reviewed.** A second engineer read both ways to vouch, the exception and a backup that is restored twice, and looked for a term that is cut to 32 bits. Nothing
+**Reviewed.** A second model read both ways to vouch, the exception and a backup that is restored twice, and looked for a term that is cut to 32 bits. Nothing
 was found. The replaced test demands the same as before.
-A third engineer took out the leap at the start alone, and the case of a vouch before the start then failed under all eight seeds.
+A third model took out the leap at the start alone, and the case of a vouch before the start then failed under all eight seeds.

@@ -11,6 +11,6 @@ disk.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the reasons to stop that can arise within a turn, in `apply`, `compareDigests` and `watchForks`. None can overwrite an
+**Reviewed.** A second model read the reasons to stop that can arise within a turn, in `apply`, `compareDigests` and `watchForks`. None can overwrite an
 earlier one.
-A third engineer let the turn go on and the later reason win, and the test as it now stands then failed.
+A third model let the turn go on and the later reason win, and the test as it now stands then failed.

@@ -24,8 +24,8 @@ must itself reach three peers, not just the leader. Until it has heard three, it
 both run under one name, and both hear their peers, keep taking it from each other. After a power cut of the whole cell, four of the five must
 finish a sync before any is trusted (see [N73](N73-hung-disk-after-a-power-cut.md)). A clone that has the same marker as a running machine has the same life, and is not told apart.
 
-**Reviewed.** A second engineer read the code against each trap, and reasoned through late votes and acknowledgments, several replacements, power cuts and
+**Reviewed.** A second model read the code against each trap, and reasoned through late votes and acknowledgments, several replacements, power cuts and
 rolled-back disks. In the simulator, both old machines of a name that was replaced twice came back harmlessly, and so did two old machines after a power cut.
 Two other cases failed in the simulator, and are fixed: [N41](N41-vouched-copy-shares-a-life.md) and [N44](N44-unheard-claim-stops-a-cell.md).
 The simulator's checks were read, and are as strict as before.
-A third engineer brought one or two replaced machines back 16 times on real processes under load, and no order was lost or misread.
+A third model brought one or two replaced machines back 16 times on real processes under load, and no order was lost or misread.

@@ -23,5 +23,5 @@ sound", `TestAnOutvotedReplicaSendsNoSnapshotWhileThoseWhoOutvotedItAreSilent` a
 
 **Cost.** A snapshot takes a quarter of an election timeout longer, and one more message. The log's head and a heartbeat each have one more field.
 
-**Reviewed.** A second engineer read each rule that ends a verdict, and broke one: see [N32](N32-verdict-ends-with-a-lost-disk.md). A third played a restart
+**Reviewed.** A second model read each rule that ends a verdict, and broke one: see [N32](N32-verdict-ends-with-a-lost-disk.md). A third played a restart
 before the next checkpoint, which let the state out: see [N71](N71-verdict-lost-at-a-restart.md).

@@ -13,8 +13,8 @@ and `TestAFailedReadOfAStateThatIsOpenIsReturnedAndIsNoDamage`.
 
 **Cost.** A failure to remove an old file of Pebble's now stops the replica, where it was only logged.
 
-**Reviewed.** A second engineer read `stoppingFS` and the start of the store against the entry's traps, and found nothing there. The kept executable could
+**Reviewed.** A second model read `stoppingFS` and the start of the store against the entry's traps, and found nothing there. The kept executable could
 itself fill a disk at the start: see [N34](N34-kept-build-on-a-small-or-noexec-disk.md).
 
-A third engineer played 148 cases on real processes under load, with the system calls of one or two replicas or a shim made to hang, or to fail as on a full, read-only
+A third model played 148 cases on real processes under load, with the system calls of one or two replicas or a shim made to hang, or to fail as on a full, read-only
 or broken disk, often during a snapshot. The others served throughout, no disk was set aside, and each replica came back when it was started on a mended disk.

@@ -13,5 +13,5 @@ was replaced meanwhile, a file that expired between rounds, and a lack of descri
 
 **Cost.** The sender replays Pebble's log once for each snapshot, off the loop.
 
-**Reviewed.** A second engineer looked for false verdicts of damage, by reading what happens when a table is compacted, a segment expires, or the state is
+**Reviewed.** A second model looked for false verdicts of damage, by reading what happens when a table is compacted, a segment expires, or the state is
 replaced or closed during a transfer, and with the run that [D1](D1-flipped-bit.md) describes. There was none.

@@ -12,4 +12,4 @@ reproduction. `TestAClientThatWaitsIsAnsweredWhileMostDisksAreVerySlow` holds th
 
 **Cost.** None.
 
-**Reviewed.** A second engineer hung the disks of the leader and a follower together in the simulator, and the other three served.
+**Reviewed.** A second model hung the disks of the leader and a follower together in the simulator, and the other three served.

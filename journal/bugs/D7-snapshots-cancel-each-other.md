@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read what happens when transfers arrive out of order, or come from two leaders, and found no loop.
+**Reviewed.** A second model read what happens when transfers arrive out of order, or come from two leaders, and found no loop.

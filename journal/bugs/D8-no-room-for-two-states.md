@@ -11,5 +11,5 @@ and a name that a sound disk would refuse is an error of the archive. The runboo
 
 **Cost.** Such a replica now exits, and does so at each start until it has room.
 
-**Reviewed.** A second engineer read which errors stop a receiver, and found none that a connection can cause. The kept executables share that disk: see
+**Reviewed.** A second model read which errors stop a receiver, and found none that a connection can cause. The kept executables share that disk: see
 [N34](N34-kept-build-on-a-small-or-noexec-disk.md).

@@ -11,4 +11,4 @@ the excess lies beyond the checkpoint, as after checkpoints were stuck on every 
 
 **Cost.** A replica whose checkpoints are stuck may hold 64 MiB more after each restart.
 
-**Reviewed.** A second engineer read how the limit behaves after a snapshot, after stuck checkpoints and over several restarts, and found nothing.
+**Reviewed.** A second model read how the limit behaves after a snapshot, after stuck checkpoints and over several restarts, and found nothing.

@@ -21,6 +21,6 @@ older disks are refused. Every refusal looks its id up first all the same (A2).
 ones under the same faults, and demand that an undated one is refused. The test of fifty concurrent creates lost only its undated twin. The outsider
 still sends undated orders, new and under a used id, and its rule `refusals` now demands their refusal. No date of `None` matches a record any more.
 
-**Reviewed.** A second engineer read both doors for another way to a date that a resend renews, and found only [N13](N13-site-knows-an-order-by-msh7.md), which a site must ask for.
+**Reviewed.** A second model read both doors for another way to a date that a resend renews, and found only [N13](N13-site-knows-an-order-by-msh7.md), which a site must ask for.
 The replaced tests in `e2e/`, `interop/` and `outsider/` were compared with the old ones. They keep their faults, and now also demand the refusal. The
 storm's question whether undated orders are taken was dead code, and is gone.

@@ -11,6 +11,6 @@
 
 **Cost.** Those three malformed spellings get 400, or 422 at the FHIR door.
 
-**Reviewed.** A second engineer read the spellings that are refused and kept, ran no further case, and found nothing.
+**Reviewed.** A second model read the spellings that are refused and kept, ran no further case, and found nothing.
 
-A third engineer resent one order to a real cell with seventeen spellings of its date, and each was matched or refused as this says. The audit had not learnt of the change: [N133](N133-audit-and-a-lower-case-date.md).
+A third model resent one order to a real cell with seventeen spellings of its date, and each was matched or refused as this says. The audit had not learnt of the change: [N133](N133-audit-and-a-lower-case-date.md).

@@ -10,11 +10,11 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the banner, ran no further case, and found nothing.
+**Reviewed.** A second model read the banner, ran no further case, and found nothing.
 
 The reproduction held when this was fixed. Since [L1](L1-rules-that-never-return.md) was, its crash onto another build no longer halts the cell, so it gives no verdict.
 
 **Ported.** In a copy of the reproduction, the machines also reboot and lose their `builds/` folders before they start on the other build, which still halts the cell for `build`.
 Nothing else differs. At 89678f9 that copy holds: "The whole of cell a is halted". With only this fix taken out of main.js it fails: "a1 is still recovering. … The cell may be working without it."
 
-A third engineer tried the other reasons for which a replica does not serve, and found [N136](N136-console-blames-the-network-again.md).
+A third model tried the other reasons for which a replica does not serve, and found [N136](N136-console-blames-the-network-again.md).

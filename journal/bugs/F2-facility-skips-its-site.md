@@ -26,5 +26,5 @@ drained in that case too. F6 changes no id, and so can release nothing twice.
 From this build on, an order keeps a digest of its text (A2). A later change in how times or fields are read then can't turn a resend into another
 order. Only a change in where the hospital or the id is read can, and the integration guide warns of that.
 
-**Reviewed.** A second engineer read how components, subcomponents, repetitions and escapes in MSH-4 reach the site and the hospital, and found none
+**Reviewed.** A second model read how components, subcomponents, repetitions and escapes in MSH-4 reach the site and the hospital, and found none
 that names a hospital and skips its facility's site.

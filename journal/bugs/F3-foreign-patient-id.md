@@ -17,8 +17,8 @@ that name. The refusal names the setting.
 
 **Tests replaced.** `TestASiteChangesTheMapping` took a number of the authority `ssa` for the patient. That number is now the hospital's.
 
-**Reviewed.** A second engineer traced lists of identifiers, a site's own path, national numbers, and a FHIR reference beside an identifier, by
+**Reviewed.** A second model traced lists of identifiers, a site's own path, national numbers, and a FHIR reference beside an identifier, by
 reading, and found no way for a foreign number. `TestASiteChangesTheMapping` still checks each mapping that it did.
 
-A third engineer sent about 5,000 HL7 messages and 300 FHIR requests, each with one field or element changed and each twice, to real cells of 4d6f7d2 and of 275780e. No resend got another answer, and a dose left once for each AA,
+A third model sent about 5,000 HL7 messages and 300 FHIR requests, each with one field or element changed and each twice, to real cells of 4d6f7d2 and of 275780e. No resend got another answer, and a dose left once for each AA,
 200 or 201 and for nothing else. All that is newly refused has another authority's number, no date, a malformed MSH-7 or the extension of [N121](N121-do-not-perform-as-an-extension.md).

@@ -11,7 +11,7 @@ patient gets 400 there, and a refused one is put in no patient's trail.
 
 **Cost.** Such a hospital has no FHIR search by patient. The JSON API reads a patient's doses by record number.
 
-**Reviewed.** A second engineer read each search parameter and the trail of a refused search against a vocabulary with only a type, only authorities,
+**Reviewed.** A second model read each search parameter and the trail of a refused search against a vocabulary with only a type, only authorities,
 or `Patient/` among them, and found nothing.
 
-A third engineer played the guide's vocabulary at a real cell. The subject was shown as an identifier, and each search by patient got 400.
+A third model played the guide's vocabulary at a real cell. The subject was shown as an identifier, and each search by patient got 400.

@@ -11,5 +11,5 @@
 
 **Cost.** That of F1.
 
-**Reviewed.** The first tests had not been run on the old code. A second engineer added `TestAnUndatedOrderDoesNotPassForADatedOne`, which got AA
+**Reviewed.** The first tests had not been run on the old code. A second model added `TestAnUndatedOrderDoesNotPassForADatedOne`, which got AA
 there and passes here.

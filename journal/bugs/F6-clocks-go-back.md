@@ -14,5 +14,5 @@ times are read in the site's zone. Near a change, a start is compared with MSH-7
 **Cost.** In the second pass, an order whose end has no offset and lies in the repeated hour is refused as expired, even if MSH-7 has the later
 offset. It may have been written in the first pass and sent again with a fresh MSH-7, so the later reading could release a dose after its end.
 
-**Reviewed.** A second engineer worked through a start, an end and a date in the skipped hour and in both passes of the repeated one, with and without
+**Reviewed.** A second model worked through a start, an end and a date in the skipped hour and in both passes of the repeated one, with and without
 MSH-7's offset, by reading, and found nothing.

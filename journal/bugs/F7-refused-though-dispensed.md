@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read each way in which an attempt, a hedge or a stream's line can end, and whether a replica asks again by itself
+**Reviewed.** A second model read each way in which an attempt, a hedge or a stream's line can end, and whether a replica asks again by itself
 before it says 401, and found nothing.
 
-A third engineer found the same with a refusal as too far ahead: [N173](N173-too-early-though-dispensed.md).
+A third model found the same with a refusal as too far ahead: [N173](N173-too-early-though-dispensed.md).

@@ -10,4 +10,4 @@
 
 **Cost.** Each HTTP/1.1 stream needs a new connection.
 
-**Reviewed.** A second engineer read where the header is set, ran no further case, and found nothing.
+**Reviewed.** A second model read where the header is set, ran no further case, and found nothing.

@@ -10,6 +10,6 @@
 
 **Cost.** That of F8.
 
-**Reviewed.** A second engineer read where the header is set, ran no further case, and found nothing.
+**Reviewed.** A second model read where the header is set, ran no further case, and found nothing.
 
-A third engineer opened five streams that a real cell must refuse, over HTTP/1.1, and left their bodies open. Each had its answer at once, with `Connection: close`, which a good stream had too.
+A third model opened five streams that a real cell must refuse, over HTTP/1.1, and left their bodies open. Each had its answer at once, with `Connection: close`, which a good stream had too.

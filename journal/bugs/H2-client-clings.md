@@ -10,5 +10,5 @@
 
 **Cost.** While a cell is out, each of its clients connects to the other cells and asks up to ten questions a second.
 
-**Reviewed.** A second engineer read the case of a third cell whose placement is out of date. The cells are asked in turn, so the client still finds
+**Reviewed.** A second model read the case of a third cell whose placement is out of date. The cells are asked in turn, so the client still finds
 the home.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read how places are taken and given back, ran no further case, and found nothing.
+**Reviewed.** A second model read how places are taken and given back, ran no further case, and found nothing.

@@ -36,10 +36,10 @@ the cell stays halted. Four notes bound the calls that were made, but not the an
 until three replicas had applied its entry. That the other four are stuck at one entry does not prove that the fifth was,
 since the rules may only be slow. `reboot_after_a_hang_test.go` shows it.
 
-**Reviewed.** A second engineer read the takeover against a return to the old build at each step, a second takeover, unsynced terms, new lives and vouched
+**Reviewed.** A second model read the takeover against a return to the old build at each step, a second takeover, unsynced terms, new lives and vouched
 disks, and found no way to a second call or a changed answer. A leader did not name a takeover that its log had
 dropped: see [N75](N75-leader-forgets-a-takeover.md). The three changed tests were checked: none accepts a rewritten order, and the wait in the third changes no assertion.
-A third engineer added the synced note, and sees nothing left to try for a disk that is lost.
+A third model added the synced note, and sees nothing left to try for a disk that is lost.
 A fourth found that a synced note would outlast a return to a build that knows nothing of it. Every such build has an earlier format, and so refuses the disk. By reading: a slow replica's note is true all the same, a failed sync stops the replica before
 it acts, and a suspect neither votes nor answers. An older copy's note counts only on a false vouch. For a lost disk the one fix is the one above, which adds a round trip to every
 answer, for the sake of a mistake in the rules that meets a second fault. It was not tried.

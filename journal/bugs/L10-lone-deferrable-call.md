@@ -13,6 +13,6 @@ stores its changes and may be parked, with a restart or a move in between.
 
 **Tests replaced** None. The simulator's check that no task makes its decisive call after its deadline now passes over a task with that mark, which has no deadline. The pharmacy never has one.
 
-**Reviewed.** A second engineer ran an application with a read-only call and two deferred ones through about 2,000 seeds, with moves and replays. That found
+**Reviewed.** A second model ran an application with a read-only call and two deferred ones through about 2,000 seeds, with moves and replays. That found
 [N36](N36-lines-dated-before-their-order.md) and [N40](N40-slew-over-a-long-outage.md), and neither is caused by the mark. The simulator's check would have excused a pharmacy order that had the mark by mistake.
 It now excuses no call that is in a lane.

@@ -11,6 +11,6 @@ a writer that the rules did not make themselves. Calls into other modules are st
 
 **Cost** A harmless use of a package that is not listed needs `//oncetest:allow`, and so does `time.LoadLocation`.
 
-**Reviewed.** A second engineer read the list of pure packages and its exceptions, and found nothing. A call through an interface of the application's own is not followed either, as the kit's documentation says.
+**Reviewed.** A second model read the list of pure packages and its exceptions, and found nothing. A call through an interface of the application's own is not followed either, as the kit's documentation says.
 
-A third engineer found that the list let `sync.WaitGroup.Go` through, which is [N184](N184-test-kit-passes-a-wait-group.md).
+A third model found that the list let `sync.WaitGroup.Go` through, which is [N184](N184-test-kit-passes-a-wait-group.md).

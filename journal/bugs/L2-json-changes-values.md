@@ -17,8 +17,8 @@ The guide also said that the lost reply to a `ReadOnly` call never needs a perso
 **Cost** What used to be changed is now a 400, a call in doubt or a fault, and some types no longer start. An application that leaves its
 encoding to the library decodes each value that it writes. The pharmacy codes its own, and meets only the refusal of half a pair.
 
-**Reviewed.** A second engineer read the check against ordinary types: pointers, maps with keys that code themselves, embedded structs, interfaces and quoted numbers. That found
+**Reviewed.** A second model read the check against ordinary types: pointers, maps with keys that code themselves, embedded structs, interfaces and quoted numbers. That found
 [N38](N38-own-encoding-that-json-passes-over.md), and no false refusal. `unicode/utf16`, which joined the libraries that the core may import, only computes.
 
-Another engineer stored 19 more kinds of value. NaN, a complex number, an error, an empty `json.Number`, a tag that JSON ignores and 2^62 in an `any` were faults, and the extremes of floats and of `uint64` were stored.
+Another model stored 19 more kinds of value. NaN, a complex number, an error, an empty `json.Number`, a tag that JSON ignores and 2^62 in an `any` were faults, and the extremes of floats and of `uint64` were stored.
 A pointer to a nil slice, and an embedded pointer whose fields are all left out, are taken on purpose, though JSON reads them back as nil. So is a `json.RawMessage` that is not UTF-8, since it codes itself.

@@ -10,4 +10,4 @@
 
 **Cost** Every command and log line of an application's program is in UTC, whatever `TZ` says.
 
-**Reviewed.** A second engineer read how the zone is replaced, also for packages that start earlier, and who imports it, and found nothing.
+**Reviewed.** A second model read how the zone is replaced, also for packages that start earlier, and who imports it, and found nothing.

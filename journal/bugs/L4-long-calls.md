@@ -11,4 +11,4 @@ overflowing the shim's spool.
 
 **Cost.** About 280 calls of 30 KB can be out at a system at once.
 
-**Reviewed.** A second engineer followed both counts of bytes through a closed epoch, a restore and the recount, by reading, and found nothing.
+**Reviewed.** A second model followed both counts of bytes through a closed epoch, a restore and the recount, by reading, and found nothing.

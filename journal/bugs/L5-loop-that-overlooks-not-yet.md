@@ -10,4 +10,4 @@
 
 **Cost** None.
 
-**Reviewed.** A second engineer checked by reading that each step which can wait is counted, and found nothing.
+**Reviewed.** A second model checked by reading that each step which can wait is counted, and found nothing.

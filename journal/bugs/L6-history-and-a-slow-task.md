@@ -10,4 +10,4 @@
 
 **Cost.** A history grows for as long as a task that claims it is held up.
 
-**Reviewed.** A second engineer read both ways of pruning, and found that each allows for the lane and for corrections.
+**Reviewed.** A second model read both ways of pruning, and found that each allows for the lane and for corrections.

@@ -11,4 +11,4 @@ bounds them, but for those of tasks that [failed after a void](C5-voided-fault-c
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read what counts toward the halt and the room for evidence, and corrected the bound above.
+**Reviewed.** A second model read what counts toward the halt and the room for evidence, and corrected the bound above.

@@ -14,5 +14,5 @@ three agree on that or a later one. That gives late digests three seconds. The h
 **Tests replaced.** `TestAMissingDigestIsNoDisagreement` demanded that three replicas that differ never halt, which is this bug. Its replacement demands no halt
 for two seconds, and a halt after seven, in the same cases and one more.
 
-**Reviewed.** A second engineer read the rule for false halts, with peers that lag and a leader that replays, and found none that lasts. The replaced test was
+**Reviewed.** A second model read the rule for false halts, with peers that lag and a leader that replays, and found none that lasts. The replaced test was
 checked: it keeps both of its cases and the recovery from one disk, and adds a case.

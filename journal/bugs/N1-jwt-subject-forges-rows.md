@@ -10,4 +10,4 @@
 
 **Cost.** Such JWTs are refused.
 
-**Reviewed.** A second engineer read the check of the subject, ran no further case, and found nothing.
+**Reviewed.** A second model read the check of the subject, ran no further case, and found nothing.

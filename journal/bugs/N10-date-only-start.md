@@ -10,6 +10,6 @@
 
 **Cost.** Before noon in UTC, a sender that writes UTC must give today's start a time. That includes London in winter.
 
-**Reviewed.** A second engineer read the fix against each spelling of a zero offset, and the zone furthest west, and found nothing. No case was run.
+**Reviewed.** A second model read the fix against each spelling of a zero offset, and the zone furthest west, and found nothing. No case was run.
 
-A third engineer sent a real cell today's and tomorrow's date with each of three spellings of UTC, and today's with New York's offset. Only a day that had begun everywhere, or in the sender's own zone, was dispensed.
+A third model sent a real cell today's and tomorrow's date with each of three spellings of UTC, and today's with New York's offset. Only a day that had begun everywhere, or in the sender's own zone, was dispensed.

@@ -12,4 +12,4 @@ cabinet's call was being synced. One machine's counter ran at half speed. The do
 **Cost.** Three slow links from a shim can now have a call handed back early, though its first voter is not among them. That fails no order before its deadline: see [N104](N104-handed-back-early.md).
 If slow machines hold the cell's time itself back, a dose can still be late: see [H1](H1-one-wrong-clock.md).
 
-**Reviewed.** A second engineer read it, and played 1,200 runs in which a shim's counter jumped or its links were cut or slowed just before a bin's deadlines. No order was stuck or ended early, once N104 was fixed.
+**Reviewed.** A second model read it, and played 1,200 runs in which a shim's counter jumped or its links were cut or slowed just before a bin's deadlines. No order was stuck or ended early, once N104 was fixed.

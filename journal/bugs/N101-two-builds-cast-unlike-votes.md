@@ -11,4 +11,4 @@ With five, the two that were outvoted were reported as dissenting.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer found N124. A vote's deadline is part of the saved state, so a later build that reckons it otherwise needs a new format in any case.
+**Reviewed.** A second model found N124. A vote's deadline is part of the saved state, so a later build that reckons it otherwise needs a new format in any case.

@@ -12,5 +12,5 @@ was one of those, the engine saw two of the only three say that every deadline h
 
 **Cost.** If the leader is paused, and meanwhile all but two of its peers are lost, the cell goes on one election timeout later.
 
-**Reviewed.** A second engineer left three replicas in six ways in the simulator, in 48 runs: crashes with and without the leader, during a pause of all five, a power cut, a jump, and repeated pauses. The cell
+**Reviewed.** A second model left three replicas in six ways in the simulator, in 48 runs: crashes with and without the leader, during a pause of all five, a power cut, a jump, and repeated pauses. The cell
 ticked again within 0.64 s and served every time. Where two were lost during a pause, that took 0.4 s longer than without the fix. A plain change of leader took no longer in the two runs that were compared.

@@ -12,5 +12,5 @@ If none of the task's calls has left, the task fails. The limit is not the task'
 
 **Cost.** `Vote` has a new field. As before C13, such a task's calls can leave after its deadline, by as long as it waited before they were bound.
 
-**Reviewed.** A second engineer checked that the pharmacy's votes never go stale: billing and the register are called by a task that can no longer fail, and the dose's vote has its deadline instead.
+**Reviewed.** A second model checked that the pharmacy's votes never go stale: billing and the register are called by a task that can no longer fail, and the dose's vote has its deadline instead.
 `TestOnlyTheVoteForTheDoseCarriesTheDeadline` now holds that. The cost breaks no promise, since the one about late calls is of the pharmacy's cabinet. docs/library.md was silent on it, and now says it.

@@ -22,7 +22,7 @@ In 1,200 runs of a search like the first, no order ended early. Without the fix,
 **Tests replaced.** `TestALateCallIsNotMadeAgainBehindALaterOneOfItsBin` and `TestAnOrderThatItsShimFindsLateFailsAndLeavesTheCabinetInGoodStanding` demanded the early failure. They now demand that
 the order is pending until its deadline and fails then, and still that its call is not made again.
 
-**Reviewed.** A second engineer found that this fix made the engine panic: see [N126](N126-answer-behind-a-handed-back-call.md). With that mended, 1,313 runs of a random search of the engine found nothing more. They handed
+**Reviewed.** A second model found that this fix made the engine panic: see [N126](N126-answer-behind-a-handed-back-call.md). With that mended, 1,313 runs of a random search of the engine found nothing more. They handed
 calls back among doubts, settling and closed epochs, under both orderings, with a restore after every entry. Some had a tenant frozen for a move, or a fence and a replay, from a backup or not. About 320 also had false words from people
 and shims, and looked only for a panic or a broken invariant. The others looked for a second dose, a bin out of order and a stuck order too. No move was taken past its freeze.
 The two replaced tests are as strict as before. So is the simulator's test, which was also changed: it now waits for the order to end, and its earlier form passes too.

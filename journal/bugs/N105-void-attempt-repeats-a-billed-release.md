@@ -11,4 +11,4 @@ That attempt proved void, and the call was made again.
 
 **Cost.** As for N79: the order holds up its bin until the cabinet's log is reconciled.
 
-**Reviewed.** A second engineer read every way in which an attempt that is out becomes needed again. In a cell that keeps the task, each goes through `void` or takes a logged attempt. No other case was run.
+**Reviewed.** A second model read every way in which an attempt that is out becomes needed again. In a cell that keeps the task, each goes through `void` or takes a logged attempt. No other case was run.

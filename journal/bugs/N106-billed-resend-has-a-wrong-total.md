@@ -10,4 +10,4 @@
 
 **Cost.** None. The total is that of the order's new position, which may differ from what the cabinet was told at the forgotten one.
 
-**Reviewed.** A second engineer read `isPresumed` against both places that stop a call, and the rules against a missing total, and found nothing. No other case was run.
+**Reviewed.** A second model read `isPresumed` against both places that stop a call, and the rules against a missing total, and found nothing. No other case was run.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it, and found nothing. No other case was run.
+**Reviewed.** A second model read it, and found nothing. No other case was run.

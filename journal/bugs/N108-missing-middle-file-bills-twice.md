@@ -13,9 +13,9 @@ Lines that were cut out of one file, or files that were joined with one left out
 
 **Cost.** A refusal, which is false if a bill was truly lost just where the log was rotated, or if billing began a new file after an outage and the cell was lost before it had caught up. `--despite billing:2` passes over it, and the simulator's operator, who rotates at a random line, always does.
 
-**Reviewed.** A second engineer tried whole logs with bills pending, rotated at each line and with an empty last file, and none was refused: `TestBillsThatWerePendingAtTheLossAreNoSignWhereverTheLogWasRotated`.
+**Reviewed.** A second model tried whole logs with bills pending, rotated at each line and with an empty last file, and none was refused: `TestBillsThatWerePendingAtTheLossAreNoSignWhereverTheLogWasRotated`.
 A stand-in that restarts appends to its file, so it makes no seam. The second false refusal above was added from reading: its logs are those of a missing file. The simulator's `--despite` names only this new sign, and the
 cell only records it, so no earlier check is weaker.
 
-**Reviewed.** A third engineer looked for a way to drop the false refusal after an outage, and sees none that is safe. A later file that begins with old bills looks like billing catching up, but it also follows a missing file in which
+**Reviewed.** A third model looked for a way to drop the false refusal after an outage, and sees none that is safe. A later file that begins with old bills looks like billing catching up, but it also follows a missing file in which
 billing began to catch up, and to go on would then bill twice. The file that billing begins at the runbook's restart has no call of the fenced cell, so it makes no seam.

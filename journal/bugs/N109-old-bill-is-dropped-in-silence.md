@@ -11,4 +11,4 @@
 **Cost.** A refusal that `--despite billing:old` passes over. A page of attempts has the field `fenced_at`. On empty disks, logs that go back far beyond retention take longer to read.
 An application that declares no `Recovery.Owes` gets no such sign.
 
-**Reviewed.** A second engineer read it against the ordinary recovery. It looks only at lines that are older than retention, so bills that were pending at the loss do not raise it. It did stop the simulator: see [N125](N125-simulated-operator-gives-no-word.md).
+**Reviewed.** A second model read it against the ordinary recovery. It looks only at lines that are older than retention, so bills that were pending at the loss do not raise it. It did stop the simulator: see [N125](N125-simulated-operator-gives-no-word.md).

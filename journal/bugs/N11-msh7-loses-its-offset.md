@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read each reading of MSH-7, ran no further case, and found nothing.
+**Reviewed.** A second model read each reading of MSH-7, ran no further case, and found nothing.
 
-A third engineer sent a real cell three such spellings of MSH-7. With each, a dose for now left once, and one for three hours later was not due.
+A third model sent a real cell three such spellings of MSH-7. With each, a dose for now left once, and one for three hours later was not due.

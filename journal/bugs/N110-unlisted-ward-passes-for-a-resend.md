@@ -14,4 +14,4 @@ bug. Its resend now names c1, and it also wants AE for another cabinet.
 
 **Cost.** A dropped ward is part of what N16 leaves open: the resend of a record with no digest gets AE or 422, with the warning.
 
-**Reviewed.** A second engineer checked the replaced test. It refuses all that it did, and one more. It no longer sent a listed ward's name together with a drug or a patient that the tables lack, so that case was put back, and holds.
+**Reviewed.** A second model checked the replaced test. It refuses all that it did, and one more. It no longer sent a listed ward's name together with a drug or a patient that the tables lack, so that case was put back, and holds.

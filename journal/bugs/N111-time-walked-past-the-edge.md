@@ -11,4 +11,4 @@
 
 **Cost.** A typed time in those last 10 s is declined too.
 
-**Reviewed.** A second engineer read it and its test, and found nothing.
+**Reviewed.** A second model read it and its test, and found nothing.

@@ -11,4 +11,4 @@ retention. And an order that was dated a week and 50 minutes ahead did move. Fro
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it and its tests, and found nothing.
+**Reviewed.** A second model read it and its tests, and found nothing.

@@ -11,4 +11,4 @@ had waited, and so refused a patient's orders for many drugs that don't interact
 
 **Cost.** A new field in a task. A patient with 64 orders that wait for interacting drugs gets 429 `lane_full` for any drug.
 
-**Reviewed.** A second engineer sent the drugs one after the other, and not in turn, and found [N150](N150-one-drug-and-then-another.md). No test was replaced.
+**Reviewed.** A second model sent the drugs one after the other, and not in turn, and found [N150](N150-one-drug-and-then-another.md). No test was replaced.

@@ -11,6 +11,6 @@ as the two returned, each 13 s short by drift. A dose's day ended two hours earl
 
 **Cost.** After a long absence, a false debt must be that much larger than the stop before it is seen to be false.
 
-**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.
+**Reviewed.** A second model read the change and found no fault in it, but played no case of their own.
 A third played 120 cases: absences of 6 hours to 6 days, drifts from 900 parts in a million slow to 200 fast, and a machine that stood still for a minute to two hours. With slow counters no dose's day ended early.
 Where both returning counters had gained and the third jumped forward in the same tick, it ended early, by no more than their gain. That takes three counters that are ahead at once.

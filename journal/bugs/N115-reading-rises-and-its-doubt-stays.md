@@ -11,5 +11,5 @@ The cell took such rises for a debt, and made it up in a step of 1.3 s, which br
 
 **Cost.** A counter that truly gains on the leader's uses up the doubt too. The cell can pass over that much of the gain, once for each leader.
 
-**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.
+**Reviewed.** A second model read the change and found no fault in it, but played no case of their own.
 A third played 2,000 seeds of heartbeats that took up to 0.9 s each way, at random. The true lead always lay within the doubt, and no reading rose by more than its doubt fell.

@@ -10,6 +10,6 @@
 
 **Cost.** None. Where fewer than three stay as sure, as with two replicas down, a change of leader can still lose up to the delay, which the slew makes up.
 
-**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.
+**Reviewed.** A second model read the change and found no fault in it, but played no case of their own.
 A third played random changes of leader, 40 to a run. On links that were all as slow, the lag never passed one delay. On links of 0.1 to 0.9 s, fewer than three readings may stay as sure even with all five up,
 and the lag reached 15 s, or 20 s in a search that had runs with a replica down. That is the cost above, at up to half a second a change. The cell's time never ran ahead.

@@ -22,18 +22,18 @@ With the last change it lets records expire too, and held on 500. `once/third_ce
 A destination that takes nothing from the pages also goes without the records that an unfinished move had given the source, so those orders come back from the logs.
 If both ends have forgotten a stay, `unfence` also needs the cells that the tenant left since, and a fenced one must begin its own replay first.
 
-**Reviewed.** A second engineer wrote two more random searches, and found nothing wrong. Each runs with no restore, with one cell restored, and with any. `mover/search_test.go` has the pharmacy's orders in flight
+**Reviewed.** A second model wrote two more random searches, and found nothing wrong. Each runs with no restore, with one cell restored, and with any. `mover/search_test.go` has the pharmacy's orders in flight
 and parked, resends, both orderings, a mover that is killed, moves that are undone, two cells restored at once, and the real `unfence`, which shows the cell only some of the lines. It held on 1,100 seeds with any cell restored,
 and on 300 for each other case. In 400 of them a task was taken back 68 times, but none kept an entry that only the destination had, so that rests on `stay_test.go` alone. `once/restored_in_flight_test.go` has payments
 with plain values in flight, and held on 300 seeds for each case. Neither search lets records expire, or has a sweep of more than one page. The test that replaced `stale_source_test.go` is the same case.
-The copy from a third cell is that engineer's own.
+The copy from a third cell is that model's own.
 
-**Reviewed.** A third engineer read the copy from a third cell, and found no wrong answer. No cell is passed over that could remember a later stay, an ordinary move's source never gives such pages,
+**Reviewed.** A third model read the copy from a third cell, and found no wrong answer. No cell is passed over that could remember a later stay, an ordinary move's source never gives such pages,
 and a page's seal is checked against the cell that gave it. With that change `mover/search_test.go` held on 500 seeds with any cell restored, in which a third cell was chosen some 50 times. No such copy was made between real processes.
 One cost is new. If both ends were restored and that third cell stays dead, `unfence --risk-two-owners` leaves the tenant with 503, where it used to copy from the cell that the tenant came from.
 `move` asks the same cell, so it fails too until that cell is back or is taken out of the configuration. In the second case the older values are taken, and the command [says so](N145-move-blames-a-timeout.md).
 
-**Reviewed.** A fourth engineer played that on three cells of real processes: a hospital went from a to c to b to a, and b and a were restored with c dead. It got 503, and was served with all four of its doses
+**Reviewed.** A fourth model played that on three cells of real processes: a hospital went from a to c to b to a, and b and a were restored with c dead. It got 503, and was served with all four of its doses
 once c was back, and also once c had been taken out of the configuration. No call was made twice. The runbook now has those steps. A pharmacy loses nothing that counts by them, since it has no plain values and retention outlasts the window.
 Another application's plain values from before retention are then only on the dead cell's disks, so no fix is possible. A further random search, which was not kept, had two hospitals, calls and replies that were cut off,
 replays that died between traces, backups and restores in the middle of a replay, and jumps of time past the window and past retention. It held each `daily_total`, record and bill against the logs on 900 seeds.

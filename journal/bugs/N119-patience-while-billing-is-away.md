@@ -12,6 +12,6 @@ resends spend the budget. Every other hospital of that client then lost both way
 
 **Cost.** A sender that resends such refusals with no pause can be throttled into hanging up, as it can with `lane_full`. The client's own resends keep to its budget.
 
-**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.
+**Reviewed.** A second model read the change and found no fault in it, but played no case of their own.
 A third played it with three fake replicas, 100 refused orders of another hospital and a spent budget, over requests and over a stream. After `deferred_full` or `lane_full`, the order at the frozen
 replica ended in 0.3 to 0.4 s. After `cell_full` it took 5.6 s, which is what [O11](O11-client-hangs-up.md) leaves open.

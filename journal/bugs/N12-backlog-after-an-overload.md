@@ -11,5 +11,5 @@ before that change and 3 after it.
 
 **Cost.** None in the simulator, where the cell serves as many as before. It was not measured on real processes.
 
-**Reviewed.** A second engineer checked that the test is unchanged, and read each use of the window. It grows back from 96 as it did from 128, and slow disks
+**Reviewed.** A second model checked that the test is unchanged, and read each use of the window. It grows back from 96 as it did from 128, and slow disks
 still widen it by the old measure. Nothing was run.

@@ -11,5 +11,5 @@ a report with thousands of reads could keep the orders behind all of them.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.
+**Reviewed.** A second model read the change and found no fault in it, but played no case of their own.
 A third kept 3,000 reads of one hospital refused at a fake replica until they were overdue. Fifty new orders of that hospital then ended in 0.1 s, and fifty that were each refused once in 0.2 s. Another hospital's took about as long.

@@ -11,6 +11,6 @@ and the tag `HTEST` with a space before it.
 
 **Cost.** Those requests get 422.
 
-**Reviewed.** A second engineer read it and its cases, and found nothing. The extension is refused whatever its value, and only at the top of the resource.
+**Reviewed.** A second model read it and its cases, and found nothing. The extension is refused whatever its value, and only at the top of the resource.
 
-A third engineer sent six extensions to a real cell. The two were refused, with a version too, and three harmless ones were dispensed.
+A third model sent six extensions to a real cell. The two were refused, with a version too, and three harmless ones were dispensed.

@@ -11,7 +11,7 @@ the line. So the whole backlog counted as unread, and each conflict in it counte
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.
+**Reviewed.** A second model read the change and found no fault in it, but played no case of their own.
 
-A third engineer played two applications whose every call is made while they hold a value, at 200 tasks a second under `total`, with and without a stall of 14 s. One read its history before its first call, and one after.
+A third model played two applications whose every call is made while they hold a value, at 200 tasks a second under `total`, with and without a stall of 14 s. One read its history before its first call, and one after.
 With no conflicts nothing was refused. With conflicts in every four tasks the excess got 429. No task failed.

@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the change and found no fault in it, but played no case of their own.
+**Reviewed.** A second model read the change and found no fault in it, but played no case of their own.
 A third had the replica close a connection before its first request, 60 times: while it was watched, just before, and well before. It was never offered afterwards.

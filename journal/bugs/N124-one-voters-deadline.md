@@ -12,5 +12,5 @@
 
 **Tests replaced.** `TestAVoteWithNoDeadlineMatchesOneThatHasOne` is gone, with the build that cast such votes. `TestOneVotersDeadlineHoldsNoCallBack` has a fourth voter, since the wrong one no longer counts towards the quorum.
 
-**Reviewed.** A second engineer read it, and ran the shim's tests. A vote's limits come from the log alone, so sound replicas can't differ in them. The removed test demanded the very match that caused this bug,
+**Reviewed.** A second model read it, and ran the shim's tests. A vote's limits come from the log alone, so sound replicas can't differ in them. The removed test demanded the very match that caused this bug,
 and the one with a fourth voter still demands that the call leaves. A wrong limit in a vote that comes after its call was decided is not reported as dissent, and changes nothing.

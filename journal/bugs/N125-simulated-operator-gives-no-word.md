@@ -14,5 +14,5 @@ systems in `--despite`. So the simulator now plays N51's replay too, and its aud
 
 **Tests replaced.** Any other refusal still fails the run, and so does a second one.
 
-**Reviewed.** A second engineer checked the change by reading. A system's name in `--despite` passes over two signs: a log that begins late, and a torn line, which the simulator never writes.
+**Reviewed.** A second model checked the change by reading. A system's name in `--despite` passes over two signs: a log that begins late, and a torn line, which the simulator never writes.
 Any other sign that came with the first refusal comes again with the second, and fails the run. The audit is unchanged.

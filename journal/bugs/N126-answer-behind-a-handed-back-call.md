@@ -11,6 +11,6 @@ The engine followed a nil pointer as it applied that reply. Every replica applie
 
 **Cost.** None.
 
-**Reviewed.** A second engineer searched the engine at random with made-up applications of up to seven calls, some sharing a lane. Calls were handed back among doubts, bad replies, closed epochs
+**Reviewed.** A second model searched the engine at random with made-up applications of up to seven calls, some sharing a lane. Calls were handed back among doubts, bad replies, closed epochs
 and resolutions, under both orderings, with a restore after every entry. No run met this panic. The search found [N147](N147-started-call-stays-held.md), [N148](N148-probe-waits-for-itself.md) and
 [N149](N149-handed-back-behind-a-dropped-read.md). With those mended, 8,000 more runs found no call made twice, no lane out of order and no stuck task. No test was replaced.

@@ -18,9 +18,9 @@ still broke the rules that go by time. The snapshots were therefore not the only
 
 **Replayed.** `outsider/run slow-snapshot --seed 717491` was broken at 275780e, where the slow replica took four snapshots and was not trusted in 40 s. With the fix it took one, and the run held.
 
-**Reviewed.** A second engineer deposed a leader whose transfer never ended, and wrote 320 MiB. Its log stopped growing at the bound, the cell served, and the log shrank 30 s after the transfer
+**Reviewed.** A second model deposed a leader whose transfer never ended, and wrote 320 MiB. Its log stopped growing at the bound, the cell served, and the log shrank 30 s after the transfer
 was reported. So a peer that hangs can keep that much log on a former leader too, for as long as it hangs. By reading, `keptBytes` never passes the larger of that bound and what the replica
 started with, and each checkpoint leaves room.
 
-**Tests checked.** A third engineer compared the simulator's test with `snapshot_after_snapshot_test.go` at 275780e, which it replaced. It allowed one snapshot where that allowed two, but it had a tenth of the load
+**Tests checked.** A third model compared the simulator's test with `snapshot_after_snapshot_test.go` at 275780e, which it replaced. It allowed one snapshot where that allowed two, but it had a tenth of the load
 and half the time, so it was not as strict. It now plays that script's load and timing too, and allows one snapshot under both. That takes about 80 s of one core.

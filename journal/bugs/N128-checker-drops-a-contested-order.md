@@ -15,4 +15,4 @@ The ward had 22 other unfinished orders that had called the formulary and not th
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the two lines. An order that now counts as ended did so before too, so no fewer orders are sent again and read back. No rule changed.
+**Reviewed.** A second model read the two lines. An order that now counts as ended did so before too, so no fewer orders are sent again and read back. No rule changed.

@@ -12,6 +12,6 @@ So the dose counts for exactly 24 hours by `admitted_at`, and by a true clock fo
 
 **Cost.** None.
 
-**Reviewed.** A second engineer ran 1,500 random histories of the engine with the first fix, and found no time ahead. In 36 cases a dose's day was at most 400 ms short, which is
+**Reviewed.** A second model ran 1,500 random histories of the engine with the first fix, and found no time ahead. In 36 cases a dose's day was at most 400 ms short, which is
 the play that readings are allowed, where it had been 1,150. A third found that it missed a lag that is no debt: see [N139](N139-long-stop-makes-up-a-lag.md).
 A fourth laid the present rule over abb7373, since the seed takes another course now. It fails there without the rule, and passes with it.

@@ -22,8 +22,8 @@ An order in flight may outlast its deadline by as much.
 **Tests replaced.** `checkTime` takes the tasks to be dated no earlier than the true time, and forgets how early the old history dated them, but only while a restored cell has no task at all. Such a cell can't know of the old lag, and dates what it rebuilds by the action logs,
 so nothing ages. With any task restored, the check is as it was.
 
-**Reviewed.** A second engineer read `noteUptime` against a machine that is restored with its memory, a leader that is, and a restart. An uptime that goes back is passed over for one timeout at most, so the time does not stop.
+**Reviewed.** A second model read `noteUptime` against a machine that is restored with its memory, a leader that is, and a restart. An uptime that goes back is passed over for one timeout at most, so the time does not stop.
 The cost is paid at each outage and adds up: twelve in a row, on links of 0.9 s, left the engine 22 s behind. It never halted, and no dose aged.
 The change to `checkTime` was less strict than it had to be, since it let a restored cell run 10 s ahead of the tasks that it rebuilds. The check now holds those to the true time, and 88 seeds that restore a cell pass it.
 
-A third engineer read the check that replaced those lines of `checkTime`. It applies only while a restored cell has admitted nothing, and holds rebuilt tasks to the true time.
+A third model read the check that replaced those lines of `checkTime`. It applies only while a restored cell has admitted nothing, and holds rebuilt tasks to the true time.

@@ -15,5 +15,5 @@ To let the two hear each other's probes would have needed nobody. But each would
 
 **Cost.** One more reason for which a replica stops, 10 s after such a start.
 
-**Reviewed.** A second engineer saw the wrong side win: [N157](N157-fenced-side-wins-by-time.md). By reading, the rule needs two histories that were both committed, so it is not reached
+**Reviewed.** A second model saw the wrong side win: [N157](N157-fenced-side-wins-by-time.md). By reading, the rule needs two histories that were both committed, so it is not reached
 in a cell that has never forgotten anything. A blank disk, or one from before the fork, contradicts nobody.

@@ -11,5 +11,5 @@ The plain way to get past it is to empty the folders, and a cell that starts so 
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read both refusals, and the section that they name. The label's prefix ends in a comma, so format 1 does not pass for format 10. A shim's `memory` has no format, so a shim
+**Reviewed.** A second model read both refusals, and the section that they name. The label's prefix ends in a comma, so format 1 does not pass for format 10. A shim's `memory` has no format, so a shim
 with no journal is not refused.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the fix and ran its test, and found nothing. No test was replaced.
+**Reviewed.** A second model read the fix and ran its test, and found nothing. No test was replaced.
 
-A third engineer sent such a date to a real cell, where the order was dispensed. The audit was not run on it.
+A third model sent such a date to a real cell, where the order was dispensed. The audit was not run on it.

@@ -11,7 +11,7 @@ A read of `MedicationRequest/o.-1` named the order `o.-1`, though it asks for `o
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read each search parameter against what an allowed request reads, and ran the test. The fix holds. The search itself had [N163](N163-search-finds-another-systems-order.md).
+**Reviewed.** A second model read each search parameter against what an allowed request reads, and ran the test. The fix holds. The search itself had [N163](N163-search-finds-another-systems-order.md).
 
-A third engineer had another hospital's token ask a real cell for one order, or for its patient, in ten ways, seven of them over FHIR. Each got 403, and each was in that patient's trail.
+A third model had another hospital's token ask a real cell for one order, or for its patient, in ten ways, seven of them over FHIR. Each got 403, and each was in that patient's trail.
 At some fifty routes and spellings in all, and in streams and HL7, that token, which had every role at its own hospital, saw and changed nothing of another's.

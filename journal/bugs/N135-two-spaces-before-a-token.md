@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer checked that every HTTP door, and each line of a stream, reads its token in this one place, and ran the test.
+**Reviewed.** A second model checked that every HTTP door, and each line of a stream, reads its token in this one place, and ran the test.
 
-A third engineer sent seven spellings of the header to a real cell, for a `PUT`, a stream, a FHIR create and the console. Two or five spaces, and spaces after the token, were taken at all four. A tab, no space, another scheme or another word got 401.
+A third model sent seven spellings of the header to a real cell, for a `PUT`, a stream, a FHIR create and the console. Two or five spaces, and spaces after the token, were taken at all four. A tab, no space, another scheme or another word got 401.

@@ -11,4 +11,4 @@ The page said so of any trusted replica that did not serve: if its own disk craw
 
 **Cost.** The console's own report has one more field, `stuck`.
 
-**Reviewed.** A second engineer read the banner's cases against the replica's reasons not to serve, and ran the test. Nothing was found.
+**Reviewed.** A second model read the banner's cases against the replica's reasons not to serve, and ran the test. Nothing was found.

@@ -12,7 +12,7 @@ A FHIR body waited in the same way, and was not counted at all.
 
 **Cost.** `once.Prepay` has one more argument. A token that has several messages of tens of thousands of segments waiting at one replica loses connections, and must send again.
 
-**Reviewed.** A second engineer sent an honest message of 64 orders, and one of 252 KB with 4,000 ordinary segments, through a gate with room for 2 MiB. Both passed. They count for 0.1 and 1 MB while they wait, and the second is counted at 1 MB afterwards anyway.
+**Reviewed.** A second model sent an honest message of 64 orders, and one of 252 KB with 4,000 ordinary segments, through a gate with room for 2 MiB. Both passed. They count for 0.1 and 1 MB while they wait, and the second is counted at 1 MB afterwards anyway.
 By reading: only the heaviest token loses a connection, and a message that is dropped as it waits has placed nothing. Another connection of that token may lose its ACK, as at any eviction, and its resend gets the record.
 
-At a real cell, a third engineer sent a message of 64 orders, and one with 3,500 OBX segments, each twice. All got AA, and each dose left once. The flood was not played again.
+At a real cell, a third model sent a message of 64 orders, and one with 3,500 OBX segments, each twice. All got AA, and each dose left once. The flood was not played again.

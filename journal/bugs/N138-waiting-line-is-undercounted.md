@@ -11,7 +11,7 @@ It takes an application whose `Check` refuses what its parser reads, which the p
 
 **Cost.** A token that streams such lines by the thousand reaches its share of the port's memory sooner.
 
-**Reviewed.** A second engineer checked that a line is released at the weight at which it was held, on each path to its answer, and ran the test. The function that the older tests share was only split in two.
+**Reviewed.** A second model checked that a line is released at the weight at which it was held, on each path to its answer, and ran the test. The function that the older tests share was only split in two.
 
-**Tests checked.** A third engineer compared `api/stream_test.go` with its text at 275780e. The five lines that it lost moved into `wardsToken`, which issues the same token, and the door still gets the parser that takes any body.
+**Tests checked.** A third model compared `api/stream_test.go` with its text at 275780e. The five lines that it lost moved into `wardsToken`, which issues the same token, and the door still gets the parser that takes any body.
 No older test has another limit, workload or demand.

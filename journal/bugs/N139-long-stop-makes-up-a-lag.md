@@ -11,4 +11,4 @@ The simulator draws such faults, so it could fail CI by chance.
 
 **Cost.** None. The running cell makes up the lag at a millisecond a second.
 
-**Reviewed.** A second engineer read `smallLagMS` against two wrong clocks, two silent ones and a lag that the founding left, and found nothing that it makes worse. It can only lessen a slew forward.
+**Reviewed.** A second model read `smallLagMS` against two wrong clocks, two silent ones and a lag that the founding left, and found nothing that it makes worse. It can only lessen a slew forward.

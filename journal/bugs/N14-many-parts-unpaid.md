@@ -13,6 +13,6 @@ refunded, and is not left as a debt, which a sender could shed by hanging up.
 
 **Cost.** The library has one more function. A port reads 25,000 such extra parts a second for each core, up to six, and an honest HL7 message of 64 orders has some 4,000.
 
-**Reviewed.** A second engineer closed the connection while a body waited, and found [N60](N60-hang-up-before-paying.md): a sender could still shed the charge by hanging up.
+**Reviewed.** A second model closed the connection while a body waited, and found [N60](N60-hang-up-before-paying.md): a sender could still shed the charge by hanging up.
 
 A third played both floods against a cell, and found [N137](N137-waiting-messages-hold-memory.md).

@@ -12,6 +12,6 @@ and only one that another process holds is refused. A shim on a read-only disk i
 
 **Cost.** A folder with the wrong owner no longer stops a shim. It logs errors, and is a poorer witness after its next restart.
 
-**Reviewed.** A second engineer saw both tests fail on the code from before the fix, the second at its call of `openMemory`. The rest was reading. The lock guards no call: two shims on one folder are
+**Reviewed.** A second model saw both tests fail on the code from before the fix, the second at its call of `openMemory`. The rest was reading. The lock guards no call: two shims on one folder are
 two incarnations, and a stale or torn file is a rollback or a loss, which a shim may always suffer. A journal of another format is still refused before anything is written. One that can't be read
 at the start is taken for damaged, as it was before, and may be written over once the disk is mended.

@@ -12,5 +12,5 @@ So a system that is only slow with a burst is still not blamed ([N93](N93-health
 
 **Cost.** None but the format, which is 10. The same orders fail, at the same moment.
 
-**Reviewed.** A second engineer let the deadline pass for an order whose formulary call was out: in a stall, with an epoch that was draining, with one that had been reopened, and with a formulary that was just back. Each failed as `deadline`,
+**Reviewed.** A second model let the deadline pass for an order whose formulary call was out: in a stall, with an epoch that was draining, with one that had been reopened, and with a formulary that was just back. Each failed as `deadline`,
 as did the order beside it. An order whose cabinet call was out stayed in doubt, and in the 1,200 runs of N148's review no order failed whose dose had left.

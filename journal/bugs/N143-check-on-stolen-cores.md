@@ -14,7 +14,7 @@
 | `lost-http` 717491, on two cores | `fair-failure`, `bystander`, `finishes` | It fell behind before its first fault, and the relay was seconds late. |
 | `lost-http`, `endless-http` 717491 | the same | Errors of these new scenarios. Dials to the relay timed out while its listen queue was shorter than a shim's 512 sockets, and with a longer one it ran out of files. |
 
-**The 31 failed orders** were traced in the records by a second engineer. None of them had called the cabinet.
+**The 31 failed orders** were traced in the records by a second model. None of them had called the cabinet.
 - The `blocked` one was right. An earlier order for its bin, `2bb8e4f18e-24601`, was admitted just as every shim and the cabinet were killed, and was `in_doubt` from then on. The scenario broke off at `recovery`, before its person came.
   `fair-failure` looks for a cause only among orders that ended, so it missed that one. It can err so only in a run that `finishes` breaks anyway.
 - The 30 were admitted over 25 s, all for the ward's two crowded cabinets, and 28 for one drug. The cabinet has no `ordered`, so a bin's calls go one at a time. The formulary had answered each within 4 s.
@@ -64,5 +64,5 @@ So the lighter scenarios stay only as additions. `barrage-bare-heavy` has the th
 The `needless-fence` alarm had been given two exemptions for a restored spare cell. That of the cell's own replicas stands: they must say that they are fenced, the other cells' replicas are still held to it, and no older scenario has a spare.
 That of every shim was needless, since no shim logs the word, and is gone.
 
-**Tests checked.** A third engineer compared `outsider/storm/relay.py` with its text at 275780e. Over `lines` and `mllp` it cuts the same messages, and draws the same harms from the same seed. It has learnt to cut HTTP,
+**Tests checked.** A third model compared `outsider/storm/relay.py` with its text at 275780e. Over `lines` and `mllp` it cuts the same messages, and draws the same harms from the same seed. It has learnt to cut HTTP,
 which no older scenario sent through it. The longer listen queue takes away only refused dials, which no scenario had asked for and no record showed as a fault.

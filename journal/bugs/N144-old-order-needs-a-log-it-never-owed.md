@@ -11,6 +11,6 @@ The register's log began later than that release, as one does that is fetched on
 
 **Cost.** `Owes` must now be right when it reports false for such replies, and says so. The pharmacy's was.
 
-**Reviewed.** A second engineer tried logs that lack the release. They are refused by another sign, and with `--despite` the order is not run, so no dose leaves
+**Reviewed.** A second model tried logs that lack the release. They are refused by another sign, and with `--despite` the order is not run, so no dose leaves
 (`TestAnOldOrderIsNotReleasedAgainBecauseItsReleaseWasRotatedAway`). That matters, since the pharmacy's `Owes` speaks only of bills and entries, and denies the cabinet's call.
 A reply that is plain only once abridged did lose the sign: see [N159](N159-broken-extra-field-hides-an-owed-bill.md), which is fixed. No test was replaced.

@@ -11,5 +11,5 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it against the real client, whose patience is for each request, so that the look for a fence has time of its own. If the copy fails for another reason
+**Reviewed.** A second model read it against the real client, whose patience is for each request, so that the look for a fence has time of its own. If the copy fails for another reason
 while the cell is fenced, the message hides that reason, but is true. Both tests pass, and none was replaced.

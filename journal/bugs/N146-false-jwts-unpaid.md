@@ -11,8 +11,8 @@ brackets. On a busy machine the replica refused 483 a second, and spent 1.3 core
 
 **Cost.** A sender that keeps sending a JWT which gets 401 or 503 is read more slowly: with one of 1 KB, about 100 requests a second for each core, up to six.
 
-**Reviewed.** A second engineer ran the test, and read the charge against the cap on a connection's debt. A stranger has 8 streams, and HTTP/2 remembers 4 KB of headers, which together come to about that cap. A longer token is paced by its bytes.
+**Reviewed.** A second model ran the test, and read the charge against the cap on a connection's debt. A stranger has 8 streams, and HTTP/2 remembers 4 KB of headers, which together come to about that cap. A longer token is paced by its bytes.
 A connection that has shown a good token may open more streams at once, and a burst of those is charged only up to the cap, as any refusals are. That was not measured.
 
-A third engineer sent a real cell an expired JWT of 11 KB 150 times on one connection. Each got 401, and an order with a good JWT on that connection then got 200 in 0.4 s. The flood was not played again.
+A third model sent a real cell an expired JWT of 11 KB 150 times on one connection. Each got 401, and an order with a good JWT on that connection then got 200 in 0.4 s. The flood was not played again.
 A good JWT of that length was refused at the HL7 door: [N175](N175-long-token-is-too-long.md).

@@ -12,5 +12,5 @@ unreadable proof put its voided call back in doubt, though it could then no long
 
 **Cost.** Such a task runs once more. The engine decides otherwise, so this needs format 10.
 
-**Reviewed.** A second engineer found no loop by reading: each step that changes the digest within a pass can be taken only once. The search then ran on 1,500 new seeds with half of the ticks lagging
+**Reviewed.** A second model found no loop by reading: each step that changes the digest within a pass can be taken only once. The search then ran on 1,500 new seeds with half of the ticks lagging
 during the faults, and with a restored engine beside the live one at each entry. None hung, stuck or differed. No test was replaced.

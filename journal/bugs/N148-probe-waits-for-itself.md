@@ -11,6 +11,6 @@ earlier task. That one was held back for the probe. Nobody called the system, wh
 
 **Cost.** The engine decides otherwise, so this needs format 10.
 
-**Reviewed.** A second engineer hung the register, with billing not deferred, in 1,200 random runs of the pharmacy. Billing was well, on probation, hung or flapping. No second controlled dose left unless the cabinet
+**Reviewed.** A second model hung the register, with billing not deferred, in 1,200 random runs of the pharmacy. Billing was well, on probation, hung or flapping. No second controlled dose left unless the cabinet
 lost a reply or its epoch. That case showed [N167](N167-second-probe-while-the-cabinet-settles.md), which is older than this fix. The fix reaches the pharmacy too: a probe of both billing and the register that is in doubt at the cabinet used to keep its
 turn, and now makes way like any other. The two `TestAProbeOfTwoSystems...` tests hold that. No test was replaced.

@@ -11,4 +11,4 @@ out in the same lane. That task failed. The first then stood still, and held its
 
 **Cost.** The engine decides otherwise, so this needs format 10.
 
-**Reviewed.** A second engineer read the cases of two reads that are dropped together, and of a write that is out before or behind the read. The search of N147, which checks the order of each lane, found nothing on 1,500 new seeds.
+**Reviewed.** A second model read the cases of two reads that are dropped together, and of a write that is out before or behind the read. The search of N147, which checks the order of each lane, found nothing on 1,500 new seeds.

@@ -14,4 +14,4 @@ did not give the majority's time.
 
 **Cost.** An expired JWT gets 503 from a replica that is out of touch, as an expired token does, or while the cell's time lags.
 
-**Reviewed.** A second engineer read the check, with a JWT that is remembered and one that is not, and found nothing. The ported test is as strict.
+**Reviewed.** A second model read the check, with a JWT that is remembered and one that is not, and found nothing. The ported test is as strict.

@@ -11,5 +11,5 @@ any other drug counts too, since they may join it (`isFullFor`). With only the f
 
 **Cost.** While some 64 orders of one patient wait for one drug, that patient's orders for other drugs are admitted one at a time, and the rest get 429 `lane_full`. This needs format 10.
 
-**Reviewed.** A second engineer played 400 random floods of one patient at empty bins, with two to six drugs whose interactions need not be mutual, under both orderings, each followed by an outage of just under half the deadline.
+**Reviewed.** A second model played 400 random floods of one patient at empty bins, with two to six drugs whose interactions need not be mutual, under both orderings, each followed by an outage of just under half the deadline.
 No order failed. Without the fix some did in 164 of the floods. The limit is not looked at until a patient has 64 orders in flight. No test was replaced.

@@ -11,5 +11,5 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer tried a repeated call that never reached its system, so that the only line is the lost history's (`TestACallThatARestoredCellNeverGotOutIsNoSignOfASlowClock`). It held.
+**Reviewed.** A second model tried a repeated call that never reached its system, so that the only line is the lost history's (`TestACallThatARestoredCellNeverGotOutIsNoSignOfASlowClock`). It held.
 The refusals that were left in the search were another bug, [N161](N161-repeated-bill-passes-for-a-new-order.md), which is fixed. No test was replaced.

@@ -11,4 +11,4 @@ The cell was then restored from a backup that had the first. The replay raised t
 
 **Cost.** Evidence has one more field, within format 10.
 
-**Reviewed.** A second engineer found that a repeat which `reconcile` finds still stopped counting early: see [N160](N160-reconciled-repeat-ends-its-day-early.md), which is fixed. No test was replaced.
+**Reviewed.** A second model found that a repeat which `reconcile` finds still stopped counting early: see [N160](N160-reconciled-repeat-ends-its-day-early.md), which is fixed. No test was replaced.

@@ -12,4 +12,4 @@ cut to 500 ms as if they were slow machines. When the other two fell, the middle
 
 **Cost.** The engine takes a tick differently, which is part of version 10. The change can only hold the cell back: by under 10 s, if three machines' readings fall by that much within 100 s and no tick had counted it.
 
-**Reviewed.** A second engineer ran a random search of the ticks in which the peers answer. The fix holds while all five are heard, but not if a peer misses a tick: see [N165](N165-jump-kept-if-peers-miss-a-tick.md).
+**Reviewed.** A second model ran a random search of the ticks in which the peers answer. The fix holds while all five are heard, but not if a peer misses a tick: see [N165](N165-jump-kept-if-peers-miss-a-tick.md).

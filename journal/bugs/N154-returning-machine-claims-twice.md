@@ -11,4 +11,4 @@ But its account was cleared in the tick of its return, and what had been owed fi
 
 **Cost.** The cell stays up to 200 ms further behind, until the slew or a correction has made that up.
 
-**Reviewed.** A second engineer read it beside N153's change to the same lines, and found nothing. It only takes from a claim, and never past the cell's time.
+**Reviewed.** A second model read it beside N153's change to the same lines, and found nothing. It only takes from a claim, and never past the cell's time.

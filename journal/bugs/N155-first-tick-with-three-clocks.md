@@ -13,7 +13,7 @@ If no fourth comes in that time, it is H1's case.
 
 **Cost.** When the loss of a leader leaves only three, or a cell starts with only three, its first entry comes half an election timeout later. It makes no difference whether the other was lost with the leader or long before.
 
-**Reviewed.** A second engineer saw the test fail on four seeds without the fix, and played these in the simulator with it and without, on four seeds each.
+**Reviewed.** A second model saw the test fail on four seeds without the fix, and played these in the simulator with it and without, on four seeds each.
 
 | Case | Without | With |
 | --- | --- | --- |

@@ -12,5 +12,5 @@ and a replayed dose is dated by its line, within the lost time.
 
 **Cost.** A replay can leave two corrections for one. That is part of format 10.
 
-**Reviewed.** A second engineer played 120 random restores, with steps that went 5 to 20 minutes too far and the dose anywhere in the lost time. Some were followed by a step back to the true time, by a second replay, or by both.
+**Reviewed.** A second model played 120 random restores, with steps that went 5 to 20 minutes too far and the dose anywhere in the lost time. Some were followed by a step back to the true time, by a second replay, or by both.
 The dose always counted a second before its day was over, and had always stopped within twice the error and a minute after that.

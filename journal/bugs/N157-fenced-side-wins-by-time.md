@@ -11,6 +11,6 @@ a blank one and the two current ones. A current one stopped, with the error for 
 
 **Cost.** The error's last words have changed.
 
-**Reviewed.** A second engineer read the comparison, and played no case. It is a total order, so of two sides exactly one gives way, and a trusted replica never does.
+**Reviewed.** A second model read the comparison, and played no case. It is a total order, so of two sides exactly one gives way, and a trusted replica never does.
 A third played 20 cases in the simulator, with the replicas in five arrangements: two current disks against two fenced ones or one, one against two, and two of a recovered cell against two of the history that it lost.
 The right side stayed each time, and each order was released once.

@@ -12,5 +12,5 @@ As step 2 of "A fenced cell" said, the three and every shim were emptied, and th
 
 **Cost.** One more check for the operator.
 
-**Reviewed.** A second engineer wrote the test with real processes. With the present steps, each system performed each of the two orders once, and both doses counted. With the former step 2 put in their
+**Reviewed.** A second model wrote the test with real processes. With the present steps, each system performed each of the two orders once, and both doses counted. With the former step 2 put in their
 place, the test failed, because the cabinet released the order that had been served meanwhile a second time.

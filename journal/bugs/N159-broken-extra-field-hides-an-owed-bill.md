@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer put four broken extra fields in the cabinet's line, and then in the formulary's: `NaN`, a name given twice, 9,000 bytes, and a byte that is not UTF-8. Each time the late log was refused. No test was replaced.
+**Reviewed.** A second model put four broken extra fields in the cabinet's line, and then in the formulary's: `NaN`, a name given twice, 9,000 bytes, and a byte that is not UTF-8. Each time the late log was refused. No test was replaced.

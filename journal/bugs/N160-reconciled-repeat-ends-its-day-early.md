@@ -11,4 +11,4 @@
 
 **Cost.** The body of `evidence` has the optional field `last_at_us`. If the cabinet's clock is fast, a repeat counts for that much longer, though never from later than it was found.
 
-**Reviewed.** A second engineer had `reconcile` find a repeat with no time, and one dated far ahead. Each counted for one day from then, and a second `reconcile` did not lengthen that. No test was replaced.
+**Reviewed.** A second model had `reconcile` find a repeat with no time, and one dated far ahead. Each counted for one day from then, and a second `reconcile` did not lengthen that. No test was replaced.

@@ -11,5 +11,5 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer broke it with a new order that had the old one's id and position, and whose release or bill was dated first: see [N168](N168-new-order-passes-for-a-repeat.md), which is fixed.
+**Reviewed.** A second model broke it with a new order that had the old one's id and position, and whose release or bill was dated first: see [N168](N168-new-order-passes-for-a-repeat.md), which is fixed.
 A new order cannot follow soon after a late bill in one history, since the id was still taken then. No test was replaced.

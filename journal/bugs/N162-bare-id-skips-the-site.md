@@ -12,9 +12,9 @@ If the id is in the same place, a second reading is a resend or is taken. So a h
 
 **Cost.** Where a hospital's site moves `order_id`, each other sender of that hospital needs an `[[hl7_site]]`, which may have nothing but its `facility`.
 
-**Reviewed.** A second engineer read each site of the reproductions and the storm. Only F2's moves `order_id`, and its facility is the hospital's id, so none of their senders is turned away.
+**Reviewed.** A second model read each site of the reproductions and the storm. Only F2's moves `order_id`, and its facility is the hospital's id, so none of their senders is turned away.
 The resend of an order that was placed before this refusal gets its record, and `ORC-2.1` passes for the usual place (`TestAnOrderThatSkippedItsSiteBeforeThatWasRefusedStillGetsItsRecord`).
 By the code, a site that takes the hospital from another field (`fields.hospital`) guards only the hospital of its own name, since the tables do not say which others it orders for. No test was replaced.
 
-A third engineer sent one order to a real cell under 18 spellings of MSH-4. Five found the site, twelve were refused, and the hospital's dose left once. `H001` is another hospital than `h001`, and a token for every hospital ordered there.
+A third model sent one order to a real cell under 18 spellings of MSH-4. Five found the site, twelve were refused, and the hospital's dose left once. `H001` is another hospital than `h001`, and a token for every hospital ordered there.
 A second sender with a table of its own got AA, as did the bare id of a hospital whose site moves only the cabinet.

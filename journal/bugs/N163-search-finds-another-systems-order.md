@@ -12,9 +12,9 @@ One from another door still matches if either has no namespace. Its resend over 
 
 **Cost.** None.
 
-**Reviewed.** A second engineer held the search against `sameOrigin`: it hides an order only where a create with that identifier is refused as taken.
+**Reviewed.** A second model held the search against `sameOrigin`: it hides an order only where a create with that identifier is refused as taken.
 An escaped bar and a system in other capitals were run, and held. No test was replaced.
 
-A third engineer placed 30 orders at a real cell, by each pair of five doors and systems, and searched for each under three systems and its bare id. No dose left twice, and no search hid an order from a sender whose create had got 200 or 201.
+A third model placed 30 orders at a real cell, by each pair of five doors and systems, and searched for each under three systems and its bare id. No dose left twice, and no search hid an order from a sender whose create had got 200 or 201.
 But a search looked only at the first sending. So an order that came through another door with no namespace was found under any system, even after a resend under one of them had made the others' creates `taken`:
 [N178](N178-search-overlooks-a-resend.md).

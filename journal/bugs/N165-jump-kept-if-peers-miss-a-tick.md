@@ -12,7 +12,7 @@ In 1,200 histories with peers that miss ticks, half of them with a second wrong 
 
 **Cost.** The state has a new field, which is part of format 10. The change can only hold the cell back, and by no more than readings have fallen.
 
-**Reviewed.** A second engineer played another random search, with a restored engine beside the live one at each entry, and the two never differed. Each jump was of up to 2.5 s, and two peers at most missed each tick.
+**Reviewed.** A second model played another random search, with a restored engine beside the live one at each entry, and the two never differed. Each jump was of up to 2.5 s, and two peers at most missed each tick.
 After twelve jumps the cell was at most 0.2 s ahead, where without the fix it was up to 9.3 s ahead. So they no longer add up.
 
 A part of a jump can still be kept: 10 of 2,000 single jumps left over 0.5 s, and the worst 0.7 s. Three in a row left 1 s once in 400. In the worst single one, two peers' readings went uncontradicted for over a second,

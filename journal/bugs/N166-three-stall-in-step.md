@@ -12,5 +12,5 @@ It stalls again before its next one.
 
 **Cost.** A replica that no majority hears has longer timeouts while it or its peers keep stalling.
 
-**Reviewed.** A second engineer read it, and played no case of their own. The new count is used only where there was no finding at all. Peers take the least of the findings, so it lengthens
+**Reviewed.** A second model read it, and played no case of their own. The new count is used only where there was no finding at all. Peers take the least of the findings, so it lengthens
 no timeout of a replica that hears a majority, and `maxLapse` bounds the others. That missed [N169](N169-stalling-peer-with-no-heartbeat.md).

@@ -11,5 +11,5 @@ If a tick came before the answer to `settle`, a second dose left, though the fir
 
 **Cost.** A probe that is really stuck may make way two ticks later, or up to `timing.call` later while the cabinet is asked at every tick. The engine decides otherwise, so this needs format 10.
 
-**Reviewed.** A second engineer looked for a stuck probe that now keeps its turn for good, since a cabinet that never answers is asked again and again. With one tick in 1, 3, 10, 40 and 100 counted,
+**Reviewed.** A second model looked for a stuck probe that now keeps its turn for good, since a cabinet that never answers is asked again and again. With one tick in 1, 3, 10, 40 and 100 counted,
 it made way at the thirteenth that counted, or at the second after the cabinet's return. A tick reviews the probe before it repeats a question.

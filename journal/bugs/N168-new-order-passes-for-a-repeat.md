@@ -13,6 +13,6 @@ The same merge hid that the formulary's log lacked the new order's line.
 **Cost.** An application whose repeated call has another request gets N161's refusal again. The pharmacy's bill is the same each time.
 A new order that repeats the old one's whole request, and whose line the formulary's log lacks, can't be told from a repeat.
 
-**Reviewed.** A second engineer read `continues`, and played no case. Both conditions only narrow what N161 joins, so whatever they turn away is read as it was before N161.
+**Reviewed.** A second model read `continues`, and played no case. Both conditions only narrow what N161 joins, so whatever they turn away is read as it was before N161.
 A third played 288 cases: a free, priced or controlled drug for either order, the same patient or another, the same position or another, and each system's clock a second slow or fast.
 The new dose counted once each time, and no call was made again. In six more, a backup with an order in flight repeated its calls after retention, and each repeat became an incident.

@@ -11,5 +11,5 @@ Neither 150 seeds nor the review by reading had found that.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer gave `measureMajority` 200,000 random states of the peers, with heartbeats that were missing, deaf or late, and with any lapses. It never panicked. No timeout passed twice `maxLapse`,
+**Reviewed.** A second model gave `measureMajority` 200,000 random states of the peers, with heartbeats that were missing, deaf or late, and with any lapses. It never panicked. No timeout passed twice `maxLapse`,
 and none stayed long once no majority was found.

@@ -10,6 +10,6 @@
 
 **Cost.** That of A2, for these messages too.
 
-**Reviewed.** A second engineer read the fix for a way to have a half-read message admitted as new, and found none: each of its orders carries the refusal. No case was run.
+**Reviewed.** A second model read the fix for a way to have a half-read message admitted as new, and found none: each of its orders carries the refusal. No case was run.
 
-A third engineer played it at a real cell. The resend got AA, and another patient or id got AE. But a long token defeated the look-up: [N175](N175-long-token-is-too-long.md).
+A third model played it at a real cell. The resend got AA, and another patient or id got AE. But a long token defeated the look-up: [N175](N175-long-token-is-too-long.md).

@@ -13,5 +13,5 @@ But the test counts every attempt that has an error.
 
 **Tests replaced.** Only its set-up. Its tasks, limits and demand are the same.
 
-**Reviewed.** A second engineer found it as strict. The first request goes to `/readyz`, which the test's handler never sees or counts. With T1's fix of the polls taken out, so that an ended task opens no place,
+**Reviewed.** A second model found it as strict. The first request goes to `/readyz`, which the test's handler never sees or counts. With T1's fix of the polls taken out, so that an ended task opens no place,
 the test fails with 64 attempts that waited in vain.

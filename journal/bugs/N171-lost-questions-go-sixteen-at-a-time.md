@@ -19,6 +19,6 @@ No format changes.
 
 **Tests replaced.** Four tests in `apart_test.go` gave a new shim a question that was marked as apart. Each now first has that shim ask it with the calls, in vain, and then demands what it did.
 
-**Reviewed.** A second engineer saw both tests fail without the fix, and gave a new shim three questions whose answers never end. Asked every 30 s or 9 minutes, they went with the calls once, together, and then stayed apart.
+**Reviewed.** A second model saw both tests fail without the fix, and gave a new shim three questions whose answers never end. Asked every 30 s or 9 minutes, they went with the calls once, together, and then stayed apart.
 Asked every 13 minutes, they went with the calls each time, which is the cost above for a long `timing.call`. By default the longest wait is 192 s.
 Each of the four changed tests still fails if its own rule is broken: 17 connections, an answer apart that passes for a sign of life, 32 tries between two with the calls, and a suspect that is forgotten with no answer.

@@ -13,6 +13,6 @@ and both were thrown away. It ended only when the socket fell idle.
 **Cost.** A server that gives the previous call's reply in place of this one's now holds that socket, as a call that hangs does. If it only echoes the previous call's id, its reply is weighed as that call's,
 just as over `lines`: as the answer if there was none, and else as a sign of a second performance. An error that is sent twice names no call, so it can still cost the next call its reply.
 
-**Reviewed.** A second engineer saw the four cases fail without the fix, and found [N179](N179-void-out-of-place.md). An endless run of repeats ends its socket at the bound of one response,
+**Reviewed.** A second model saw the four cases fail without the fix, and found [N179](N179-void-out-of-place.md). An endless run of repeats ends its socket at the bound of one response,
 and is a bad reply to the waiting call alone (`TestAnEndlessRunOfRepeatsEndsItsSocket`). By reading: a reply only ever goes to the call that it names, a copy with the same bytes raises no incident, and a socket
 that is left waiting wears its set after `timing.call`. A question on its own call's socket may take a copy of that call's reply, and its own answer is then passed on with the next call. No test was replaced.

@@ -15,5 +15,5 @@ The other 422s hold for any attempt that comes later.
 
 The HL7 and FHIR doors admit such a late sending too. No cell can refuse it: it is the very message that a sender is told to send again when it is due.
 
-**Reviewed.** A second engineer saw both tests fail without the fix, and found nothing. A hedge that is too early while the first attempt still waits also leaves the fate open (`TestAHedgeThatIsTooEarlyLeavesTheFateOpen`).
+**Reviewed.** A second model saw both tests fail without the fix, and found nothing. A hedge that is too early while the first attempt still waits also leaves the fate open (`TestAHedgeThatIsTooEarlyLeavesTheFateOpen`).
 By reading: a stream's line carries the cause, the pharmacy's client hands the plain error on, and a replica's own resend of a proposal can't take effect after the copy that was refused. No test was replaced.

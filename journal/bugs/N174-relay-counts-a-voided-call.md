@@ -13,7 +13,7 @@ With the old relay, `lost` broke so once more with that seed, on a quiet machine
 
 **Cost.** None.
 
-**Reviewed.** A second engineer saw the test fail without the fix. By reading, the rule is as strict for every call that can still be performed: the void is read from the system's own line, before the relay spoils it,
+**Reviewed.** A second model saw the test fail without the fix. By reading, the rule is as strict for every call that can still be performed: the void is read from the system's own line, before the relay spoils it,
 and counts for that one attempt. A call also stops being out if the relay then loses its void, as it always did on its own connection.
 
 Another saw both tests pass with the fix, and only the voided call's fail without it. So a call behind an unanswered one for its bin is still noted, though some other call has been voided.

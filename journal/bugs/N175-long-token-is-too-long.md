@@ -11,6 +11,6 @@ New messages of that size got the same, as did a single order with a JWT of 11 K
 
 **Cost.** None.
 
-**Reviewed.** A second engineer saw the test fail without the fix, and timed eleven forms of MSH-8, of up to 240 KB, from a stranger and with a good token: plain, escapes known and unknown, hex, repetitions, components,
+**Reviewed.** A second model saw the test fail without the fix, and timed eleven forms of MSH-8, of up to 240 KB, from a stranger and with a good token: plain, escapes known and unknown, hex, repetitions, components,
 subcomponents, spaces and a null. That found [N180](N180-token-is-read-again.md). Only the token itself goes uncounted, and 64 orders behind one of 16 KiB took 11 ms.
 The count can't fall below zero, since no escape makes a text longer and MSH is always among the segments that are counted. No test was replaced.

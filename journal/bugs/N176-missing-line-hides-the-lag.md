@@ -11,4 +11,4 @@ were resumed, and the dose left before any witness had spoken. The cabinet's log
 
 **Cost.** If that dose did leave before the snapshot, doses count for longer by the lost time. N50 shows that nothing can tell the two apart.
 
-**Reviewed.** A second engineer saw the first test fail without the fix. At first the fix covered only an act that was stamped after every call which the log has, and one wrong clock defeated that: see [N192](N192-fast-stamp-hides-a-missing-line.md).
+**Reviewed.** A second model saw the first test fail without the fix. At first the fix covered only an act that was stamped after every call which the log has, and one wrong clock defeated that: see [N192](N192-fast-stamp-hides-a-missing-line.md).

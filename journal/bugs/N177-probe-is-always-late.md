@@ -24,7 +24,7 @@ To pass it over would not do, since under `total`, or for one bin or patient, th
 
 **Cost.** Once an outage has outlasted the deadline, an order may fail a little before its own: by a few round trips, and since N190 by at most half of it. Each system's health has one more field, so the format is 11.
 
-**Reviewed.** A second engineer played `slow-return` with the seed 370427, which held, and saw a test fail without each of the fix's five parts. No test was replaced. The documents did not say that an order can fail early, and now do.
+**Reviewed.** A second model played `slow-return` with the seed 370427, which held, and saw a test fail without each of the fix's five parts. No test was replaced. The documents did not say that an order can fail early, and now do.
 About 50 cases were played in the simulator, each under one seed and audited: systems with neither `settle` nor `ordered`, hung ones, two away, billing not deferred, 250 orders a second, syncs of up to 200 ms, links of up to 1.2 s,
 and replicas that restart throughout. An outage of two fifths of the deadline failed no order. Six sets of rules, with a payment's calls or with calls side by side, ended in the same state with a restart at each step as with none.
 Over links of 0.7 s the cabinet was still never used: see [N190](N190-probe-needs-more-than-a-quarter.md).

@@ -12,4 +12,4 @@ Until there is such a resend, an order with no namespace is still found under an
 
 **Cost.** The library's `Record` has one more field, `Resends`. Nothing that is stored has changed.
 
-**Reviewed.** A second engineer saw the test fail without the fix, and played the two systems the other way round, for both kinds of resource, with the bar escaped and with a system in another case. Each search agreed with the creates. No test was replaced.
+**Reviewed.** A second model saw the test fail without the fix, and played the two systems the other way round, for both kinds of resource, with the bar escaped and with a system in another case. Each search agreed with the creates. No test was replaced.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer saw both tests fail without the fix, and played two voids before the late reply, and a void among interim responses and line ends. No void was passed on, and no reply was lost. No test was replaced.
+**Reviewed.** A second model saw both tests fail without the fix, and played two voids before the late reply, and a void among interim responses and line ends. No void was passed on, and no reply was lost. No test was replaced.

@@ -11,4 +11,4 @@ After a good token it took 0.28 s where it had taken 0.10 s, and the gate charge
 
 **Cost.** A token that is written after an empty repetition counts toward `too_long`, as every token did before N175.
 
-**Reviewed.** A second engineer saw the test fail without the fix, and sent an empty token, a null one, and one of 16 KiB before or after a repetition and before a component. Only those long ones that came after a repetition were `too_long`. No test was replaced.
+**Reviewed.** A second model saw the test fail without the fix, and sent an empty token, a null one, and one of 16 KiB before or after a repetition and before a component. Only those long ones that came after a repetition were `too_long`. No test was replaced.

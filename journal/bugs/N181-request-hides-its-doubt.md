@@ -11,6 +11,6 @@ and its `ID` for the incident's. `reconcile` goes by a doubt's call, lane and re
 
 **Cost.** The two lists leave out such a field. The record still shows it.
 
-**Reviewed.** A second engineer saw the test fail without the fix. By reading, a name is compared after its escapes are undone, and by the same folding as Go reads it with. No further case was played. No test was replaced.
+**Reviewed.** A second model saw the test fail without the fix. By reading, a name is compared after its escapes are undone, and by the same folding as Go reads it with. No further case was played. No test was replaced.
 
-A third engineer saw the test fail too, and listed a pharmacy order's doubt and incident. Each has `call`, `hospital`, `order_id` and the order's other fields, and the incident has `kind`.
+A third model saw the test fail too, and listed a pharmacy order's doubt and incident. Each has `call`, `hospital`, `order_id` and the order's other fields, and the incident has `kind`.

@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer saw the test fail without the fix. By reading, only the audit, the chaos runs and the benchmarks use those readers. A stand-in has its own,
+**Reviewed.** A second model saw the test fail without the fix. By reading, only the audit, the chaos runs and the benchmarks use those readers. A stand-in has its own,
 which cuts such a line off when it restarts, since no reply left for it. So an audit counts that line only while the stand-in is still down. No test was replaced.

@@ -11,5 +11,5 @@ so the system read lines that were not JSON. The pharmacy's requests have no lin
 
 **Cost.** None.
 
-**Reviewed.** A second engineer saw the test fail without the fix. By reading, only the request's bytes in the shim's own buffer change, over `http` too.
+**Reviewed.** A second model saw the test fail without the fix. By reading, only the request's bytes in the shim's own buffer change, over `http` too.
 The cell does not check that a request which encodes itself is JSON, so a bare line end inside a string, which is the application's mistake, also becomes a space. No test was replaced.

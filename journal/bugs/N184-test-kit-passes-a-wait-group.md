@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer saw the test fail without the fix. By reading, no other name in `sync` starts with `Go`, so nothing else is newly refused. No further case was played. No test was replaced.
+**Reviewed.** A second model saw the test fail without the fix. By reading, no other name in `sync` starts with `Go`, so nothing else is newly refused. No further case was played. No test was replaced.

@@ -11,5 +11,5 @@ release of an order that the cell remembered, from the end of the lost time. Aft
 
 **Cost.** The other doses then count for longer by the lost time. To confirm the time before `reconcile` avoids that. It is part of format 11.
 
-**Reviewed.** A second engineer saw the test fail without the fix, and read the comparison against evidence with no time, a late reply and a later call of the cell's own. A second run of `unfence` undid the fix,
+**Reviewed.** A second model saw the test fail without the fix, and read the comparison against evidence with no time, a late reply and a later call of the cell's own. A second run of `unfence` undid the fix,
 since a replayed order then passed for the latest call: see [N191](N191-second-replay-hides-the-lag.md).

@@ -12,4 +12,4 @@ Alone, it dropped 70 of 300 that way. The shim was right to doubt those calls, s
 
 **Cost.** A socket that never sends a request keeps one of the stand-in's 4,096 places, as it does with the other protocols.
 
-**Reviewed.** A second engineer saw the test fail without the fix, and found no other timeout or deadline in the stand-in. No real process was paused again, and no test was replaced.
+**Reviewed.** A second model saw the test fail without the fix, and found no other timeout or deadline in the stand-in. No real process was paused again, and no test was replaced.

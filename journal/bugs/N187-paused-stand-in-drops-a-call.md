@@ -7,7 +7,7 @@ The register had no `settle`, so the call stayed in doubt until a person resolve
 If it runs out during a pause, the stand-in may see that before it sees the call that is waiting, and close the socket.
 A stand-in alone, paused for 11 s with a call on each of 40 sockets, reset 2 of the 20 that had not been used, and none of the 20 that had.
 
-**Fix.** It is [N186](N186-paused-http-standin-drops-calls.md), which another engineer had just found in another way. That entry has the fix.
+**Fix.** It is [N186](N186-paused-http-standin-drops-calls.md), which another model had just found in another way. That entry has the fix.
 
 **Test.** That of N186. With the fix, `long-hang-http` held with the same seed.
 

@@ -11,5 +11,5 @@ of that type was no use to `reconcile`, and a stand-in put a `ref` beside it. Th
 
 **Cost.** None.
 
-**Reviewed.** A second engineer saw each of the test's three checks fail without its part of the fix. By reading: a person's reply that skips the check for a doubled `ref` still goes through the rules' own check,
+**Reviewed.** A second model saw each of the test's three checks fail without its part of the fix. By reading: a person's reply that skips the check for a doubled `ref` still goes through the rules' own check,
 and two replies whose `Ref`s differ are still an incident, since that is a declared field. A stand-in now also adds no `ref` where only an object inside the reply has a `Ref`, as it already did for `ref`. No test was replaced.

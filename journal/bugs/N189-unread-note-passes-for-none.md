@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer saw the test fail without the fix. By reading, that error is not taken for damage, so the disk is not set aside, and the label is read in the same way. No further case was played. No test was replaced.
+**Reviewed.** A second model saw the test fail without the fix. By reading, that error is not taken for damage, so the disk is not set aside, and the label is read in the same way. No further case was played. No test was replaced.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the fix, and found nothing. No case was run.
+**Reviewed.** A second model read the fix, and found nothing. No case was run.

@@ -13,7 +13,7 @@ Links that need more than that leave an order no time to ask the formulary first
 **Cost.** If the cell or a shim stalls for long while such a probe is out, orders with up to half their deadline left may fail until the system answers. It was a quarter.
 The engine takes a late call's entry differently, which is part of format 11.
 
-**Reviewed.** A second engineer saw both tests fail without the fix. No test was replaced. 36 cases were played in the simulator, under one seed and with no audit, with a deadline of 10 s, links of 20, 150 and 400 ms, and one bin or many:
+**Reviewed.** A second model saw both tests fail without the fix. No test was replaced. 36 cases were played in the simulator, under one seed and with no audit, with a deadline of 10 s, links of 20, 150 and 400 ms, and one bin or many:
 no fault, 4.5 s without the cabinet's, the formulary's or the register's shim, the loss of the leader and another replica, and that loss with the cabinet's outage. No probe was asked for more time in any, and as many orders ended in each state as without the fix.
 The loss of a minority failed no order. Over links of 400 ms, where the round trips use up what the outage leaves, some orders did reach their deadline, with the fix or without it.
 

@@ -13,5 +13,5 @@ Those are dated by their lines, so they show no lag, and they took the place of 
 
 **Cost.** If a snapshot with memory was taken after an earlier replay and before the cell's next dose, doses count for longer by the lost time once it is restored. It is part of format 11.
 
-**Reviewed.** A second engineer saw the first two tests fail without the fix, and played second runs in N50's search for missing lines. With the same logs twice, no dose ended early, where at fb4d109 some did.
+**Reviewed.** A second model saw the first two tests fail without the fix, and played second runs in N50's search for missing lines. With the same logs twice, no dose ended early, where at fb4d109 some did.
 If the first run's logs lacked a resend's lines, one did: see [N194](N194-first-run-lacks-a-resend.md).

@@ -14,5 +14,5 @@ The dose whose line was missing stopped counting before its day was over.
 **Tests replaced.** In `TestTheLostTimeAgesADoseThoughABillWasLateAndAnotherOrdersLineIsMissing`, the order whose cabinet line is missing now has a bill. With none, that case demanded the very cut that is unsafe here.
 Its bounds are as before, and it still fails if `showsLag` uses the bills of orders that were not named.
 
-**Reviewed.** A second engineer saw the test fail without the fix, and found no dose that ends early by it. The cabinet case of the replaced test was wrong as it stood, and both cases still fail if `showsLag` uses the bills of other orders.
+**Reviewed.** A second model saw the test fail without the fix, and found no dose that ends early by it. The cabinet case of the replaced test was wrong as it stood, and both cases still fail if `showsLag` uses the bills of other orders.
 But the formulary case had been given a bill too, and the test then passed though `noteUnseen` took a harmless call for an act. That case has its free dose again, and fails on that mistake.

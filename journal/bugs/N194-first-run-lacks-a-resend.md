@@ -23,9 +23,9 @@ The pharmacy's rules don't check an order again whose release is logged. Rules t
 **An attempt** dated the order by the later of its own date and its line's. But a replay then changed the `admitted_at` of an order that was waiting in the backup, which a client may have seen
 (`TestAnOrderThatWasWaitingInTheBackupKeepsItsDateAfterAReplay`).
 
-**Reviewed.** A second engineer saw the earlier fix's test fail without it, and checked the moved case's steps and bounds. That engineer then made the fix above.
+**Reviewed.** A second model saw the earlier fix's test fail without it, and checked the moved case's steps and bounds. That model then made the fix above.
 
-**Reviewed again.** A third engineer played 1,000 random histories, with 3,010 doses, against this fix and against the engine of 4a0cfc73. They had resends and new doses while the cell was behind, runs that died or took only their first traces,
+**Reviewed again.** A third model played 1,000 random histories, with 3,010 doses, against this fix and against the engine of 4a0cfc73. They had resends and new doses while the cell was behind, runs that died or took only their first traces,
 logs that were copied too early, `confirm-time` forward and back between runs, a second restore with memory, and outages. The engine was also restored from its saved state before every entry, and always agreed. No last run was refused,
 and no mark outlived the fence. Each dose was looked for at five times, from three hours to three seconds before the end of its day. None was missed where 4a0cfc73 still counted it, and 38 that ended early there no longer do.
 

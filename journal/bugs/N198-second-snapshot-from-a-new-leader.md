@@ -25,7 +25,7 @@ made 25,121 with the fix. All four runs kept to the rules, so the broken rule it
 
 **Cost.** While a peer takes a snapshot, or the leader's checkpoints are stuck, every replica may hold as much log as only the leader did: 192 MiB by default, in memory and on disk. A heartbeat has two more fields, which are part of format 11.
 
-**Reviewed.** A second tester saw the four tests fail without the fix, and checked that the moved test is unchanged and that the bound's test has only gained checks. With real processes under load, a wiped replica was frozen
+**Reviewed.** A second model saw the four tests fail without the fix, and checked that the moved test is unchanged and that the bound's test has only gained checks. With real processes under load, a wiped replica was frozen
 for 5 s as it installed its snapshot, and the leader was killed. It took one snapshot in each of three rounds, and two in each with the build before the fix. No order was lost or doubled. `slow-snapshot` held with the seed 660623.
 With 660622 it was played three times. Twice, on a machine that was badly short of processor time, the slow replica was not trusted within 40 s and some orders never ended, so no leader was killed. The build before the fix
 was not played under that load. The third run, under less, held, and the slow replica took one snapshot. The bound on the log was not played with real processes.

@@ -14,4 +14,4 @@ record yet. The restored cell copied the hospital again from there, chart and al
 **Reviewed.** An order that is rebuilt *before* that one still read the copied dose, and nothing came of it: a replayed order passes the checks, and takes its `daily_total`
 from the cabinet's line. `TestAnOrderThatIsRebuiltEarlierOwesNothingToADoseThatAnUnfinishedMoveCopied` shows that. Other applications were not as safe: see [N52](N52-copied-state-is-changed-again.md).
 
-A third engineer read that test and ran it again, and tried no other case.
+A third model read that test and ran it again, and tried no other case.

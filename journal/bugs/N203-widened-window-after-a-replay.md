@@ -3,7 +3,7 @@
 **Showed.** With a window of 10 s and a retention of 20 s, an order was dispensed, and 26 s later its cell was restored and unfenced. The window and the retention were then raised, and the resend was released a second time.
 It was the same if they had been raised in the lost time, before the order was placed: the backup had the old settings, and the runbook repeated the change only after the replay.
 
-**Found by** the tester of the operator's tools, with real processes.
+**Found by** the model that tested the operator's tools, with real processes.
 
 **Cause.** A widened window is safe because the cell keeps the latest date that it has forgotten. Only a record's expiry raised that date, and a replay leaves no record of what it passes over. The replay also went by the backup's settings.
 
@@ -13,8 +13,8 @@ It was the same if they had been raised in the lost time, before the order was p
 
 **Cost.** One more refusal by `unfence`. After a replay, even a young cell is like one that has let records expire: a widened window admits nothing from before the retention began, and its time can't be set back by more than the retention has to spare, which is about six days.
 
-**Reviewed.** A second tester saw both tests fail without the fix, and played both first cases with real processes. The resend is refused as too old in one. In the other, `unfence` refuses, and after `settings --apply` the
-record and its dose come back. The tester then found four gaps in the fix as it was first made, each twice:
+**Reviewed.** A second model saw both tests fail without the fix, and played both first cases with real processes. The resend is refused as too old in one. In the other, `unfence` refuses, and after `settings --apply` the
+record and its dose come back. The testing model then found four gaps in the fix as it was first made, each twice:
 
 - The replay's date travels with a hospital that moves. In its new cell, `reconcile` then passed over a missed release whose line had no time, and the resend was released again. The build before the fix raised an incident.
 - If the settings were lengthened while `unfence` ran, the date came from the new ones and the search from the old, and the resend was released again.

@@ -3,7 +3,7 @@
 **Showed.** Over `mllp`, a call's request had `"tags":null`. The shim hung up, and six tasks of another tenant were left in doubt, though nothing had failed. A
 fraction, an object or a list of numbers did the same, and `[""]` was sent as an empty list. The pharmacy makes no such request.
 
-**Found by** the tester of the doors.
+**Found by** the model that tested the doors.
 
 **Cause.** Only text, whole numbers, booleans and lists of text had a form as an OBX. To skip any other call would let later ones pass it, so the shim closed the
 system's one connection.
@@ -16,7 +16,7 @@ are now done, and none is in doubt.
 
 **Cost.** The `mllp` protocol has two more forms of a value. Those that it had are unchanged, but for a list with an empty text or a null.
 
-**Reviewed.** A second tester reran the first case on real processes, and saw the first test fail with the fix taken out. A relay then gave the pharmacy's
+**Reviewed.** A second model reran the first case on real processes, and saw the first test fail with the fix taken out. A relay then gave the pharmacy's
 cabinet replies with a fraction, a null, two JSON values in one ED, and text that is not UTF-8. Each put only its own call in doubt. One gap was found: an ED
 can be five times as long as its JSON. A request of 24 KB so passed the 64 KiB that a stand-in read, the stand-in hung up, and three or four tasks of another
 tenant were left in doubt. An older fault showed too: a reply's text was cut at a `^` or `&` that was not escaped, so two different `ref`s raised no incident,

@@ -3,7 +3,7 @@
 **Showed.** With real processes and default settings, one bin got 100 orders a second for 10 s, and each patient had ten doses in a row. About half of the 1,000 orders failed as `deadline`, and none got 429.
 With two doses a patient at 400 a second, 708 failed. Of 300 orders that a cabinet's outage of 12 s followed, 28 failed.
 
-**Found by** the tester of the core.
+**Found by** the model that tested the core.
 
 **Cause.** A patient's second dose waits for the first one's reply, and all that is behind it in the bin waits too. So an `ordered` bin goes in rounds, as the one line of `total` does
 ([O12](O12-total-admits-too-many.md)). But rounds were counted only under `total`, and no single lane was near its limit. The same chain can run through many bins, whether they are `ordered` or not.
@@ -22,6 +22,6 @@ A lane that goes one at a time takes fewer than 64 orders if its system needs ov
 
 A wait for a drug that interacts shows only once the formulary has answered. So what is still open in O12 can also happen in lanes, and is listed there.
 
-**Reviewed.** A second tester saw the four tests fail without the fix. No older test's checks were changed. With real processes, the first and third runs above, the second for 6 s, and a chain through six bins then failed no order.
+**Reviewed.** A second model saw the four tests fail without the fix. No older test's checks were changed. With real processes, the first and third runs above, the second for 6 s, and a chain through six bins then failed no order.
 Skewed traffic of 600 orders a second, with 400 more on one bin, got no 429 through a pause of the formulary or of the cabinet for 4 s. In seven runs of a minute, with chained orders and replicas that were killed or wiped while a system was paused,
 no order failed, every record agreed with a serial order and with the action logs, no replica stopped by itself, and `status` found nothing wrong at the end. The logs of three of those runs were searched for a divergence, and had none. A full chain outlasted a pause of 14.5 s at the default deadline, but not always one of 4.8 s at a deadline of 10 s: see [N230](N230-rounds-outlast-a-lone-call.md).

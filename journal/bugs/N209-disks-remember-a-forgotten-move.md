@@ -4,7 +4,7 @@
 Then b got disks that remembered the move: its true ones were put back, or it was restored once more from a later backup, and unfenced. Both cells served the hospital, and a resend was released again.
 If the move had gone the other way, each cell sent its clients to the other for ever.
 
-**Found by** the tester of the operator's tools.
+**Found by** the model that tested the operator's tools.
 
 **Cause.** Homes were compared only as a fence was lifted, and only to tell the fenced cell what it lacked. Nobody asked whether its disks knew of a move that a serving cell lacked.
 Disks that are put back meet no fence at all, since the shims remember just that history.
@@ -29,7 +29,7 @@ After such a double restore, a cell that was serving is fenced and replayed once
 **Tests replaced.** `TestACellWhoseDisksWereEmptiedAsksTheOthersWhereTheHospitalsAre` killed and started three replicas of b around `unfence --risk-two-owners`, to get two owners for `move` to find. Cell b would now find them at its
 roll call. So the test pauses those replicas instead, and asserts all that it did.
 
-**Reviewed.** A second tester saw the tests fail without the fix, and played the first two cases again: in neither does b serve. The replaced test was only read, and it asserts all that it did.
+**Reviewed.** A second model saw the tests fail without the fix, and played the first two cases again: in neither does b serve. The replaced test was only read, and it asserts all that it did.
 On real processes under load, 31 kills of one to three whole cells during moves fenced nobody (2,276 orders), and six rounds of forgetting moves and bringing back disks that remembered them lost and doubled no call (1,802 orders).
 A start took 4.3 s with the other cell dead or paused, and 1.2 s with it running. A rolling restart was not held up. Three things were found in the fix as it first stood, each twice.
 A cell whose replicas were all restarted, one at a time, while the other cell was silent never asked it again, so two owners lasted and a dose left twice ([N235](N235-rolling-restart-drops-the-question.md)).

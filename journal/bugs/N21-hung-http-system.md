@@ -10,4 +10,4 @@
 
 **Cost.** That of A5, now over HTTP too.
 
-**Reviewed.** A second engineer read the fix against replies on another connection, and a connection that ends, and found nothing. No case was run.
+**Reviewed.** A second model read the fix against replies on another connection, and a connection that ends, and found nothing. No case was run.

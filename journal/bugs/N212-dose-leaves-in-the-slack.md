@@ -2,14 +2,14 @@
 
 **Showed.** With a deadline of 5 s and the cabinet away for 7 s, 8 or 9 doses left 5.05 to 5.44 s after their own call to the formulary. Their records said so, and no answer was wrong. The storm's rule allows 5 s, so no run had seen it.
 
-**Found by** the tester who checked the promises, with real processes.
+**Found by** the model that checked the promises, with real processes.
 
 **Cause.** A cell adds half a second to the deadline, so that no order fails early though its admission was dated by a time that lagged ([A14](A14-early-deadline.md)). The vote for the dose carried that longer deadline too.
 
 **Still open:** all of it. `dose_in_the_slack_test.go` shows it. Two attempts failed.
 
 1. **The vote left the half second out,** so that in it an order neither failed nor called the cabinet. That went in as 4ba7ed11, and passed 2,500 seeds. But an order kept its claim on the patient until it failed, and by then the next was
-   in its own last half second. The tester of that fix showed on real processes that, after an outage just longer than the deadline, a bin with seven orders a second and two doses a patient released nothing for as long as its orders kept coming.
+   in its own last half second. The testing model of that fix showed on real processes that, after an outage just longer than the deadline, a bin with seven orders a second and two doses a patient released nothing for as long as its orders kept coming.
    With the default deadline that lasted 17 s, and failed 107 orders.
 2. **Such an order also gave up its claims** as its call was handed back. But it has not ended, so proof that the call was performed after all can still reach it. In the engine it then ended `dispensed` with nothing on the patient's chart,
    where without that change the dose was charted.
@@ -18,9 +18,9 @@ Both are worse than the bug, so the first was undone. To fail the order at once 
 
 **Cost.** None.
 
-**Reviewed.** A second tester played the first attempt with real processes. It ended the late doses, and its two tests failed without it. Besides the starved bin, it failed up to 4 orders after a pause of just under half a deadline of 1 or 2 s.
+**Reviewed.** A second model played the first attempt with real processes. It ended the late doses, and its two tests failed without it. Besides the starved bin, it failed up to 4 orders after a pause of just under half a deadline of 1 or 2 s.
 With it undone, the same bin and patient got a dose within 0.2 s of the cabinet's return, also at the default deadline, and the first case showed 7 late doses again. The second attempt was not reviewed.
 
-Another tester reran the starved bin and patient after the undoing, at deadlines of 10 and 30 s. Each got a dose 0.1 s after the cabinet's return, and no order of theirs failed over 0.2 s after it. The pauses under a deadline of 1 and 2 s failed none.
-That tester sees no small and safe fix left, by argument alone. An admission is dated only to within the half second, so there must be a span in which an order neither calls nor fails. If it keeps its claims in that span, others starve,
+Another model reran the starved bin and patient after the undoing, at deadlines of 10 and 30 s. Each got a dose 0.1 s after the cabinet's return, and no order of theirs failed over 0.2 s after it. The pauses under a deadline of 1 and 2 s failed none.
+That model sees no small and safe fix left, by argument alone. An admission is dated only to within the half second, so there must be a span in which an order neither calls nor fails. If it keeps its claims in that span, others starve,
 and it can safely give them up only once its failure is decided, which is the new state named above. To hold back only an order that has nobody behind it should starve nobody, but would leave the bug in every busy bin.

@@ -3,7 +3,7 @@
 **Showed.** With real processes, packets between a shim and a formulary without `settle` were dropped for 14.4 s. Some 20 orders failed as `formulary_unavailable`, 5 s after the link was back.
 Their calls reached the formulary at second 28. The same cut at a cabinet without `settle` held a busy bin until second 28, and 7 orders failed as `deadline`.
 
-**Found by** the tester of the core.
+**Found by** the model that tested the core.
 
 **Cause.** What is written as a cut begins stays in its socket, and TCP doubles its wait between retransmissions. So a cut can hold a call or a reply for twice its own length.
 A task gave up a read-only call after half the deadline and one `timing.call` ([C10](C10-short-formulary-outage.md)), to spare the tasks behind it.
@@ -24,9 +24,9 @@ We tried capping the wait on the shim's sockets at 1 s, with `TCP_RTO_MAX_MS`, a
 The cap also needs a `TCP_USER_TIMEOUT`, or the kernel gives up the connection sooner, and that in turn slows the finding of a dead peer. So it was left out.
 The call can't be made again, and to pass it would break the lane's order.
 
-**Reviewed.** A second tester saw the test fail without the fix, and read that the old one keeps its steps under `total`. With real processes, four cuts of 14.3 to 14.8 s at the formulary failed no order. In two of them calls were held until second 28,
+**Reviewed.** A second model saw the test fail without the fix, and read that the old one keeps its steps under `total`. With real processes, four cuts of 14.3 to 14.8 s at the formulary failed no order. In two of them calls were held until second 28,
 and one such cut without the fix failed 18. A formulary without `settle` that was killed, hung and then killed, or lost a fifth of its replies stopped the doses for no longer than its outage. What is still open was not played.
 
-Another tester, who did not write the change, checked that the two tests are together as strict as the one that they replace. The old steps are unchanged under `total`, and fail if the call is given up a tick sooner, a tick later or never.
+Another model, which did not write the change, checked that the two tests are together as strict as the one that they replace. The old steps are unchanged under `total`, and fail if the call is given up a tick sooner, a tick later or never.
 The new test fails if the old rule is put back, or if the order does not fail in the formulary's name at its deadline. Both keep the checks that the call is not made again, and that a late reply releases nothing.
 Only the time of the failure under `lanes` differs, and that is the fix.

@@ -3,7 +3,7 @@
 **Showed.** With real processes, a cabinet that was 50 ms away hung for 3 s and was restarted. Under `total` at 1,000 orders a second, 752 calls were void, and 4,174 orders failed.
 Under `lanes`, with a bin at 400 a second and a hang of 13 s, about 1,600 failed.
 
-**Found by** the tester of the core.
+**Found by** the model that tested the core.
 
 **Cause.** A call was asked about only once every later call of its lane was concluded, so that none of those could pass it after it was void. Each void took a commit and a round trip, and the lane stood still until the last.
 
@@ -25,7 +25,7 @@ A rough build let only 50 calls of a lane be out if their tasks could not fail. 
 the bills of 20 s of doses took 48 s, and nothing held the doses back meanwhile. It was not kept: it needs admission to count that queue, and it never ran in the simulator. A bound under `lanes` alone is left to try.
 To ask about those calls together is `SETTLE_IN_ANY_ORDER` in `spec/epochs.pml`, which breaks a lane's order.
 
-**Reviewed.** A second tester saw the two tests fail without the fix, and reran both first cases with no order failed. Then 69 runs with real processes, under `lanes` and `total` and over `lines` and MLLP, held calls in a proxy until questions were being asked.
+**Reviewed.** A second model saw the two tests fail without the fix, and reran both first cases with no order failed. Then 69 runs with real processes, under `lanes` and `total` and over `lines` and MLLP, held calls in a proxy until questions were being asked.
 In the middle of the questions the held calls arrived, the system was paused, hung or restarted, or its shim or the leader was killed. No call was performed twice, no log was out of order, and every record matched the logs.
 Two of those runs were over HTTP, which can't be `ordered` and so has no batch. The stated cost is real: of 40 runs in which the proxy shuffled the questions, 19 failed from 1 to 65 of 1,200 orders.
 
@@ -46,7 +46,7 @@ each of nine runs failed 2 to 9 orders before the fix, and none of nine failed a
 
 **Cost.** Another field in a call's binding. An endless answer in a batch can silence up to two more connections. A batch that has been lost three times goes apart as before, and so has the first fix's cost at any system.
 
-**Reviewed.** Another tester saw the three tests fail without the fix, and reran the first case: each of four runs failed 1 to 5 orders before it, and none of seven with it, though one of those lost no batch.
+**Reviewed.** Another model saw the three tests fail without the fix, and reran the first case: each of four runs failed 1 to 5 orders before it, and none of seven with it, though one of those lost no batch.
 In 27 more runs a proxy lost up to four batches, and in some the held calls arrived, the shim, the leader or every replica was killed, or a replica was wiped. No call was performed twice, no lane was out of order, and every record matched the cabinet's log.
 With an endless answer in each of one to eight lanes, 14 runs failed no order of another bin. Those waited up to 13 s, as they could before the fix.
 The fourth batch still went apart after every replica was restarted. The engine's tests compare a restored engine after each entry, which covers the new field in a snapshot. No move was run, since a move takes no call that is out.

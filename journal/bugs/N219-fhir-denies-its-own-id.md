@@ -3,20 +3,20 @@
 **Showed.** An order came through JSON with an id that FHIR can't spell: it held `.-`, or passed 64 characters once each `_` counted twice. A search by patient showed
 its dispense under a digest. A read of that gave 404, and a search by its `prescription` found nothing.
 
-**Found by** the tester of the doors.
+**Found by** the model that tested the doors.
 
 **Cause.** The door took the digest for an order's id, and reported that no order has it.
 
 **Fix.** A digest now begins with `digest.`, and a read or a search by one gets 400, which says that the order may have dispensed and how to find it. There are more ids
 of orders than FHIR has ids, so no spelling can be undone for all of them. To show no id at all would break FHIR's rule that a stored resource has one.
 
-**Test.** `TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith`. On real processes both requests now get 400. The tester's script asks for 200, and so still fails.
+**Test.** `TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith`. On real processes both requests now get 400. The testing model's script asks for 200, and so still fails.
 
 **Still open:** such an order can't be read by the id that it is shown with. `read_by_a_digest_test.go` shows it.
 
 **Cost.** The FHIR ids of such orders have changed. They are still found only by `identifier` or `patient`: to read them by id would take an index of digests that moves and
 is restored with the records, which was not tried. `MedicationDispense/a.-b` is still the order `a_b`, as its `identifier` says.
 
-**Reviewed.** A second tester reran the first case on real processes: both requests get 400, and a plain id still gets 200. The test fails with the fix taken
+**Reviewed.** A second model reran the first case on real processes: both requests get 400, and a plain id still gets 200. The test fails with the fix taken
 out. Nothing was found in the fix. Beside it, a search by patient showed an incident's extra dose as `cancelled` or `declined`, or as a second entry with the
 same id.

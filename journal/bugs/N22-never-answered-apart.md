@@ -13,4 +13,4 @@ It has not been tried against a real system of either kind.
 
 **Cost.** A question that stops its connection without a byte of answer delays the other calls by about `timing.call` each time that it goes with them.
 
-**Reviewed.** A second engineer read the fix for a way to send a call twice, or on another epoch's connection, and found none. Only questions return, and the connection does not change within a flush. No case was run.
+**Reviewed.** A second model read the fix for a way to send a call twice, or on another epoch's connection, and found none. Only questions return, and the connection does not change within a flush. No case was run.

@@ -2,7 +2,7 @@
 
 **Showed.** A payee of 32,690 bytes fitted the request, but not the call `ledger.credit`. By then the card had been charged. The task had a fault, and stayed pending.
 
-**Found by** the tester of the doors.
+**Found by** the model that tested the doors.
 
 **Cause.** The example's `check` bounded no name.
 
@@ -12,5 +12,5 @@
 
 **Cost.** The example takes only names of up to 64 letters, digits, dots, hyphens and underscores.
 
-**Reviewed.** A second tester reran the first case on real processes: the payment gets 400 with no call, and the next is paid. The test fails with the fix taken
+**Reviewed.** A second model reran the first case on real processes: the payment gets 400 with no call, and the next is paid. The test fails with the fix taken
 out. That every other field of a call is bounded was only read. Nothing was found.

@@ -3,7 +3,7 @@
 **Showed.** A site read the hospital from each order. Cell a dispensed the first, and sent the second to cell b. Cell b sent the first to cell a, and held the second back
 behind it. So each named the other for ever.
 
-**Found by** the tester of the doors.
+**Found by** the model that tested the doors.
 
 **Cause.** An order that may not have been admitted holds back those after it, to keep their order. That was also done for another cell's order, which no resend gets past.
 
@@ -16,7 +16,7 @@ behind it. So each named the other for ever.
 **Cost.** Until it is split, such a message still gets AR from both cells. Neither can give more: AA would say that the other cell's order has dispensed, and AE that it
 has not, and a cell knows neither.
 
-**Reviewed.** A second tester reran the first case on real processes, and saw the test fail with the fix taken out. Then, three times, 100 messages of five
+**Reviewed.** A second model reran the first case on real processes, and saw the test fail with the fix taken out. Then, three times, 100 messages of five
 orders each, for five hospitals, went to two cells in turn while about 100 commands moved those hospitals at random. Each of the 500 doses left once, and no
 order without an ERR lacked its dose. In the run that checked it, each hospital's orders were admitted in the message's order. Enhanced mode was only read.
 Nothing was found.

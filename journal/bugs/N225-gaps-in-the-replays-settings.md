@@ -7,7 +7,7 @@
 3. The retention had been lengthened in the lost time. The restored cell let the backup's own records expire by the old one, before anybody could apply the new. An acknowledged record was gone, and its dose no longer counted.
 4. The ordering had changed as well, and the backup had an unfinished order. `unfence` asked for `settings --apply`, which was refused.
 
-**Found by** the tester of N203's fix, with real processes.
+**Found by** the model that tested N203's fix, with real processes.
 
 **Cause.** The replay's date shared a field with that of expired records, which also says whether a line with no time may be an expired order's. A replay chose what to pass over by the retention at its start, and the fence was lifted by that at its end.
 Records expired whether or not the cell was fenced. And a change of ordering was refused along with every other setting.
@@ -16,9 +16,9 @@ Records expired whether or not the cell was fenced. And a change of ordering was
 A fenced cell that can't change its ordering takes the other settings, and `settings` then exits 1 and shows the difference.
 
 **Test.** `TestWhatAReplayPassedOverMovesWithItsHospitalAndExcusesNoLineThatHasNoTime`, `TestAReplayMustBeRepeatedIfTheSettingsChangeUnderIt`, `TestARestoredCellLetsNoRecordExpireByItsBackupsRetention` and
-`TestAFencedCellWithAnOrderInFlightTakesEverySettingButTheOrdering`. Each fails without the fix. The tester's four cases were played again. In the second, `unfence` now stops and leaves the cell fenced.
+`TestAFencedCellWithAnOrderInFlightTakesEverySettingButTheOrdering`. Each fails without the fix. The testing model's four cases were played again. In the second, `unfence` now stops and leaves the cell fenced.
 
 **Cost.** One more field in the state, in a tenancy and in a page. A fenced cell keeps its old records until it is replayed.
 
-**Reviewed.** A second tester saw the four tests fail without the fix, and played the four cases again on real processes. In the second, a repeated `unfence` brought the order back, and its resend was not released again.
+**Reviewed.** A second model saw the four tests fail without the fix, and played the four cases again on real processes. In the second, a repeated `unfence` brought the order back, and its resend was not released again.
 The older test that was changed only shares a function now. Further ways to break the fix were looked for only by reading, and none was found.

@@ -19,10 +19,10 @@ than the register could take in 14 s: over 4,000 with the default sockets.
 **Tests replaced.** `TestAQueueAtASystemThatFewOrdersNeedGetsNoneRefused` demanded that a hospital which offered twice what the register could take be refused nothing, and never
 looked at how its orders ended. Its successor demands that none fails, and that the other hospitals are refused nothing. The rig's replies also lacked the `ref` that billing and the register must give.
 
-**Reviewed.** A second engineer checked the replaced test, and played its workload on the new code. Refusals begin after 10 of its 20 seconds, 550 of
+**Reviewed.** A second model checked the replaced test, and played its workload on the new code. Refusals begin after 10 of its 20 seconds, 550 of
 its 2,000 orders are refused, and none fails. By arithmetic its queue would have come to 20 seconds, within the deadline, so that is the cost above and
 not only a wrong test: the hospital is refused before any order is sure to fail. The successor is stricter about failures, but had nothing on a
 hospital whose own orders are mixed. `TestAShortQueueAtASystemThatFewOrdersNeedGetsNoneRefused` keeps the old demand for the first nine seconds.
 
-A third engineer ran the new test without the fix, and it failed with 1,328 orders. Without the fix, none of the old test's orders is refused or fails, so that test is kept as
+A third model ran the new test without the fix, and it failed with 1,328 orders. Without the fix, none of the old test's orders is refused or fails, so that test is kept as
 [N61](N61-burst-served-in-time-is-refused.md).

@@ -3,7 +3,7 @@
 **Showed.** Over `mllp`, a request of 24 KB had 6,000 short texts and an empty one. The stand-in closed the connection, and left that task and three or four of another
 tenant in doubt. The pharmacy makes no such request.
 
-**Found by** the tester of the fix for N207, of which this was left.
+**Found by** the model that tested the fix for N207, of which this was left.
 
 **Cause.** An escape makes up to five bytes of one, and an ED escapes every quotation mark. The stand-in read at most 64 KiB, and no document told a system what to expect.
 
@@ -13,5 +13,5 @@ tenant in doubt. The pharmacy makes no such request.
 
 **Cost.** None.
 
-**Reviewed.** A second tester saw the test fail with the old limit, and reran the first case. On real processes, requests of about 32 KB of empty texts, bars, ampersands or
+**Reviewed.** A second model saw the test fail with the old limit, and reran the first case. On real processes, requests of about 32 KB of empty texts, bars, ampersands or
 backslashes were done, and reached the log unchanged. The stand-in restarted on that log, and `reconcile` read it. Nothing was found.

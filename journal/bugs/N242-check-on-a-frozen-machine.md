@@ -6,7 +6,7 @@
 - In `rot`, two replicas with damaged disks were not ready within 40 s. They were ready a few seconds later.
 - In `foreign-brief`, three orders failed at their deadline of 30 s. Each had waited through two outages of 13 s, and the 8 s between those had not cleared its bin's backlog.
 
-**Found by** the tester of the promises.
+**Found by** the model that tested the promises.
 
 **Cause.** The first four met wrong clocks on every machine at once, which [the promises](../../docs/guarantees.md#if-clocks-are-wrong) exclude. For the other two it was most likely the full cores and disk, as in [N196](N196-check-on-full-cores.md).
 That was not shown. An order that waits through one outage after another can always be made to miss its deadline, but a faster cell would have cleared that backlog between these two.

@@ -15,10 +15,10 @@ the door no longer allows.
 **Tests replaced.** `TestAHandOverThatCameBeforeTheCopyFencesNoCellThatWasNeverRestored` asserted the exception, with a step that it gave straight to the engine.
 `TestAnAdminsTokenCanForgeNoPartOfAMoveAndLeavesATrace` shows that the door refuses that step.
 
-**Reviewed.** A second engineer checked the replaced test, which asserted this bug, and read whether an admin's token can now get a destination fenced. It can only by way
+**Reviewed.** A second model checked the replaced test, which asserted this bug, and read whether an admin's token can now get a destination fenced. It can only by way
 of a source that is fenced or has never had an order, as SECURITY.md says.
 
-Another engineer looked for a way to fence a cell that was never restored. It must first await a hospital, so it must lose the last page between
+Another model looked for a way to fence a cell that was never restored. It must first await a hospital, so it must lose the last page between
 giving its word and getting the receipt. No late or repeated step does that: `TestNoOrderOfLateAndRepeatedStepsFencesACellThatWasNeverRestored` plays thousands
 among three cells. By reading, only an `undo` at the destination does, and the door takes that only if the source is fenced or has never had an order. An admin's token can
 so fence the destination of such a source, as SECURITY.md says that it can by a lie in a replay. So can a receipt that comes after its source was restored and unfenced.
@@ -26,5 +26,5 @@ so fence the destination of such a source, as SECURITY.md says that it can by a 
 destination can't just refuse that receipt: were the source's newer disks put back, each cell would name the other for good. `move --undo` sends its step only to the source.
 The replaced test wanted the very behaviour that loses orders. What it guarded is held by the door's test, whose hand-over would otherwise be taken, and by the new one.
 
-That receipt is no bug under the contract, as a third engineer read it. The contract forbids a fence under the faults that a cell must survive. This one needs a whole cell to be restored, which is beyond them,
+That receipt is no bug under the contract, as a third model read it. The contract forbids a fence under the faults that a cell must survive. This one needs a whole cell to be restored, which is beyond them,
 and a `move` of the lost time that is still running, against step 3 of the runbook. Until the replays the destination serves nothing of that hospital, so no promise about an order is broken.

@@ -3,7 +3,7 @@
 **Showed.** On real processes, three times of three. The first replica that was upgraded from 281c4a24 to f69304b4 ended as diverged, and its folder had to be replaced. The other four served.
 Between two builds of f69304b4 the same steps held. So did the full stop of "A build with other rules", in both directions, with 1,645 orders.
 
-**Found by** the tester of the operator's tools.
+**Found by** the model that tested the operator's tools.
 
 **Cause.** From reading: the engine's state gained fields between those commits, under the one format, 11.
 

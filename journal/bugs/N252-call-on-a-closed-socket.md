@@ -2,13 +2,13 @@
 
 **Showed.** A healthy cabinet with no `settle` kept idle sockets for 2 s, and its shim was paused 15 times for 0.9 s. Of 1,409 orders, 17 were left in doubt for a person. None had reached the cabinet.
 
-**Found by** the tester of the doors and connectors, with real processes.
+**Found by** the model that tested the doors and connectors, with real processes.
 
 **Cause.** Only the goroutine that reads an idle socket noticed its end. When the process woke, a waiting call could reach the socket before that goroutine had run.
 
 **Fix.** Before a socket takes a call, the kernel is asked whether the server has closed it. If so, no byte is written, and the call is handed back as any unsent one is.
 
-**Test.** `TestASocketThatTheServerClosedDuringAPauseTakesNoCall` fails without the fix. In seven runs of the tester's script, with 137 pauses and 13,204 orders, one order was left in doubt.
+**Test.** `TestASocketThatTheServerClosedDuringAPauseTakesNoCall` fails without the fix. In seven runs of the testing model's script, with 137 pauses and 13,204 orders, one order was left in doubt.
 
 **Cost.** One more system call for each HTTP call.
 
@@ -16,6 +16,6 @@
 To go by the socket's age was weighed, and not built: a pause also lengthens the shim's estimate of the keep-alive, since it notices a close late, so that estimate must be mended first.
 The kernel is asked only on Linux. `call_at_the_end_of_a_keep_alive_test.go` shows the first gap.
 
-**Reviewed.** A tester who did not write the fix saw its test fail without it. On real processes, with and without TLS, a server closed or reset its sockets during 54 pauses of the shim.
+**Reviewed.** A model that did not write the fix saw its test fail without it. On real processes, with and without TLS, a server closed or reset its sockets during 54 pauses of the shim.
 All 6,298 orders were dispensed, each once. Without the fix, 17 pauses with resets left 67 in doubt. The first case left 23 in doubt in 14 pauses without the fix, and still 2 in 44 pauses with it, on a very busy machine.
 Those two never reached the cabinet, and were not traced. With no pauses there was none in 3,322 orders.

@@ -3,7 +3,7 @@
 **Showed.** With real processes and a cabinet of 16 sockets, three hospitals filled the cabinet's allowance. Another then sent 62 orders for one bin, and all were admitted.
 The last waited 17.6 s with no fault. After a pause of the cabinet for 14 s, 12 to 17 of them failed as `deadline`.
 
-**Found by** the tester of the core.
+**Found by** the model that tested the core.
 
 **Cause.** A backlog could take 40% of the deadline ([O1](O1-cabinet-called-late.md)), and a chain 42% ([N208](N208-waits-chain-through-a-bin.md)). But a chain's first call waits out the backlog,
 and only then do its rounds begin. The same held for the line of `total`, and for a backlog at the formulary or the register.
@@ -23,7 +23,7 @@ The row `hot-bin` at 600 orders a second met no 429 before the fix or with it. S
 Some of those refused would have been served: the rule does not know how much of the backlog a chain's first call has already passed, nor whether its orders will need a register that has one.
 As in O1, no rule at admission can foresee that a system, or the cell's own machine, will become much slower than it has been. Rounds behind a full backlog have a margin of about a tenth for that.
 
-**Reviewed.** By a tester who did not write the fix. The first two tests fail when the backlog is left out of the sum. In the first case, on real processes, no order failed, and the longest wait was 27.5 s.
+**Reviewed.** By a model that did not write the fix. The first two tests fail when the backlog is left out of the sum. In the first case, on real processes, no order failed, and the longest wait was 27.5 s.
 In a like case with other traffic beside it, 9 orders failed with the backlog left out, and none with the fix. These met no 429 either way, in one run each: 300 orders a second under either ordering,
 with 400 more on one ordered bin or with a pause of the cabinet for 14 s, and 55 at once for a bin that goes one at a time. In lanes, a flood at a narrow cabinet refused no other hospital's orders, though some came three at once for a patient.
 The peak of 3,000 a second was not played.

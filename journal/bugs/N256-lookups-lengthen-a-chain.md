@@ -3,7 +3,7 @@
 **Showed.** On real processes, with a cabinet that is not `ordered`. While the formulary was paused for 14.6 s, one hospital sent 62 orders to each of 24 to 48 bins, and each patient had 20 of them at bins drawn at random.
 In four runs of six, from 1 to 59 orders failed at their deadline. With one dose a patient, or no pause, none did. The machine was overloaded, which cost a second or two.
 
-**Found by** the tester of the core.
+**Found by** the model that tested the core.
 
 **Cause.** [N208](N208-waits-chain-through-a-bin.md)'s limit counts the rounds of orders that have no position yet in the order of their admission. They take their positions as the formulary answers.
 Where bins and patients cross, the longest chain of a shuffled order is about twice the sum of the two lanes' lengths, and not the greater of them.

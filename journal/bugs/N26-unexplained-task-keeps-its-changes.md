@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it for passes that stop early and for changes made before `Commit`, and found nothing.
+**Reviewed.** A second model read it for passes that stop early and for changes made before `Commit`, and found nothing.

@@ -13,6 +13,6 @@ with a doubt as long as its own age. The leader then died. In the next tick the 
 
 **Cost.** Just after a leader's process has started, a peer's clock may count one heartbeat later.
 
-**Reviewed.** By a tester who did not write it. Without the fix the test and the seed both fail, and with it both pass. A peer that hears the leader answers a stamp in its next heartbeat,
+**Reviewed.** By a model that did not write it. Without the fix the test and the seed both fail, and with it both pass. A peer that hears the leader answers a stamp in its next heartbeat,
 and one that does not already stopped counting after about four seconds. On real processes, builds with and without the fix served alike, once in each case: at a founding, after restarts of all five, with only three,
 after a pause just after a start, and with two replicas deaf or mute, both from the start and later. Neither served in 8 s after a restart in which four replicas reached only the fifth, which is not promised.

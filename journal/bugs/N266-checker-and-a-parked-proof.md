@@ -14,7 +14,7 @@
 
 **Cost.** None.
 
-**Reviewed.** By a tester who did not write it. The old check was wrong: it fails the seed while the task is parked, and the task then takes the proof as it resumes. The new one fails no run that the old one passed,
+**Reviewed.** By a model that did not write it. The old check was wrong: it fails the seed while the task is parked, and the task then takes the proof as it resumes. The new one fails no run that the old one passed,
 since it remembers only a state that the old one refused. It is as strict: with no proof taken in `unpark` it fails the seed as the call is bound, and with none taken in `weigh` or in `void`
 both checks fail the same 4 and 1 of 41 seeds, at the same moments. Like the old one it looks only while an incident is open, and the simulator closes none.
 It raised no false alarm in 276 seeds with wrong guesses and 200 fresh ones. None of the 276 had proof for a parked call, so only the seed above is known to reach the new branch.

@@ -5,7 +5,7 @@
 After the leader and one more were killed, a1 was elected five times, and each time stepped down within about a second, as its quorum was not active. Each time the loop of a2, whose syncs took 0.3 s, had stalled
 for 1.0 to 2.7 s, from the moment that the new leader's first entries came. No call reached the cabinet for 21 s, until the other two returned. It is not [N198](N198-second-snapshot-from-a-new-leader.md), since a2 took only one snapshot.
 
-**Found by** the tester of the promises.
+**Found by** the model that tested the promises.
 
 **Cause.** Not established. Between 300 and 400 threads were ready to run on 32 cores, and the host took at most 1%. The slow replica runs under `strace`, so each of its system calls also waits for the tracer to get a core.
 The stalls may therefore be starvation alone, as in [N196](N196-check-on-full-cores.md).

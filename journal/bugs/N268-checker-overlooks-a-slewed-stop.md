@@ -16,7 +16,7 @@ The product was not at fault.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer replayed the seed. It fails with the old check, passes with the new one, and fails again if `noteSlew` records nothing. The old check was wrong: 6m59s is a thousandth of the stop,
+**Reviewed.** A second model replayed the seed. It fails with the old check, passes with the new one, and fails again if `noteSlew` records nothing. The old check was wrong: 6m59s is a thousandth of the stop,
 which `before` takes off for windows and retention. No correction shelters a deadline, but this stop had outlasted every deadline anyway. The credit is no more than `before` gives, and the bound on the cell's lead and
 the audit's window are unchanged. The scenarios of clocks and 400 other seeds raised no false alarm. By reading, the old one remains possible in a cell that has forgotten its history, since `checkCorrections` credits it nothing.
 The planted bugs were not run again, and no scenario pins this case.

@@ -11,4 +11,4 @@
 **Cost.** If the leader's clock was fast when it sent that call, forgotten doses count for that much longer. On empty disks there is no call
 to measure by, so the runbook has the operator check the logs' times.
 
-**Reviewed.** A second engineer read it for a second run of the command, for parked orders and for a leader's clock that is fast, and found nothing.
+**Reviewed.** A second model read it for a second run of the command, for parked orders and for a leader's clock that is fast, and found nothing.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it for a cell that served before it was fenced, and for empty disks, and found nothing.
+**Reviewed.** A second model read it for a cell that served before it was fenced, and for empty disks, and found nothing.

@@ -11,4 +11,4 @@ with that id passed for a resend, so its dose would never have left.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it for another order under the suspended one's id, and found nothing.
+**Reviewed.** A second model read it for another order under the suspended one's id, and found nothing.

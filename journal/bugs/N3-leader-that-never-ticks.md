@@ -11,4 +11,4 @@ before any had its turn to campaign. With no ticks no peer was ready, so none wa
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it together with O5's longer timeouts, and found nothing.
+**Reviewed.** A second model read it together with O5's longer timeouts, and found nothing.

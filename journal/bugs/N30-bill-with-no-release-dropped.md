@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it for parked orders, and for an application that rebuilds nothing, and found nothing.
+**Reviewed.** A second model read it for parked orders, and for an application that rebuilds nothing, and found nothing.

@@ -11,4 +11,4 @@ could not be delivered, and no call of any hospital was settled as never perform
 
 **Cost.** None. The voids still wait until that evidence has been tried for `--patience`.
 
-**Reviewed.** A second engineer read it for a token that lacks the hospital, and for a full share of incidents, and found nothing.
+**Reviewed.** A second model read it for a token that lacks the hospital, and for a full share of incidents, and found nothing.

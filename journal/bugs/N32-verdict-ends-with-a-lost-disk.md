@@ -13,4 +13,4 @@ empty disks.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the fix against ties, lost disks and silent peers, and found nothing. No case was run.
+**Reviewed.** A second model read the fix against ties, lost disks and silent peers, and found nothing. No case was run.

@@ -13,4 +13,4 @@ no copy.
 
 **Cost.** A replica with under about 500 MiB free keeps no copy. If none has one, a power cut during an upgrade needs a person, as it did before R6 was fixed.
 
-**Reviewed.** A second engineer read the fix against a torn copy, a full disk and a copy that is already there, and found nothing. No case was run.
+**Reviewed.** A second model read the fix against a torn copy, a full disk and a copy that is already there, and found nothing. No case was run.

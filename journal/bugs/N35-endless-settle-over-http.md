@@ -10,4 +10,4 @@
 
 **Cost.** Up to 16 more sockets, while questions hang.
 
-**Reviewed.** A second engineer read the fix, with the bound on sockets and the limit on files, and found nothing. No case was run.
+**Reviewed.** A second model read the fix, with the bound on sockets and the limit on files, and found nothing. No case was run.

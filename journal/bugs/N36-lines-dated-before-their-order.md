@@ -11,4 +11,4 @@ the retention, and was parked. The time was put right, its call was made, and th
 
 **Cost** None.
 
-**Reviewed.** A second engineer read the fix, and looked for an earlier task that bears the later one's number, through early calls, moves and restores. That needs a task to stay unplaced for a whole retention, or numbers that are used again and coincide. No case was run.
+**Reviewed.** A second model read the fix, and looked for an earlier task that bears the later one's number, through early calls, moves and restores. That needs a task to stay unplaced for a whole retention, or numbers that are used again and coincide. No case was run.

@@ -10,4 +10,4 @@
 
 **Cost** None.
 
-**Reviewed.** A second engineer tried a build whose `Check` refuses the resend, and found [N59](N59-stricter-check-refuses-a-resend.md).
+**Reviewed.** A second model tried a build whose `Check` refuses the resend, and found [N59](N59-stricter-check-refuses-a-resend.md).

@@ -12,4 +12,4 @@ It also checked nothing at all if decoding failed.
 
 **Cost** Such a value is now a fault.
 
-**Reviewed.** A second engineer read the fix against values in maps, in an `any` and behind pointers, and found nothing. No case was run.
+**Reviewed.** A second model read the fix against values in maps, in an `any` and behind pointers, and found nothing. No case was run.

@@ -11,4 +11,4 @@ records. `unidose acts` had nothing, though SECURITY.md says that it lists every
 
 **Cost** A new kind of act, `replay`.
 
-**Reviewed.** A second engineer read the fix. The act has the token's own name, a resent first step is filed once, and the route for acts refuses this kind. No case was run.
+**Reviewed.** A second model read the fix. The act has the token's own name, a resent first step is filed once, and the route for acts refuses this kind. No case was run.

@@ -11,4 +11,4 @@ quickest round trip (see [T4](T4-scenarios-that-passed-by-luck.md)).
 
 **Cost.** A leader whose disk is only a little slower hands over somewhat later.
 
-**Reviewed.** A second engineer read the fix and its test, which also demands that a disk which stays slower loses the lead.
+**Reviewed.** A second model read the fix and its test, which also demands that a disk which stays slower loses the lead.

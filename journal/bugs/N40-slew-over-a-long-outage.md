@@ -15,8 +15,8 @@ wrong clocks have misled, but only if the error is no more than that slew.
 
 **Tests replaced** That check, in `checkTime`, and `mayBeWrong`.
 
-**Reviewed.** A second engineer read the changed check. It allows no more than the slew, and nothing in a run with at most two wrong clocks.
+**Reviewed.** A second model read the changed check. It allows no more than the slew, and nothing in a run with at most two wrong clocks.
 
-A third engineer checked it against another seed. The old check was wrong, and the new one allows only the slew, and only with three fast clocks. The check of a task's
+A third model checked it against another seed. The old check was wrong, and the new one allows only the slew, and only with three fast clocks. The check of a task's
 age needs the same allowance, since a slew does bring deadlines nearer. The operator's part failed if a tick from before the outage was applied after it: see
 [N64](N64-stale-tick-hid-a-slew.md), which also adds a scenario.

@@ -12,5 +12,5 @@ Its quick disk counted toward the time of a commit in the same way.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer looked for a circle, since whether a peer hears goes by the timeout that this measures. A replica that wakes reads before it
+**Reviewed.** A second model looked for a circle, since whether a peer hears goes by the timeout that this measures. A replica that wakes reads before it
 sends a heartbeat, which breaks it for slow processors. In the simulator, orders were served with two replicas down and two of the rest stalling.

@@ -13,5 +13,5 @@ that both rise from, or if that life was set by a clock that was ahead. The firs
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it against clocks that are unset, behind or far ahead, and against a vouch, and found no way to a wrong answer.
+**Reviewed.** A second model read it against clocks that are unset, behind or far ahead, and against a vouch, and found no way to a wrong answer.
 The planted bug that was reworded still leaves a claim at the old life. Nothing more was run.

@@ -16,5 +16,5 @@ that call has been void, or a restart may have lost it. With the fix taken out, 
 **Cost.** Without `settle`, if only the reply to that earlier call is lost, controlled doses wait as they do when the probe's own is
 ([A6](A6-restarted-register-is-never-asked.md)).
 
-**Reviewed.** A second engineer tried, in the engine, to make the next probe wait behind the call that a restart had lost. An order of that bin is held before its
+**Reviewed.** A second model tried, in the engine, to make the next probe wait behind the call that a restart had lost. An order of that bin is held before its
 dose leaves, and the turn went to another bin's. Voids and `total` ordering were only read.

@@ -17,4 +17,4 @@ them hold what must not change.
 **Cost.** One more key on the disk for each such call. If a call that was resolved by hand was performed twice, and only the second reply ever comes,
 the incident is `different_reply`, and the extra dose counts once `reconcile` has read the log. One reply can't tell that from a wrong count.
 
-**Reviewed.** A second engineer read it against expiry, a move between the two replies, and a reply that can't be read, and found nothing. Nothing was run.
+**Reviewed.** A second model read it against expiry, a move between the two replies, and a reply that can't be read, and found nothing. Nothing was run.

@@ -15,8 +15,8 @@ a copy of the first.
 **Tests replaced.** `TestOfTwoRepliesToOneCallTheFirstStandsAndTheSecondIsOnlyEvidence` wanted a third reply dropped. The test above now holds the
 bound, exactly.
 
-**Reviewed.** A second engineer checked the replaced test. It demands of the first two replies all that it did, and the third was dropped only by the
+**Reviewed.** A second model checked the replaced test. It demands of the first two replies all that it did, and the third was dropped only by the
 bug. The new test lacked two parts of the bound, and now has them: calls save up no room beyond it, and reconnecting gives none back.
 
-Another engineer read it and ran the two tests. The new one is as strict as the part that it replaces: it wants exactly 1,024 reports and then
+Another model read it and ran the two tests. The new one is as strict as the part that it replaces: it wants exactly 1,024 reports and then
 exactly one for a call, and the old one still wants the first reply to stand.

@@ -14,5 +14,5 @@ A line whose record may have expired is now passed over for an order in flight t
 **Cost.** A void, and a parked order that resumes, look through all the incidents. Orders that wait ahead of the resend in its bin may fail, as they do when any call overtakes them.
 An attempt that is already out can't be recalled.
 
-**Reviewed.** A second engineer read it against a resend with no position yet, one whose call is out, voided or parked, an unreadable reply, an id that is used again and
+**Reviewed.** A second model read it against a resend with no position yet, one whose call is out, voided or parked, an unreadable reply, an id that is used again and
 calls from within a replay, and found no second dose or panic beyond the cost above. Its tests were run again, and they check a restart at each step. No test was replaced.

@@ -12,4 +12,4 @@ If the log has neither attempt, or says otherwise than the person, the incident 
 
 **Cost.** None. As before, the wrong void is an incident of its own, and counts the dose once more, which is the safer mistake.
 
-**Reviewed.** A second engineer read `stoodForAnother` and its test, and found nothing. No test was replaced.
+**Reviewed.** A second model read `stoodForAnother` and its test, and found nothing. No test was replaced.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it beside the other uses of the count of probes, and found nothing.
+**Reviewed.** A second model read it beside the other uses of the count of probes, and found nothing.

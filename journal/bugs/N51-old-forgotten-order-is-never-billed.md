@@ -19,5 +19,5 @@ call came late was taken for recent, and was billed again if billing's log reach
 **Cost.** A flag, and a refusal that `--despite SYSTEM` passes over. An old order that owed nothing gets a record too, and keeps its id for one more retention: that is what makes it safe
 to run the command again. A system whose log is empty raises the sign falsely, if the order may owe it a call.
 
-**Reviewed.** A second engineer ran it without the flag, and with one that did not reach far enough. The bill was lost with no word, which is [N109](N109-old-bill-is-dropped-in-silence.md).
+**Reviewed.** A second model ran it without the flag, and with one that did not reach far enough. The bill was lost with no word, which is [N109](N109-old-bill-is-dropped-in-silence.md).
 A file that is left out in the middle is [N108](N108-missing-middle-file-bills-twice.md). Both are now refused. The test differs from the known bug's by the flag, and asks more of the other orders.

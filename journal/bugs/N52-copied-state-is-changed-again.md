@@ -16,6 +16,6 @@ old position. That replaces N20's fix. Every other record is still given, so the
 A tenancy, a page and an entry have new fields. Older disks load, but the unfinished moves on them are not mended, and an entry that one copied can count twice.
 Once a tenant with plain values has moved back, its cell can't return to a build that lacks the second set.
 
-**Reviewed.** A second engineer wrote `TestEachPaymentCountsOnceThroughMovesUndoneMovesExpiryAndRestores`: the real mover, killed at random, among three cells that restart from their
+**Reviewed.** A second model wrote `TestEachPaymentCountsOnceThroughMovesUndoneMovesExpiryAndRestores`: the real mover, killed at random, among three cells that restart from their
 checkpoints at every step, with moves undone, records expiring, and one cell restored again and again. 400 seeds held. With any cell restored it found [N118](N118-restored-source-gives-older-state.md), whose fix changed which records are withheld.
 An upgrade in mid-move was only read: a sweep that an older build began goes on in the first set, and the receipt keeps that set. The test that replaced `copied_state_test.go` has its case, and more.

@@ -15,4 +15,4 @@ beyond that (`engine/gap.go`). The rest of the step is a correction, also under 
 **Cost.** The state has a new field. Doses may count for longer, by up to the outage, if it began with two replicas down and a fast clock among the
 rest, or if an operator ends one that fewer than three clocks bear out.
 
-**Reviewed.** A second engineer read it against a second gap, a clock that returns just before one, and `confirm-time`, and found no new way to age a dose. Nothing was run.
+**Reviewed.** A second model read it against a second gap, a clock that returns just before one, and `confirm-time`, and found no new way to age a dose. Nothing was run.

@@ -16,5 +16,5 @@ then it is ahead by the jump, which is less than the timeout.
 
 Peers that answer two at a time got past this fix: see [N153](N153-jump-taken-back-two-at-a-time.md).
 
-**Reviewed.** A second engineer read it with three, four and five machines heard, with two that run backwards, and with a new leader after the jump. The change
+**Reviewed.** A second model read it with three, four and five machines heard, with two that run backwards, and with a new leader after the jump. The change
 can only hold the cell back. Nothing was run.

@@ -12,5 +12,5 @@ The cell then lagged without a debt, so the next two to return could claim that 
 
 **Cost.** The state has a new field. After a true debt, machines that were silent could have to start afresh, until N68's fix.
 
-**Reviewed.** A second engineer read it against a true debt that was paid while a machine was silent. That debt can be reckoned again, but it is paid only as far as
+**Reviewed.** A second model read it against a true debt that was paid while a machine was silent. That debt can be reckoned again, but it is paid only as far as
 three wall clocks bear it out, and as a correction. Nothing was run.

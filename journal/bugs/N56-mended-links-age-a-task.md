@@ -13,5 +13,5 @@ One leader's doubt of a machine never grows, so links that are slow time and aga
 **Cost.** Ticks and the state have a new field. The cell stays behind by the delay, or by a round trip if the leader changed just then, until the slew has made that up at a millisecond a second.
 In that second case an order in flight outlasts its deadline by the delay. Like any slew of under 10 s, this one ages the doses that are admitted meanwhile.
 
-**Reviewed.** A second engineer played slow links that mend by half, at the leader only, at its peers only, or turn one-way, with no task aged. Jitter did age one ([N115](N115-reading-rises-and-its-doubt-stays.md)),
+**Reviewed.** A second model played slow links that mend by half, at the leader only, at its peers only, or turn one-way, with no task aged. Jitter did age one ([N115](N115-reading-rises-and-its-doubt-stays.md)),
 and each change of leader lost time ([N116](N116-leaders-on-slow-links-lose-time.md)). Both are fixed.

@@ -22,6 +22,6 @@ replicas' build. A resolution that was made before this change, or posted withou
 **Tests replaced.** `TestAGuessDoesNotPassForALineOfTheSystemsLog` demanded that the simulator mark every guess, which hid the bug. It is gone.
 `TestAReplyThatDiffersFromTheLoggedOneIsASecondDoseThoughItComesFirst` now says that its resolution is logged, and expects what it did.
 
-**Reviewed.** A second engineer read each use of `logged` and of a ref, and found no gap. The deleted test only constrained the simulator's person, who now writes more kinds of ref.
+**Reviewed.** A second model read each use of `logged` and of a ref, and found no gap. The deleted test only constrained the simulator's person, who now writes more kinds of ref.
 
 A third compared `pharmacysim/guesses.go` with its text at 89678f9. The draws and the 40% of guesses that say "void" are the same, and half of the others are now unmarked. The known bug's case is a row of the first test above.

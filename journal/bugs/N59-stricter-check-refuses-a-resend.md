@@ -15,6 +15,6 @@ reading what it once took. The guide says so, as it does of `UnmarshalJSON`.
 **Cost.** A request that `Check` refuses, or that lacks a field, costs a read. It gets 503 while the cell can't be asked, 307 at another cell, and 422 if its id is another
 task's. `Same` may be given a request that `Check` refuses. The pharmacy's answers do not change, since its parser refuses all that its `Check` does.
 
-**Reviewed.** A second engineer streamed 30,000 refused lines at a replica that held its answers. No more than 8,192 waited, at 9 KB each, where the gate counted 4 KB ([N138](N138-waiting-line-is-undercounted.md)). Each line was then
+**Reviewed.** A second model streamed 30,000 refused lines at a replica that held its answers. No more than 8,192 waited, at 9 KB each, where the gate counted 4 KB ([N138](N138-waiting-line-is-undercounted.md)). Each line was then
 answered, each resend got its record, nothing was admitted, and no goroutine was left. A bad order at the pharmacy's JSON door still gets 400 with no replica behind it, as
 `TestWhateverIsNotAFieldOfAnOrderIsRefusedByName` shows. The new tests ask more than the known bug's did.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it, and found nothing. Only a read-only call is ever dropped while it is out.
+**Reviewed.** A second model read it, and found nothing. Only a read-only call is ever dropped while it is out.

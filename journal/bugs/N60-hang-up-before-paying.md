@@ -11,4 +11,4 @@ From reading, an HTTP/2 client can bring that about by hanging up. It was not pl
 
 **Cost.** `once.Prepay` returns an error.
 
-**Reviewed.** A second engineer read both doors' paths, and found nothing. The test that took the known bug's place wants 503 outright, which is stricter.
+**Reviewed.** A second model read both doors' paths, and found nothing. The test that took the known bug's place wants 503 outright, which is stricter.

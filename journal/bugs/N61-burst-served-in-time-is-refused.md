@@ -22,5 +22,5 @@ The register alone has a way out, which is to release controlled doses without w
 
 **Still open:** a burst whose queue needs over a third of the deadline gets 429. Up to a half, that is the margin for other hospitals and for the recovery from an outage. Beyond, no fix is possible.
 
-**Reviewed.** A second engineer checked the argument, and sees no fix left to try. The two runs are the same up to the admission, so one of them must get either a refusal or a failure,
+**Reviewed.** A second model checked the argument, and sees no fix left to try. The two runs are the same up to the admission, so one of them must get either a refusal or a failure,
 and only the refusal can be sent again. The margin below a half is what lets other hospitals in behind a flood, and covers a turn that was guessed too short.

@@ -14,4 +14,4 @@ outage was applied after it, which counted as an error of four hours.
 
 **Tests replaced.** `slewedAstray` in `sim/clocks.go`. Its bound is the same, and it still needs three wrong clocks.
 
-**Reviewed.** A second engineer read the changed check. It still allows only a slew, and only with three wrong clocks, and it hands the audit no more than that slew.
+**Reviewed.** A second model read the changed check. It still allows only a slew, and only with three wrong clocks, and it hands the audit no more than that slew.

@@ -11,4 +11,4 @@ Ten hours later the machines were resumed, and the dose left before any witness 
 
 **Cost.** If an unfinished order's call came late in the lost time, doses count for longer by that delay. A deferred bill is now passed over: see N50.
 
-**Reviewed.** A second engineer read it against a second page, a second correction, a moved hospital and a line with no time. The last ended a dose early: see [N92](N92-untimed-line-hides-the-lag.md).
+**Reviewed.** A second model read it against a second page, a second correction, a moved hospital and a line with no time. The last ended a dose early: see [N92](N92-untimed-line-hides-the-lag.md).

@@ -10,7 +10,7 @@
 
 **Cost.** On such a machine an attempt seems longer by what the clock gained during it.
 
-**Reviewed.** A second engineer read the change, and ran nothing. While the two clocks keep step the gain is cut to zero, so the history and the audit are as they were.
+**Reviewed.** A second model read the change, and ran nothing. While the two clocks keep step the gain is cut to zero, so the history and the audit are as they were.
 Once the gain has reached a millisecond, the history can still step back in two ways. While the gain is passing a whole millisecond, the noise of reading two clocks can put
 a reading up to 1 ms before an earlier one. And a clock that gains and is then set back takes its gain with it, since no highest gain is kept: only a step to behind the
 monotonic count is ignored. Either could raise a false alarm, or blur the order of attempts that close together. The test covers neither. The first is [N89](N89-history-steps-back.md), and is fixed. The second is meant: the stand-ins'

@@ -12,6 +12,6 @@
 
 **Tests replaced.** That plant's edit.
 
-**Reviewed.** A second engineer read the change, and ran nothing. `join` inserts a claim by its task's position, and no two tasks share one, so the old edit built the same lanes
+**Reviewed.** A second model read the change, and ran nothing. `join` inserts a claim by its task's position, and no two tasks share one, so the old edit built the same lanes
 as the true code. The new edit lends each placed task its admission number while the claims join, and gives the positions back when `rejoinLanes` returns. So only the
 order of the lanes is wrong, as the name says.

@@ -11,7 +11,7 @@ and noted the one that it had meant to send. The door was right to refuse it.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read every change to outsider/ since 89678f9. ORC-9 now has the date that the record notes, and the rule `refusals` is as it was. No promise, limit or older scenario is weaker:
+**Reviewed.** A second model read every change to outsider/ since 89678f9. ORC-9 now has the date that the record notes, and the rule `refusals` is as it was. No promise, limit or older scenario is weaker:
 `abilities` now goes by each system's own claim, and the faults that gained arguments keep their old values as defaults. The scenarios were not played again.
 
 A third did so again for `doors.py`, `slowness.py` and `play.py`. The stock is still 60, a crawl still holds five replicas for 35 s, and only new scenarios play a part of their faults.

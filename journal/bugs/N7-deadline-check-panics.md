@@ -11,4 +11,4 @@ then read the settings of the replica's old engine, and a blank replica's has no
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the change. With no settings the deadline is zero, so the check passes over nothing that it caught before.
+**Reviewed.** A second model read the change. With no settings the deadline is zero, so the check passes over nothing that it caught before.

@@ -12,4 +12,4 @@ page did not wait for the tick that clears the queue of a move that was undone.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it against the clearing of the queue and the undoing of the move back, and ran its test. No other case with a parked order was run.
+**Reviewed.** A second model read it against the clearing of the queue and the undoing of the move back, and ran its test. No other case with a parked order was run.

@@ -12,5 +12,5 @@ were down. It fed the two that were behind, and no replica stopped for it afterw
 **Cost.** The log's head has one more field. A replica whose disk was sound, and only its memory wrong, now
 stays outvoted after a restart until a poll clears it.
 
-**Reviewed.** A second engineer read the fix. A disk that is copied to another replica is refused by its label, so no verdict goes with it, and a crash just after a snapshot can only
+**Reviewed.** A second model read the fix. A disk that is copied to another replica is refused by its label, so no verdict goes with it, and a crash just after a snapshot can only
 keep a verdict too long.

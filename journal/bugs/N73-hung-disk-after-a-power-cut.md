@@ -20,16 +20,16 @@ needed a vouch. A replica is promised its trust once all four peers are there.
 may elect nobody who lacks it. Only a leader hands entries on, and that replica can't lead, since it can sync neither its life nor its vote. A fix needs a second way to copy a log,
 outside Raft, which risks more than the wait does and was not tried. `hung_disk_has_the_longest_log_test.go` shows it. A disk that hangs before its replica has opened it also calls for a vouch.
 
-**Reviewed.** A second engineer found the case above, in 8 of 8 seeds, and saw a vouch for the four bring the cell back. Reading found no way to lose an order or to count two lives:
+**Reviewed.** A second model found the case above, in 8 of 8 seeds, and saw a vouch for the four bring the cell back. Reading found no way to lose an order or to count two lives:
 the fourth's word is bound to the claimant's incarnation and stamp, its first marker follows a sync that has the life, and if it forgets, each peer that it rejoins from sends its list.
 `spec/rejoin.pml` has no lives, and needs no change, since the poll still has all four answers. `spec/lives.pml` lets only one replica forget. A variant in which two may, and each syncs when it likes,
 broke nothing in 23 million states, but that search was not complete.
 
 **Tests replaced.** `TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs` drew its hung disk blindly, so a change of timing could have made it play the case of the longest log, which has a test of its own.
 It now takes another disk then, and demands what it did. It passed on 120 seeds both before and after.
-Another engineer checked it. The old test had never failed, and was wrong only in that it could have drawn the open case. The new one took another disk on none of 60 seeds, and fails on all eight of its own without the fix.
+Another model checked it. The old test had never failed, and was wrong only in that it could have drawn the open case. The new one took another disk on none of 60 seeds, and fails on all eight of its own without the fix.
 
-**Why each way is worse than the wait.** A third engineer looked for a small fix by reading, and wrote none. After a power cut nobody has a marker, so the four can't tell a last entry that only the hung
+**Why each way is worse than the wait.** A third model looked for a small fix by reading, and wrote none. After a power cut nobody has a marker, so the four can't tell a last entry that only the hung
 replica ever had from one that was acknowledged, and whose two other copies were rolled back. They must either get that entry or be told that no disk is old.
 
 | Way | Why it is worse |
@@ -41,5 +41,5 @@ replica ever had from one that was acknowledged, and whose two other copies were
 
 None of these helps a disk that hangs before it has been read. The wait guesses nothing, and one `vouch` ends it. So does starting that replica on an empty disk, which makes it one of the two that may be lost.
 
-A fourth engineer agrees that the four must get that entry or a person's word. That proves no fix impossible, since a copy outside Raft remains, but none that is small. In 8 of 8 seeds the five waited for 15 s,
+A fourth model agrees that the four must get that entry or a person's word. That proves no fix impossible, since a copy outside Raft remains, but none that is small. In 8 of 8 seeds the five waited for 15 s,
 and then served with the earlier order once the hung replica was started on an empty disk.

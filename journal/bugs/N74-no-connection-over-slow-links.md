@@ -12,5 +12,5 @@ were ready in 16 s, and without the fix were not ready in 70.
 
 **Cost.** A stranger may stay at a node's port for 6 s, and not 2, unless its place is needed. A snapshot for a peer that is cut off fails 4 s later.
 
-**Reviewed.** A second engineer had 2,500 strangers hold a node's port and come back as they were closed, first silent and then with half a greeting. Some 33,000 came in
+**Reviewed.** A second model had 2,500 strangers hold a node's port and come back as they were closed, first silent and then with half a greeting. Some 33,000 came in
 each 8 s, and all 44 honest connections were made, the slowest in 0.6 s. Strangers are bounded in number and bytes, and not by their stay. But a third as many a second now fill the port.

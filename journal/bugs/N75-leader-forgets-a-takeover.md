@@ -12,5 +12,5 @@ word. No wrong answer was made of it.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the base against a restart, a snapshot, compaction at a change of build and entries that are overwritten. A follower that is behind the leader's base
+**Reviewed.** A second model read the base against a restart, a snapshot, compaction at a change of build and entries that are overwritten. A follower that is behind the leader's base
 gets a snapshot whether or not it applies, so the wait can't hold it for good. Nothing was found.

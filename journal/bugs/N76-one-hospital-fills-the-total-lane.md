@@ -10,4 +10,4 @@
 
 **Cost.** The cause of that 429 is now `cell_full`.
 
-**Reviewed.** A second engineer read how the window of one bounds that lane for all hospitals, and found nothing.
+**Reviewed.** A second model read how the window of one bounds that lane for all hospitals, and found nothing.

@@ -11,4 +11,4 @@ pause, until the cell had waited that out. Where stalls have lengthened the time
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it for a tick that could be made before the readings are taken, and for a peer with no reading. `Flush` takes them first. Only its test was run.
+**Reviewed.** A second model read it for a tick that could be made before the readings are taken, and for a peer with no reading. `Flush` takes them first. Only its test was run.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer checked that only the choice of the order has changed. The plant rewrites final records alone, so the old choice could plant nothing. It must still be caught, by the same rule.
+**Reviewed.** A second model checked that only the choice of the order has changed. The plant rewrites final records alone, so the old choice could plant nothing. It must still be caught, by the same rule.

@@ -14,5 +14,5 @@ An application that does not declare `Follows` has no such proof: see [N107](N10
 
 **Tests replaced.** `TestAResendInFlightReleasesNothingOnceALogShowsItsBill` wanted the false answer. The new one still wants nothing sent to the cabinet, and now nothing to billing.
 
-**Reviewed.** A second engineer showed the bill while the resend's own attempt was out, with an earlier dose in the chart, and to an application with no `Follows`. Each broke it, and is fixed:
+**Reviewed.** A second model showed the bill while the resend's own attempt was out, with an earlier dose in the chart, and to an application with no `Follows`. Each broke it, and is fixed:
 [N105](N105-void-attempt-repeats-a-billed-release.md), [N106](N106-billed-resend-has-a-wrong-total.md) and [N107](N107-resend-fails-with-no-follows.md). The replaced test is stricter than the old one.

@@ -11,4 +11,4 @@ refused already, as `TestNoFractionRangeOrGroupedNumberPassesForItsLastDigits` n
 
 **Cost.** A text such as `Take, 2 tablets` is refused, unless the site lists it.
 
-**Reviewed.** A second engineer read the pattern of a number, ran no further case, and found nothing.
+**Reviewed.** A second model read the pattern of a number, ran no further case, and found nothing.

@@ -11,5 +11,5 @@ years ahead would then stop all expiry until that year, and its dose would count
 
 **Cost.** That refusal. If those clocks are wrong, they must be mended first.
 
-**Reviewed.** The walk could go on from the edge of the hour: [N111](N111-time-walked-past-the-edge.md). A second engineer also typed the true time with the clocks wrong by 30 minutes to a year, and the cell up to
+**Reviewed.** The walk could go on from the edge of the hour: [N111](N111-time-walked-past-the-edge.md). A second model also typed the true time with the clocks wrong by 30 minutes to a year, and the cell up to
 45 minutes behind. Every halt was ended. Only two steps were declined, in a cell that was serving, with clocks 61 minutes behind: that is the cost above.

@@ -11,4 +11,4 @@ through `tokens.toml`, which replicas on other machines don't share.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer looked for other text that grows. A control character would, but a token with one is refused.
+**Reviewed.** A second model looked for other text that grows. A control character would, but a token with one is refused.

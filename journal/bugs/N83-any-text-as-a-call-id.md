@@ -11,4 +11,4 @@ memory and saves them each second, and `unidose incidents` prints their calls as
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the limits on the names of cells, hospitals and orders. None that a cell makes is refused.
+**Reviewed.** A second model read the limits on the names of cells, hospitals and orders. None that a cell makes is refused.

@@ -14,4 +14,4 @@ could not be read, so its next attempt went into doubt unsent. If that call was 
 
 **Tests replaced.** The simulator's count of probes leaves out one whose own call is in doubt unsent, as it does one that has yet to be made.
 
-**Reviewed.** A second engineer read the fix and the simulator's count. That excuses an unsent call only on the terms of one not yet made, and no longer excuses a probe behind a call that the system owes.
+**Reviewed.** A second model read the fix and the simulator's count. That excuses an unsent call only on the terms of one not yet made, and no longer excuses a probe behind a call that the system owes.

@@ -11,4 +11,4 @@ call. Its shim saw that, but was restarted before the register was back. Control
 
 **Cost.** `CloseEpoch` has a new field.
 
-**Reviewed.** A second engineer traced the news through a reordered report and a replayed journal, by reading. It counts only for the latest epoch, so one restart frees one probe.
+**Reviewed.** A second model traced the news through a reordered report and a replayed journal, by reading. It counts only for the latest epoch, so one restart frees one probe.

@@ -10,5 +10,5 @@
 
 **Cost.** On a link that has turned slow, a peer that misses the leader's heartbeats for 200 ms counts toward no tick until it has answered the next.
 
-**Reviewed.** A second engineer counted ticks with and without this rule, on nine kinds of slow, jittery or lossy link, six of them also with two replicas down. The counts were the same, but for one kind on which
+**Reviewed.** A second model counted ticks with and without this rule, on nine kinds of slow, jittery or lossy link, six of them also with two replicas down. The counts were the same, but for one kind on which
 the leader keeps changing, where they were 2% lower.

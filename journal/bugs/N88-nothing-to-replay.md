@@ -10,4 +10,4 @@
 
 **Cost.** Such a replay takes one more step, so `unfence` must be of the cell's build.
 
-**Reviewed.** A second engineer ran it with a lost time of 20 minutes and a step that went too far, in the test of [N50](N50-replayed-dose-counts-from-confirm-time.md)'s short step.
+**Reviewed.** A second model ran it with a lost time of 20 minutes and a step that went too far, in the test of [N50](N50-replayed-dose-counts-from-confirm-time.md)'s short step.

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read it, and found nothing. A reading can step back only with a wall clock that had gained, as its comment says.
+**Reviewed.** A second model read it, and found nothing. A reading can step back only with a wall clock that had gained, as its comment says.
 
 A third checked that the audit is no more lenient for it. The older test of `load/clock.go` is unchanged, and a reading now follows the wall clock more closely.

@@ -10,4 +10,4 @@
 
 **Cost.** A sender that puts the same dose in two NTE segments is refused, unless its vocabulary sets `ignore_notes`.
 
-**Reviewed.** A second engineer read which repetitions may tell of a dose, ran no further case, and found nothing.
+**Reviewed.** A second model read which repetitions may tell of a dose, ran no further case, and found nothing.

@@ -12,5 +12,5 @@ and `TestAnEntryThatARestoredSourceOwedIsMadeOnceByTheDestination`.
 
 **Cost.** Under total ordering a cell takes parked tasks in a page that is copied again, which it refused. A call that such a task still owes takes its turn by the other cell's position.
 
-**Reviewed.** A second engineer read what is left behind against what a page accepts, expiry and a later move back, and ran its tests. A random search with both ends of a move restored
+**Reviewed.** A second model read what is left behind against what a page accepts, expiry and a later move back, and ran its tests. A random search with both ends of a move restored
 found [N118](N118-restored-source-gives-older-state.md), which this fix did not cause.

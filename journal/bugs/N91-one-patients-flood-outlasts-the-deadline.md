@@ -11,4 +11,4 @@ application, any key that is held during a call does the same.
 
 **Cost.** An order that still awaits the formulary counts whatever its drug. So over 64 orders at once for one patient meet 429, where it took over 256.
 
-**Reviewed.** A second engineer played the flood with drugs that interact, and found [N113](N113-interacting-drugs-at-empty-bins.md).
+**Reviewed.** A second model played the flood with drugs that interact, and found [N113](N113-interacting-drugs-at-empty-bins.md).

@@ -11,4 +11,4 @@ time, and an earlier line had one. After the replay the dose counted for only 14
 
 **Cost.** If that is a log's last remembered line, doses count for longer by the lost time, as they did before [N50](N50-replayed-dose-counts-from-confirm-time.md).
 
-**Reviewed.** A second engineer read it against a dated line that follows one with no time. That takes its place, which is right, since a log is in order. Only its test was run.
+**Reviewed.** A second model read it against a dated line that follows one with no time. That takes its place, which is right, since a log is in order. Only its test was run.

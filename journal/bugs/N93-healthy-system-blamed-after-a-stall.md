@@ -13,7 +13,7 @@ The early probation stays, since it holds doses back from a system that may be h
 
 **Cost.** An order whose deadline comes within `timing.call` of a system's hanging fails as `deadline`.
 
-**Reviewed.** A second engineer hung or killed the formulary, the cabinet and the register in the simulator, or paused their shims, with deadlines of 5 s and 30 s, in 144 runs. Every order that failed named
+**Reviewed.** A second model hung or killed the formulary, the cabinet and the register in the simulator, or paused their shims, with deadlines of 5 s and 30 s, in 144 runs. Every order that failed named
 that system, except with a hung formulary and 5 s. There 12 of 20 failed as `deadline`, which they had waited out, and as many do without this fix. That was [N142](N142-probe-at-its-deadline.md). `hung-disks` was not played again for this review.
 
 **Replayed.** At 275780e, `hung-disks` held with the seeds 140240 and 140241, with 21,782 orders. A first try of each was starved and left orders unsent ([N143](N143-check-on-stolen-cores.md)), but blamed no healthy system.

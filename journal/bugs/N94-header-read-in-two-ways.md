@@ -12,4 +12,4 @@ ORC-1 got a good order refused, though any other field may have one.
 
 **Cost.** Such an MSH-16 is now refused by name, as `NE` is.
 
-**Reviewed.** A second engineer sent 16 more spellings of those fields, most with a second value that contradicts the first. Each was refused, but for a blank MSH-15 and MSH-16, which count as empty.
+**Reviewed.** A second model sent 16 more spellings of those fields, most with a second value that contradicts the first. Each was refused, but for a blank MSH-15 and MSH-16, which count as empty.

@@ -14,4 +14,4 @@ Its client was done with it, so the checker did not look at it, and took the tim
 
 **Tests replaced.** The count of probes, as above. Its limit is as it was.
 
-**Reviewed.** A second engineer read the change. It adds only orders that the cell really runs, and leaves the limit alone.
+**Reviewed.** A second model read the change. It adds only orders that the cell really runs, and leaves the limit alone.

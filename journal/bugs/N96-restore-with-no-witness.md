@@ -11,4 +11,4 @@ cell would have been too late, since the cell serves as soon as it starts. `unfe
 
 **Cost.** The senders must be kept away for one start of the cell.
 
-**Reviewed.** A second engineer read the runbook's steps against the test, which takes each of them, and found nothing. They were not taken again.
+**Reviewed.** A second model read the runbook's steps against the test, which takes each of them, and found nothing. They were not taken again.

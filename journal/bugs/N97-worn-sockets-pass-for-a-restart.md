@@ -11,4 +11,4 @@ If that was done before the next set was open, the next epoch said that the syst
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read each way in which a kept connection ends, and found no gap.
+**Reviewed.** A second model read each way in which a kept connection ends, and found no gap.

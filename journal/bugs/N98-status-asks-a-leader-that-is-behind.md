@@ -12,13 +12,13 @@ before it does. When that was played again, the leader was not serving and knew 
 
 **Cost.** None.
 
-**Reviewed.** The engineer who found it read the fix, and ran `status` without pause while three hung disks came back under load. It exited with 0 too early in both runs
+**Reviewed.** The model that found it read the fix, and ran `status` without pause while three hung disks came back under load. It exited with 0 too early in both runs
 before the fix, and in none of three after it.
 But `hung-disks` with the seed 140227 showed it once more after the fix, at 6b0b5d6 on [starved cores](N117-check-on-starved-cores.md): one `status` exited with 0 over two seconds before the first call.
 
-A third engineer read that run's record, and found a second cause. Every replica had been serving for two seconds, and the backlog had been applied, and had failed by its deadline, four to five seconds before the look.
+A third model read that run's record, and found a second cause. Every replica had been serving for two seconds, and the backlog had been applied, and had failed by its deadline, four to five seconds before the look.
 That is as far back as `Engine.Failing` counted. The orders in flight had been admitted within the last three seconds, which is too young for a holdup. So `Failing` now keeps failures for as long as an order that was admitted within
 five seconds of them waits and none has got through. `TestOrdersAreStillFailingUntilOneOfThoseThatFollowGetsThrough` plays those events, and fails without that. The starved run was not played again.
 As in a healthy cell, an order that follows no failure must still have waited for a call's time before `status` reports it.
 
-A fourth engineer read that second fix, and found no fault. Only `status` uses `Failing`, so it can change no order. An order that has waited since before the failures keeps them reported too, until one gets through.
+A fourth model read that second fix, and found no fault. Only `status` uses `Failing`, so it can change no order. An order that has waited since before the failures keeps them reported too, until one gets through.

@@ -26,7 +26,7 @@ both come from a register that performs nothing. In the second case only one dos
 But before any bin has been found empty, this backlog is that of any outage, and to refuse it would turn away all but 60 or so orders in each. And admission can't tell which orders
 are controlled, so to refuse for a register that few need would hold the whole cell to a hundred orders a second, for the sake of orders that get no dose either way.
 
-**Reviewed.** A second engineer ran the known bug's test, which fails as it says, and sees no fix left. They tried letting every order go on once eight in a row had found their bins empty.
+**Reviewed.** A second model ran the known bug's test, which fails as it says, and sees no fix left. They tried letting every order go on once eight in a row had found their bins empty.
 That test then passed. But when the bins were full again, 36 controlled doses left before the register could answer for any, where one does now. To let only the orders for a bin that was just found empty go on
 has the same flaw, since it may be filled at any moment, and does nothing for other bins. They also weighed, and did not build, a probe that needs no dose: to ask `settle` about a call that was answered long ago.
 A register can look that up and yet perform nothing, so each such answer would let out a new batch of doses. And it needs `settle` and an earlier call, and that test has neither.

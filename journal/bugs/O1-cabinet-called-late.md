@@ -23,7 +23,7 @@ The first set of sockets is now two short, like the later ones. Billing's calls 
 Where n cells share a system's sockets, each refuses a burst at one nth of the size that a lone cell would. Behind one hospital's flood, another's orders wait for about 10 s.
 No rule at admission can foresee that a system will become much slower than it has been, or is slower than its first guess. Orders may then still wait out their deadline.
 
-**Reviewed.** A second engineer read the sharing among cells and the 429 after stalls and outages, and flooded a system that few orders need. That found [N23](N23-flood-at-a-system-that-few-need.md).
+**Reviewed.** A second model read the sharing among cells and the 429 after stalls and outages, and flooded a system that few orders need. That found [N23](N23-flood-at-a-system-that-few-need.md).
 
 The rule that counts turns at admission was reviewed later. No count was found to leak: each is kept by the call's own totals or let go with the task's claims, and a cell with
 nothing waiting always admits. Resends to a cell that was refusing new orders were all accepted. In the engine's rig, 3,000 orders a second from 1, 3 or 140 hospitals met no 429, under either ordering.

@@ -11,4 +11,4 @@
 
 **Cost.** An HTTP shim with over seven sockets no longer starts under a hard limit of 1,024 files.
 
-**Reviewed.** A second engineer held the figure against the held, new and renewed sockets, by reading, and found that it covers them.
+**Reviewed.** A second model held the figure against the held, new and renewed sockets, by reading, and found that it covers them.

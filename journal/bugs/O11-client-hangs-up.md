@@ -58,17 +58,17 @@ But reading and parsing the streams' lines took 6.6 s in one and 10.7 s in the o
 The throttle allows each replica a tenth of its cores for those, and here five replicas each take the same two cores for their own. No fix was tried:
 a tighter throttle leaves connections unread for longer, which is how this bug began, and would slow the refusals of replicas that have their own machines.
 
-**Reviewed.** A second engineer struck one of three fake replicas while it held an order, with and without a recent 429, and with the budget whole and spent. Every order ended, and new ones avoided that replica at once.
+**Reviewed.** A second model struck one of three fake replicas while it held an order, with and without a recent 429, and with the budget whole and spent. Every order ended, and new ones avoided that replica at once.
 A dead replica was left within 0.2 s, and so was a frozen one, unless the cell was overloaded and the budget spent as well. Then it took the full 5.6 s, and an overload is just when the budget is spent.
 A partition looks the same to the client as that freeze. [N119](N119-patience-while-billing-is-away.md) came of this.
 The player's change only sends more, and its older tests are unchanged. The failing script had been deleted with nothing as strict in its place, so it is back, unchanged.
 They proposed the test against `overload`, which came after their review.
 
-**Tests checked.** A third engineer compared them with their text at 89678f9. `load/player_test.go` only shares its setup. The two tests that left `patience_test.go` drove a counter that is gone.
+**Tests checked.** A third model compared them with their text at 89678f9. `load/player_test.go` only shares its setup. The two tests that left `patience_test.go` drove a counter that is gone.
 What they stood for is still demanded: the least patience by default, 16 times that at most, and the least again after a calm. That a frozen replica earns none is given up, which is the cost above.
 
-**The relative test, reviewed.** A second engineer read `storm-against-overload.py` before it had a floor, and did not run it. It demands a clean audit and no order unserved, and the first two rows of the table above would fail it on both of its figures.
+**The relative test, reviewed.** A second model read `storm-against-overload.py` before it had a floor, and did not run it. It demands a clean audit and no order unserved, and the first two rows of the table above would fail it on both of its figures.
 It is not as strict as `storm-of-resends.py`. Its bar is 90% of `overload`, which is about 41% of the rate, so the storm could lose a third of what it now serves and pass. It has no floor either, so it passes if both rows collapse together.
 A stricter bar that these cores can meet is 90% of the 2,900 a second that they serve to a client which keeps to its budget.
 
-**The floor, checked.** Another engineer read the change that added it. It only raises the bar, and keeps both older demands.
+**The floor, checked.** Another model read the change that added it. It only raises the bar, and keeps both older demands.

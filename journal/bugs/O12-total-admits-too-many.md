@@ -21,9 +21,9 @@ and that the same holds in lanes if the flood goes to and fro between a few bins
 Until that answer it can't be told from ordinary traffic, in which a patient's orders also come together and do not conflict. We tried counting any two orders for a patient as a conflict. That
 closed this, but the usual 3,000 orders a second then met 49,441 answers of 429 in 10 s.
 
-**Reviewed.** A second engineer kept a flood up through an outage and past the deadline, and found [N24](N24-flood-let-in-again.md).
+**Reviewed.** A second model kept a flood up through an outage and past the deadline, and found [N24](N24-flood-let-in-again.md).
 
-A third engineer read the rounds for what a restored replica might count otherwise, and found nothing: `findRound` follows only a task's first wait, which is saved, and every way out of
+A third model read the rounds for what a restored replica might count otherwise, and found nothing: `findRound` follows only a task's first wait, which is saved, and every way out of
 flight lets go of the round. They see no fix for what is still open. At the peak, with a formulary that takes 0.11 s, over 300 ordinary orders await it at any time, and as many that conflict can
 fill the deadline. So no limit on unread orders admits the one and refuses the other. They also found that the line is slower than its rounds on a probation with empty bins, which is [N99](N99-empty-bins-never-end-a-probation.md).
 With real processes, an outage under ordinary traffic showed [N122](N122-few-conflicts-refuse-in-an-outage.md).

@@ -17,5 +17,5 @@ epoch's secret, and the engine voids the attempt only if all three match. A ques
 **Tests replaced.** `TestAnOverdueCallWearsTheConnectionAndStillGetsItsReply` gave a call 1 ms of real time, in which it may now be handed back. It runs on a seeded clock, and
 also checks the queue. Two tests that retired a connection straight after a `Send` now wait for the call to leave, and one of them counts the sockets that were opened.
 
-**Reviewed.** A second engineer traced a hand-back against a write, a `settle`, a closed epoch and a replayed journal, by reading, and found no way to a second performance.
+**Reviewed.** A second model traced a hand-back against a write, a `settle`, a closed epoch and a replayed journal, by reading, and found no way to a second performance.
 The three changed tests were compared with the old ones, and are as strict.

@@ -10,4 +10,4 @@
 
 **Cost.** As for O1.
 
-**Reviewed.** A second engineer read it with O1, and found nothing of its own.
+**Reviewed.** A second model read it with O1, and found nothing of its own.

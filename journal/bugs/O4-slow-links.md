@@ -13,5 +13,5 @@ timeout ends a handover that has failed, and nothing is proposed until then.
 **Cost.** Where the round trip to a majority is over 50 ms, a silent leader is given up and replaced later, by a few round trips. A heartbeat has one field more.
 A round trip of over 4.4 s still stops the cell, since a leader uses no clock's reading that may be older than that. Beyond 3 s, no new connection lasts.
 
-**Reviewed.** A second engineer added one-way cuts, and found [N43](N43-deaf-replicas-hide-slow-links.md). A power cut on slow links showed [N56](N56-mended-links-age-a-task.md).
-A third engineer found that handshakes set a lower limit than the test's: see [N74](N74-no-connection-over-slow-links.md).
+**Reviewed.** A second model added one-way cuts, and found [N43](N43-deaf-replicas-hide-slow-links.md). A power cut on slow links showed [N56](N56-mended-links-age-a-task.md).
+A third model found that handshakes set a lower limit than the test's: see [N74](N74-no-connection-over-slow-links.md).

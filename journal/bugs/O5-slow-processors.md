@@ -16,4 +16,4 @@ To double the timeout while no tick is applied was passed over. It would also gr
 **Cost.** While most replicas stall, a dead leader or shim is replaced later, and a shim that wakes from a pause may forward votes that are
 up to twice a stall old, and 10 s at most. Stalls of several seconds still count as outages, since a leader uses no clock's reading that may be over 4.4 s old.
 
-**Reviewed.** A second engineer played it in the simulator with a power cut, with two replicas down or deaf, with stalls of three lengths, and beside a slow link. All were served.
+**Reviewed.** A second model played it in the simulator with a power cut, with two replicas down or deaf, with stalls of three lengths, and beside a slow link. All were served.

@@ -22,10 +22,10 @@ its client ends it, or keeps it open for a third of `timing.call`, gets a new ep
 **Tests replaced.** `TestASetOfSocketsIsReplacedBeforeTheServerClosesAnyOfThem` demanded that an idle set wear out, which was the bug. Its successor keeps both of its bounds:
 no socket is used after four fifths of the keep-alive, and on average none is renewed before half of it.
 
-**Reviewed.** A second engineer traced renewal against a restart, a reset, and a pause of the shim at each step, by reading, and found no gap but the one that the proof has since closed.
+**Reviewed.** A second model traced renewal against a restart, a reset, and a pause of the shim at each step, by reading, and found no gap but the one that the proof has since closed.
 The replaced test was compared with the old one, and keeps its bounds.
 
 The proof was tried on the plain HTTP servers of Python and Node.js, before a first call and between calls. Both close in turn, as a renewal needs.
 
-A third engineer tried it over TLS, on the servers of Python (threads and asyncio), Node.js and Java, with TLS 1.2 as well for the first and for Node.js. Sockets were renewed through idle spells of 4 s, and every
+A third model tried it over TLS, on the servers of Python (threads and asyncio), Node.js and Java, with TLS 1.2 as well for the first and for Node.js. Sockets were renewed through idle spells of 4 s, and every
 call was answered. In an earlier run, on a machine that was overloaded, one Python server's set wore out, for a reason that was not traced.

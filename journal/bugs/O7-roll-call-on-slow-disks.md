@@ -11,4 +11,4 @@ witness is summoned and heard first, however slow the disks are.
 
 **Cost.** On slow disks a shim that is late to start gets less time than before, but never less than 3 s.
 
-**Reviewed.** A second engineer read it against slow disks and slow links, and found no way for it to end before a shim that is connected has testified.
+**Reviewed.** A second model read it against slow disks and slow links, and found no way for it to end before a shim that is connected has testified.

@@ -10,4 +10,4 @@
 
 **Cost.** A client may make twice as many extra attempts as before, if it meets both a full lane and an overload.
 
-**Reviewed.** A second engineer read both budgets, ran no further case, and found nothing.
+**Reviewed.** A second model read both budgets, ran no further case, and found nothing.

@@ -18,4 +18,4 @@ to. `/v1/status` also has `failing` while most of the orders that ended in the l
 **Tests replaced.** `TestACallInDoubtIsAHoldupOnlyOnceOthersWaitBehindIt` asserted the omission, and is now
 `TestACallInDoubtHoldsUpItsOwnOrderAndThoseBehindIt`. `TestALostProbeIsNamedAsWhatHoldsEveryoneUp` counts the orders in doubt too.
 
-**Reviewed.** A second engineer read `Holdups` and `Failing` in the engine, and found nothing. The replaced tests hold the new lists exactly.
+**Reviewed.** A second model read `Holdups` and `Failing` in the engine, and found nothing. The replaced tests hold the new lists exactly.

@@ -58,7 +58,7 @@ A rebuilt record has the cabinet's time for `ordered_at` and `admitted_at`, and 
 rejected. `fence_test.go`, both `replay_test.go` and `mover/restored_test.go` hold the same cases to the replay. `TestAMoveMendsADestinationThatWasUnfencedWithoutAsking` had a hospital
 served with its lost orders missing. The simulator's senders dropped their orders after a restore, which hid this bug. Four planted bugs of the old mechanism have become four of the new.
 
-**Reviewed.** A second engineer read the code against each trap, and followed the runbook on two cells of real processes, with parked orders and a move each way in the
+**Reviewed.** A second model read the code against each trap, and followed the runbook on two cells of real processes, with parked orders and a move each way in the
 lost time: from a backup, from empty disks, and from disks of 4d6f7d2. No call was made twice. Tests of other cases found [N25](N25-copied-again-with-no-replay.md),
 [N27](N27-slow-clocks-shorten-a-replayed-dose.md), [N28](N28-expired-order-replayed.md), [N29](N29-replay-forgets-resends.md) and [N30](N30-bill-with-no-release-dropped.md). A task that had committed with no
 call made comes through whole. The replaced tests and the simulator's checks were compared with the old ones, and are as strict. Two more were found by reading:
@@ -69,6 +69,6 @@ The run that left 9,765 orders unfinished was played again with both cells and `
 first seconds on, before any restore. `unfence` succeeded each time, no call was made twice, and at the end neither cell had an order in flight or in doubt.
 So nothing was stuck. It is a cell that is offered more than it can carry, as in [T1](T1-chaos-at-capacity.md).
 
-**Reviewed.** Another engineer played some 15 runs of real processes under load, each with two restores of 3, 4 or 5 disks from different moments. They had one or two cells, either ordering, billing away, calls in doubt,
+**Reviewed.** Another model played some 15 runs of real processes under load, each with two restores of 3, 4 or 5 disks from different moments. They had one or two cells, either ordering, billing away, calls in doubt,
 moves and `unfence` killed midway, and changes of build. No call was made twice, and no record or total was wrong. One earlier run was stuck, which is [N131](N131-disks-of-two-histories.md).
 A search on real engines, with a restored cell that serves before it is fenced, found [N151](N151-repeated-call-passes-for-a-slow-clock.md) and [N152](N152-second-release-counts-from-the-first.md).

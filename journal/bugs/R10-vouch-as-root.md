@@ -10,4 +10,4 @@
 
 **Cost.** That refusal. A running replica can still be vouched for by anybody with the token.
 
-**Reviewed.** A second engineer read it against the systemd units, and for a marker or a marker's folder that the owner can't write. Each of those ends in an error.
+**Reviewed.** A second model read it against the systemd units, and for a marker or a marker's folder that the owner can't write. Each of those ends in an error.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the changed checks. They demand all that they did before, and more.
+**Reviewed.** A second model read the changed checks. They demand all that they did before, and more.

@@ -13,6 +13,6 @@ once shorter. So is one with no time, once any record has expired.
 
 **Cost.** A new kind of incident. Evidence has two more fields. `reconcile` reads a log twice if it has lines that no cell lists, so it must then be a file.
 
-**Reviewed.** A second engineer read it for false alarms and missed lines, after moves, resends and a second replay. `reconcile` raised nothing after three recoveries of real
+**Reviewed.** A second model read it for false alarms and missed lines, after moves, resends and a second replay. `reconcile` raised nothing after three recoveries of real
 processes with whole logs. Its new evidence could hold up every void: see [N31](N31-evidence-for-a-dead-cell.md).
 It also let a resend that was in flight go on: see [N48](N48-resend-in-flight-repeats-a-release.md).

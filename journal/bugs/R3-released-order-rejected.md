@@ -20,5 +20,5 @@ such a cell failed stays failed, and its lost release is an incident that counts
 
 **Cost.** As for R1. No order is `rejected` for the reason `fenced` any more, so the doors' words for one are gone, with their test.
 
-**Reviewed.** A second engineer tried rules that change their state before they reject, and found [N26](N26-unexplained-task-keeps-its-changes.md). The tests of displaced orders were
+**Reviewed.** A second model tried rules that change their state before they reject, and found [N26](N26-unexplained-task-keeps-its-changes.md). The tests of displaced orders were
 compared with those that replace them.

@@ -10,5 +10,5 @@
 
 **Cost.** As for R1.
 
-**Reviewed.** A second engineer read which line the replay takes when several attempts or histories have one, and checked that the deleted tests of stranded calls have
+**Reviewed.** A second model read which line the replay takes when several attempts or histories have one, and checked that the deleted tests of stranded calls have
 counterparts. Nothing was found.

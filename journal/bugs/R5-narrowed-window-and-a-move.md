@@ -11,4 +11,4 @@ Its lead is checked over that window too, since the narrow one could hide it.
 
 **Cost.** A page has two more fields. The destination keeps every hospital's entries for the wider window, as far as its retention allows.
 
-**Reviewed.** A second engineer read the order of the checks in `copyPage`. The window is widened before anything is adopted or pruned. Nothing was found.
+**Reviewed.** A second model read the order of the checks in `copyPage`. The window is widened before anything is adopted or pruned. Nothing was found.

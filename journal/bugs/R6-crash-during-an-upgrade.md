@@ -18,7 +18,7 @@ old executable.
 **Cost.** Up to three executables on each disk, which must allow execution. A start reads the copy, or writes it. The replica that went back stays on the old
 build until it is restarted.
 
-**Reviewed.** A second engineer found [N33](N33-late-replica-goes-back-a-build.md) and [N34](N34-kept-build-on-a-small-or-noexec-disk.md), and both forms of the
+**Reviewed.** A second model found [N33](N33-late-replica-goes-back-a-build.md) and [N34](N34-kept-build-on-a-small-or-noexec-disk.md), and both forms of the
 script held with their fixes. From reading, no name in a snapshot can reach `builds/`, a damaged copy is made again at the next start or passed over, and a new
 build with other rules checks the old one's digest and stops. The outsider's `rot` had been made to skip `builds/`, and is as it was. Chaos and the measurement
 of disks still skip it, which leaves them the files that they had before.

@@ -11,4 +11,4 @@ that shows the move to be over is proposed as `learn`.
 
 **Cost** A new protocol on the peer port, which the cells of a region must be able to reach in each other. If they can't, the move waits for the mover as before.
 
-**Reviewed.** A second engineer read the question to the source against an undo, a later move, and the restore and replay of either cell, and found no way to two owners.
+**Reviewed.** A second model read the question to the source against an undo, a later move, and the restore and replay of either cell, and found no way to two owners.

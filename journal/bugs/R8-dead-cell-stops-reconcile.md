@@ -11,4 +11,4 @@ left out, and exit 1. Once one cell has answered they wait 10 s for the others, 
 
 **Cost.** The Go clients' `Doubts` and `Incidents` may return a list with their error.
 
-**Reviewed.** A second engineer tried a hospital that had moved to the dead cell, and found [N31](N31-evidence-for-a-dead-cell.md).
+**Reviewed.** A second model tried a hospital that had moved to the dead cell, and found [N31](N31-evidence-for-a-dead-cell.md).

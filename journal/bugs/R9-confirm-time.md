@@ -10,4 +10,4 @@
 
 **Cost.** `confirm-time` can no longer move a cell by under five minutes to a time that its clocks don't have. Set the clocks first.
 
-**Reviewed.** A second engineer confirmed the true time to halted cells in the search under H1. The choice of time held, but the step could age doses: see [N53](N53-lag-taken-for-an-outage.md).
+**Reviewed.** A second model confirmed the true time to halted cells in the search under H1. The choice of time held, but the step could age doses: see [N53](N53-lag-taken-for-an-outage.md).

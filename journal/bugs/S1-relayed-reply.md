@@ -12,6 +12,6 @@ however many moves ago that was, and only within the hospital's share of the inc
 
 **Cost** `Reply` and `Home` have a new field each. A cell's key can still bring false proof about the orders that have been in that cell, as SECURITY.md says.
 
-**Reviewed.** A second engineer read the relay across two moves and a move back, and whether its proof can answer a call or take a dose off a chart, and found nothing.
+**Reviewed.** A second model read the relay across two moves and a move back, and whether its proof can answer a call or take a dose off a chart, and found nothing.
 SECURITY.md did not say that a corrupted cell can still misuse an outside system that it shares, under another cell's ids. It does now.
 `TestASecondReplyGoesToTheCellThatSentTheCall` shows that a shim forwards such a call, and why it must: a bill that has moved keeps its id, and only the cells know where it is. It takes three matching votes.

@@ -13,4 +13,4 @@ folder until the log has it, so neither a crash nor the token's revocation loses
 
 **Tests replaced** `TestAnIDThatWasUsedAgainOutlivesItsOldRecord` wanted a move to leave nothing on the disk after retention. It now wants exactly its acts.
 
-**Reviewed.** A second engineer looked for commands that are still no act, and found [N39](N39-replay-in-no-act.md). The changed test still allows nothing on the disk but the placement and one key for each act.
+**Reviewed.** A second model looked for commands that are still no act, and found [N39](N39-replay-in-no-act.md). The changed test still allows nothing on the disk but the placement and one key for each act.

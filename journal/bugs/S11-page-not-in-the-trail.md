@@ -10,4 +10,4 @@
 
 **Cost** A move adds one event to the trail for each parked order, incident and plain value.
 
-**Reviewed.** A second engineer held each part of a page against `notePage`, and found nothing.
+**Reviewed.** A second model held each part of a page against `notePage`, and found nothing.

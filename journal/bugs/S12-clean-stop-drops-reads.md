@@ -12,5 +12,5 @@ refused, or AR at the HL7 door. At first those still got their 401 or 403, and w
 
 **Cost.** A read that is under way when its replica is stopped must be sent again. `Server.NoteRefusal` returns the error to answer with.
 
-**Reviewed.** A second engineer read each read that the closed recorder refuses, ran no further case, and found nothing.
+**Reviewed.** A second model read each read that the closed recorder refuses, ran no further case, and found nothing.
 Another read the later change to refusals, at the guard, the stream and the HL7 door, and found nothing.

@@ -10,5 +10,5 @@
 
 **Cost.** Such a request may wait for up to 10.5 s. A provider must give a new key a new id.
 
-**Reviewed.** A second engineer read the wait for a fetch for races, and found none. A replica's own clock could still refuse a good JWT: see
+**Reviewed.** A second model read the wait for a fetch for races, and found none. A replica's own clock could still refuse a good JWT: see
 [N15](N15-one-clock-refuses-a-jwt.md).

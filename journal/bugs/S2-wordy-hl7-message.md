@@ -13,5 +13,5 @@ hospital, the id and the patient are read. The rereading of a unit, a drug and a
 **Cost.** A message gets `too_long` if over 8 KiB would be read for an order, or over 64 KiB in all. A stranger's order that is too long is in no
 patient's trail.
 
-**Reviewed.** A second engineer timed twelve messages that are within the bounds, and ten FHIR bodies. The worst took 0.2 s, nearly unpaid: see
+**Reviewed.** A second model timed twelve messages that are within the bounds, and ten FHIR bodies. The worst took 0.2 s, nearly unpaid: see
 [N14](N14-many-parts-unpaid.md). The bound also refused a resend ([N17](N17-too-long-for-a-resend.md)).

@@ -13,4 +13,4 @@ record from another cell now counts only against its own hospital.
 
 **Cost** A signature and a check for each page. A page without a good `seal` gets 400.
 
-**Reviewed.** A second engineer read what an admin's token can do with true pages (old ones, out of order, or with cursors of its own choice), and the seals across a change of key or authority, and found nothing.
+**Reviewed.** A second model read what an admin's token can do with true pages (old ones, out of order, or with cursors of its own choice), and the seals across a change of key or authority, and found nothing.

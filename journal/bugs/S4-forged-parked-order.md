@@ -10,4 +10,4 @@
 
 **Cost** That of S3.
 
-**Reviewed.** A second engineer read it together with S3, and with parked tasks that have only committed, and found nothing.
+**Reviewed.** A second model read it together with S3, and with parked tasks that have only committed, and found nothing.

@@ -15,5 +15,5 @@ A hand-over needs the destination's word that it has the last page, by its seal 
 
 **Tests replaced** `TestAnswersAreAsOpenAPIDescribesThem` offered a hospital to a cell that did not exist, and wanted 204. It now wants 400, adds the cell, and goes on as before.
 
-**Reviewed.** A second engineer read the door's checks against a step that names other cells, and a sealed word that is used again, and found nothing.
+**Reviewed.** A second model read the door's checks against a step that names other cells, and a sealed word that is used again, and found nothing.
 The changed test is as strict as it was, and has one more refusal.

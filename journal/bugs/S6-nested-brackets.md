@@ -10,5 +10,5 @@
 
 **Cost.** A body that is not UTF-8 gets a 400 that names `body`, and not the field.
 
-**Reviewed.** A second engineer gave the FHIR door 9,000 nested brackets. It refuses them, in time that is now paid for
+**Reviewed.** A second model gave the FHIR door 9,000 nested brackets. It refuses them, in time that is now paid for
 ([N14](N14-many-parts-unpaid.md)).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read what a line keeps, ran no further case, and found nothing.
+**Reviewed.** A second model read what a line keeps, ran no further case, and found nothing.

@@ -10,4 +10,4 @@
 
 **Cost.** `token list` has a new column and a new JSON field, and may show one name twice.
 
-**Reviewed.** A second engineer read the list and the dispute, ran no further case, and found nothing.
+**Reviewed.** A second model read the list and the dispute, ran no further case, and found nothing.

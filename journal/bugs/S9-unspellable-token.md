@@ -10,5 +10,5 @@
 
 **Cost.** A `tokens.toml` with such a token is refused, and the error names the token.
 
-**Reviewed.** A second engineer read whether a revocation, whose name is not checked, could put a name in the list. It can't, since one that matches
+**Reviewed.** A second model read whether a revocation, whose name is not checked, could put a name in the list. It can't, since one that matches
 no token is not kept.

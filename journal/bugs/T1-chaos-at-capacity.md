@@ -86,14 +86,14 @@ Its audit was clean, and its longest doubt 1.7 s. Judged as an overload it passe
 **Still open:** the unchanged command fails, as it must on those cores. `--overload` fails too if the host withholds much of their time.
 A doubt can still outlast a healing by over 5 s: a third attempt is left alone for 6 s, and questions that were lost between a shim and its system are repeated only 16 at a time. The doubts of 5.3 and 6.9 s were not traced.
 
-**Reviewed.** A second engineer read the changes to the test, and did not run it at capacity. Its load, faults, seeds, patience and limits are unchanged, and without `--overload` an unfinished order still fails it.
+**Reviewed.** A second model read the changes to the test, and did not run it at capacity. Its load, faults, seeds, patience and limits are unchanged, and without `--overload` an unfinished order still fails it.
 The new verdict is strict about admitted orders: it finds them in three ways, counts the patience from when each was due, and fails an order that was sent, or held back by the client, and never answered.
 It gives way in two places. Orders that the load had no room for are excused, though nobody refused them, and the same load leaves no choice in that. And the rate between faults counts
 an acknowledgment when it is heard, so orders that ended earlier and were asked after late can raise it.
 
 The client's queue let one request through at a time, and lost none, while 200 entered it and gave up at random. But reads could hold back orders, which is [N120](N120-reads-hold-back-orders.md).
 In 300 random runs of an engine whose ticks lagged and whose time jumped, with every attempt void, none was asked about before its grace had passed, at most five were voided, and the order always ended.
-The reviewer sees no fix for the unchanged command. For the long doubts they proposed the fifth fix, which came after their review.
+The reviewing model sees no fix for the unchanged command. For the long doubts they proposed the fifth fix, which came after their review.
 
 **Reviewed again,** for the question that is repeated by the cell's time. In 60 random runs with lagging ticks and jumps of the time, the questions were never more than one for each `timing.call`, nor one for each two ticks that count.
 When all were then answered void, one new attempt followed, and no incident. A question names its attempt, so it can't void a later one.

@@ -10,7 +10,7 @@
 
 **Cost.** Heartbeats have a new field. Honest orders stay with a slower leader during a flood, and its death then takes 400 ms to notice, and not 120.
 
-**Reviewed.** A second engineer read the change, and found nothing.
+**Reviewed.** A second model read the change, and found nothing.
 
 At 451a28c, with the new floods, one run on 18 cores had no election, served every honest request within 2.8 s, and peaked at 656 MiB. Its audit failed for a fault of the
 load's own clock, [N66](N66-history-drifts.md). An earlier run, on a machine that was overloaded fourfold and before S2 was mended, had three elections.

@@ -11,10 +11,10 @@
 
 **Cost.** They take longer. To make up for that, `Verify` recounts a log only when one of its ends has moved.
 
-**Reviewed.** A second engineer compared the first two tests with their text before those commits, and they are the same. The switch that turns `Verify` off has
+**Reviewed.** A second model compared the first two tests with their text before those commits, and they are the same. The switch that turns `Verify` off has
 come back for D6's new tests of a hung leader alone, which take 8 s with it and over 100 s without.
 
-**Checked again.** An engineer who wrote none of them read every test and checker that lost a line between 89678f9 and 275780e. Two had become weaker, and are restored.
+**Checked again.** A model that wrote none of them read every test and checker that lost a line between 89678f9 and 275780e. Two had become weaker, and are restored.
 
 - The planted bug "a lifted fence brings no forgotten order back" had grown while it followed the code that it patches (a3825ed). It also passed over expired orders that the cell still held,
   so the simulator could have caught it for that. It again drops only forgotten orders, and the first run of its hunt catches it.
@@ -42,7 +42,7 @@ No other has an easier limit, timing, workload or seed. Those that changed in su
 | `TestALapsedOrderIsRefusedUnlessItIsAResend` | It is `TestAnOrderThatCanOnlyBeAResendIsNeverAdmitted`, with one field renamed (A2). |
 | `TestCallsThatTheirOwnShimNeverForwardedAreNotRepeatedVoids` | It is `TestCallsThatTheirOwnShimNeverForwardedAreMadeAgainAtOnce`, word for word (C1). |
 
-**CI's steps were checked** by an engineer who had not changed them, when the race detector left the simulations (7655d2a8), by reading and with `go test -list`. Every package is in one of the two lists of `scripts/test`.
+**CI's steps were checked** by a model that had not changed them, when the race detector left the simulations (7655d2a8), by reading and with `go test -list`. Every package is in one of the two lists of `scripts/test`.
 Only `TestFreshSeeds` and the serial check read `-seeds`, and only the planted bugs read `-plant`, so the simulator's step still has them all, with 3,000 seeds. The simulator's other tests run in the test step,
 with their 8 or 25 seeds. All that is gone is their second run, under the detector: one of those 8 again, and 3 fresh seeds of the replay test.
 The cores start no goroutine and change no package variable, and `TestFreshSeeds` still runs them side by side under the detector. It had lost the simulations of an application with a `Stamp`,

@@ -21,7 +21,7 @@
 **Tests replaced.** Five of those now build the state that they had hoped for. None has another seed, limit or demand.
 `TestAReplicaThatStopsForItsBuildIsNotTakenForDivergedInTheSameTurn` left the digests in the peers' notes true, and hoped that none would be used. It now spoils those too.
 
-**Reviewed.** A second engineer read the change to each scenario. Each only builds its state, and none has lost a demand or has another limit or seed.
+**Reviewed.** A second model read the change to each scenario. Each only builds its state, and none has lost a demand or has another limit or seed.
 
 **The run on 120 seeds.** `go test ./internal/lab/sim -scenario-seeds=120 -timeout=0` plays every scenario so. It was begun at 275780e, on a machine too busy to finish it. Of 123 scenarios, 100 passed on all 120. Three failed, and now pass on all 120:
 
@@ -34,6 +34,6 @@
 These 20 were stopped after 24 to 251 runs each, with no failure, and are left to finish: `TestAClientThatWaitsIsAnswered…`, `TestAFloodMoves…`, `TestAHealthyCellHolds…`, `TestNoTaskAgesWhenLinksMend…`, both of `TestOneHo…`,
 five of `TestOrdersAre…`, five of `TestOthersAreServed…`, `TestSlowCheckpoints…`, `TestTheLeadAndTheClients…`, `TestTheLeadMovesOnlyOnce…` and `TestWithBillingDownForLonger…`.
 
-**Tests checked.** A third engineer compared `sim/hunt_test.go` with its text at 275780e. A hunt still has the seeds 1 to 10,000, each taken once, and only plays them on more cores. The new habitat passes over some
+**Tests checked.** A third model compared `sim/hunt_test.go` with its text at 275780e. A hunt still has the seeds 1 to 10,000, each taken once, and only plays them on more cores. The new habitat passes over some
 of those seeds and adds none, so its bug is no easier to catch. In `testdata/known-bugs/hunt`, two tests are unchanged, and that of N140 is new.
 That of N130 is gone with its bug, and passed when it was played again as it stood.

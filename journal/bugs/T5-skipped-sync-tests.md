@@ -11,8 +11,8 @@ deadline that `init` writes.
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read `.ci/run` and both tests. A missing `strace` fails under `CI`. One that the system did not let trace still skipped.
-A third engineer made that fail too, and saw both outcomes with a `strace` that only refuses.
+**Reviewed.** A second model read `.ci/run` and both tests. A missing `strace` fails under `CI`. One that the system did not let trace still skipped.
+A third model made that fail too, and saw both outcomes with a `strace` that only refuses.
 A fourth ran both tests with `CI` set, as root on the kind of machine that runs CI. Both traced, and passed.
 
 A fifth compared `e2e/fsync_linux_test.go` with its text at 89678f9. Only two skips changed, and both became failures under `CI`.

@@ -15,4 +15,4 @@ several cells, or after an operator has set the time, it allows for their sum. T
 
 **Tests replaced.** The allowance of a whole run after a slow clock is gone. What replaces it is stricter.
 
-**Reviewed.** A second engineer read the changes to the audit, the serial check and the simulator. With one cell they are stricter than the allowance that they replace.
+**Reviewed.** A second model read the changes to the audit, the serial check and the simulator. With one cell they are stricter than the allowance that they replace.

@@ -18,4 +18,4 @@ be 0.1 s old. It now holds the new counts of ticks, as exactly.
 Seeds no longer catch the planted bug "a silent system is never found to be away", since its shim soon gives up on such a system too. The scenario
 `TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp` catches it.
 
-**Reviewed.** A second engineer read the count of lateness, and found nothing. The replaced test holds its ticks exactly.
+**Reviewed.** A second model read the count of lateness, and found nothing. The replaced test holds its ticks exactly.

@@ -20,5 +20,5 @@ the third. Each fails without it. The first has no test, since it has been remov
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read the three changes. The first altered only the simulated operator's pace, and went with the stranded calls (R1). The second adds a demand.
+**Reviewed.** A second model read the three changes. The first altered only the simulated operator's pace, and went with the stranded calls (R1). The second adds a demand.
 The third excuses a system only while it has truly replied to a call that is still bound.

@@ -11,4 +11,4 @@ put requests that had come during the pause into an entry with none.
 
 **Cost.** One more reading of the clock in each turn.
 
-**Reviewed.** A second engineer read the loop, and the use of readings from before a pause, and found no way to admit by a stale time. Heartbeats were still dated by the first reading: see [N77](N77-pause-in-a-turn.md).
+**Reviewed.** A second model read the loop, and the use of readings from before a pause, and found no way to admit by a stale time. Heartbeats were still dated by the first reading: see [N77](N77-pause-in-a-turn.md).

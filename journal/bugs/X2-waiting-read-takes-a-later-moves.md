@@ -10,4 +10,4 @@
 
 **Cost** Such a read also waits for the orders that came after it and before the undo.
 
-**Reviewed.** A second engineer read every place where a tenant's home changes, and how a read gets its position and its count, and found nothing.
+**Reviewed.** A second model read every place where a tenant's home changes, and how a read gets its position and its count, and found nothing.

@@ -10,4 +10,4 @@
 
 **Cost** None.
 
-**Reviewed.** A second engineer read the search against a record that is filed again after a resend, a task that is resumed in another cell and one that is replayed, and found nothing.
+**Reviewed.** A second model read the search against a record that is filed again after a resend, a task that is resumed in another cell and one that is replayed, and found nothing.
