@@ -73,7 +73,7 @@ func (c *Conn) Authenticate(token string) (access.Grant, error) {
 func (c *Conn) check(token string) (access.Grant, error) {
 	if secure, ok := c.Conn.(*tls.Conn); ok && token == "" {
 		if shown := secure.ConnectionState().PeerCertificates; len(shown) > 0 {
-			return c.keeper.CheckCertificate(shown[0].Raw)
+			return c.keeper.CheckCertificate(shown[0])
 		}
 	}
 	return c.keeper.Check(token)

@@ -115,8 +115,8 @@ func (p *Program) newTokenIssueCommand() *cobra.Command {
 	tenants := flags.StringSlice(p.App.Words.Tenant, nil, "the `ID`s of the {tenant}s that it is good for, or * for all")
 	roleNames := flags.StringSlice("role", nil, "its `ROLE`s: {submitter}, reading, {resolver} or admin; none implies another")
 	// --expires limits how long a lost token is of use. That gain was not measured. Give it for a
-	// holder who needs access only for a while, and for a certificate, whose own dates are not looked
-	// at. journal/tokens.md says by which clock a token expires, but not why the default is never.
+	// holder who needs access only for a while.
+	// journal/tokens.md says by which clock a token expires, but not why the default is never.
 	lifetime := flags.Duration("expires", 0, "how long until it expires (default: never)")
 	// --certificate and --certificate-file keep the secret out of messages, which a sender may
 	// archive. That gain was not measured. They are off because only a door that takes certificates

@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -18,7 +19,7 @@ import (
 // it. So it is issued, revoked and expires as any token does. The deployment's
 // authority never signs one, which is why it is of no use at a peer port.
 
-// certificateLifetime is long because the token's own expiry is the one that counts.
+// certificateLifetime is long, so that it is the token's own expiry that ends one of ours.
 const certificateLifetime = 30 * 365 * 24 * time.Hour
 
 // NewCertificate returns a self-signed client certificate and its key, as PEM.
@@ -44,14 +45,35 @@ func NewCertificate(name string) ([]byte, error) {
 }
 
 // BindCertificate makes a new token stand for the first certificate in the PEM text,
-// in place of its secret.
+// in place of its secret. The token expires no later than the certificate.
 func BindCertificate(token *wire.Token, text []byte) error {
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if _, err := x509.ParseCertificate(block.Bytes); err == nil {
-			sum := sha256.Sum256(block.Bytes)
-			token.Sha256, token.Certificate = sum[:], true
-			return nil
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			continue
 		}
+		if time.Now().After(certificate.NotAfter) {
+			return fmt.Errorf("the certificate expired at %s", certificate.NotAfter.Format(time.RFC3339))
+		}
+		if end := certificate.NotAfter.UnixMilli(); token.ExpiresMs == 0 || end < token.ExpiresMs {
+			token.ExpiresMs = end
+		}
+		sum := sha256.Sum256(block.Bytes)
+		token.Sha256, token.Certificate = sum[:], true
+		return nil
 	}
 	return errors.New("there is no PEM certificate in it")
+}
+
+// CheckCertificate is Check for a client that has proved that it holds the certificate's key.
+// A certificate is good only between its own dates, whatever its token says.
+func (k *Keeper) CheckCertificate(certificate *x509.Certificate) (Grant, error) {
+	grant, err := k.check(credential{sha256.Sum256(certificate.Raw), true})
+	if err != nil {
+		return grant, err
+	}
+	return k.unlessBarred(grant, func(nowMS int64) bool {
+		now := time.UnixMilli(nowMS)
+		return now.After(certificate.NotAfter) || now.Add(leeway).Before(certificate.NotBefore)
+	})
 }

@@ -122,9 +122,7 @@ func (k *Keeper) Check(bearer string) (Grant, error) {
 	return k.jwts.check(bearer, sum, time.Now(), k.log)
 }
 
-// CheckCertificate is Check for a client that has proved that it holds the certificate's key.
-func (k *Keeper) CheckCertificate(der []byte) (Grant, error) {
-	shown := credential{sha256.Sum256(der), true}
+func (k *Keeper) check(shown credential) (Grant, error) {
 	if holder, known := k.current().holders[shown]; known {
 		return k.judge(holder)
 	}
@@ -145,14 +143,22 @@ func (k *Keeper) checkNew(shown credential) (Grant, error) {
 }
 
 func (k *Keeper) judge(h holder) (Grant, error) {
+	if h.token.Revoked != nil {
+		return Grant{Name: h.grant.Name}, ErrUnauthorized
+	}
+	return k.unlessBarred(h.grant, h.token.Ended)
+}
+
+// unlessBarred goes by the cell's time, so that every replica gives the same answer.
+func (k *Keeper) unlessBarred(grant Grant, barredAt func(nowMS int64) bool) (Grant, error) {
 	nowMS := k.log.NowMS()
 	switch {
-	case h.token.Ended(nowMS):
-		return Grant{Name: h.grant.Name}, ErrUnauthorized
-	case nowMS == 0 && h.token.Ended(time.Now().UnixMilli()):
+	case nowMS != 0 && barredAt(nowMS):
+		return Grant{Name: grant.Name}, ErrUnauthorized
+	case nowMS == 0 && barredAt(time.Now().UnixMilli()):
 		return Grant{}, ErrUnsure // One machine's clock may be wrong.
 	}
-	return h.grant, nil
+	return grant, nil
 }
 
 // Ended reports whether the named token is revoked or has expired.

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"slices"
@@ -104,7 +105,7 @@ func TestACertificateIsNoBearerToken(t *testing.T) {
 	keeper := must(Load(hospitals, dir))
 
 	certificate, _ := pem.Decode(text)
-	if grant, err := keeper.CheckCertificate(certificate.Bytes); err != nil || grant.Name != "cpoe" {
+	if grant, err := keeper.CheckCertificate(must(x509.ParseCertificate(certificate.Bytes))); err != nil || grant.Name != "cpoe" {
 		t.Errorf("got %+v, %v", grant, err)
 	}
 	wantCheck(t, keeper, string(certificate.Bytes), ErrUnauthorized)
