@@ -18,16 +18,19 @@ import (
 // JSON, with status 200, or its error as the JSON door's own routes would. An answer that JSON
 // would change is not sent: the client gets 503, and the replica logs an error.
 //
+// Name the query's parameters that answer reads. A request with any other, or with one of them
+// twice, gets 400.
+//
 // Name the path's wildcards with the application's [Words], such as {tenant}, {subject}
 // and {task_id}, and the trail will say what a refused request was about.
 //
 // Route, OpenHTTP and OpenTCP may be called only from [App.Doors].
-func (s *Server[R]) Route(pattern string, answer func(r *http.Request, grant Grant) (any, error)) {
+func (s *Server[R]) Route(pattern string, answer func(r *http.Request, grant Grant) (any, error), parameters ...string) {
 	method, path, _ := strings.Cut(pattern, " ")
 	if !strings.HasPrefix(path, "/") {
 		panic("once: the route " + pattern + " is not a method and a path")
 	}
-	s.host.Routes = append(s.host.Routes, host.Route{Method: method, Path: path, Answer: answer})
+	s.host.Routes = append(s.host.Routes, host.Route{Method: method, Path: path, Parameters: parameters, Answer: answer})
 }
 
 // HTTPDoor is a door with formats and errors of its own. It shares the JSON door's port.

@@ -70,3 +70,15 @@ func TestAStandinsReplyKeepsAFieldThatEncodesItselfByPointer(t *testing.T) {
 		t.Errorf("it replied %s", reply)
 	}
 }
+
+func TestARouteTakesOnlyTheParametersThatItNames(t *testing.T) {
+	app := shop
+	app.Doors = func(server *once.Server[sale]) error {
+		server.Route("GET /v1/echo", func(r *http.Request, _ once.Grant) (any, error) { return r.URL.Query().Get("item"), nil }, "item")
+		return nil
+	}
+	c := openCounterOf(t, app)
+	c.ask("GET /v1/echo?item=hat", "", http.StatusOK, `"hat"`)
+	c.ask("GET /v1/echo?item=hat&size=9", "", http.StatusBadRequest, "size is not a parameter of this route, which takes item")
+	c.ask("GET /v1/export?state=rejected", "", http.StatusBadRequest, `"field":"state"`)
+}

@@ -5,6 +5,7 @@ info:
   description: |
     Pharmacy ordering that never releases a dose twice. Any replica answers any request.
     Reads respect real time, or answer 503. Later versions may add fields and reasons.
+    A query parameter that an operation lacks, or that is given twice, gets 400.
     Each operation names the role that its token needs. The FHIR door describes itself
     at /fhir/metadata.
 security:
@@ -170,6 +171,7 @@ paths:
         "200":
           description: The calls. Here and at the routes of incidents, the header Unidose-Cells lists the cells that there are to ask, with commas between their names, and Unidose-Cell names this one.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Doubt"}}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Again"}
@@ -186,6 +188,7 @@ paths:
         "200":
           description: The incidents.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Incident"}}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Again"}
@@ -301,6 +304,7 @@ paths:
         "200":
           description: The map.
           content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
@@ -314,6 +318,7 @@ paths:
         "200":
           description: The view.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Again"}
 
@@ -381,6 +386,7 @@ paths:
         "200":
           description: The protobuf JSON of the Settings, of internal/core/wire.
           content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Again"}
@@ -395,6 +401,7 @@ paths:
         "200":
           description: The protobuf JSON of a Holdings, of internal/core/wire.
           content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
 
@@ -407,6 +414,7 @@ paths:
         "200":
           description: The protobuf JSON of the Tokens, of internal/core/wire.
           content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Again"}
@@ -466,6 +474,7 @@ paths:
       description: "Role: admin, of every hospital. The cell records it as an act, once it has a majority."
       responses:
         "204": {description: The replica has been told.}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409":
@@ -482,6 +491,7 @@ paths:
         "200":
           description: The protobuf JSON of a Tenancies, of internal/core/wire.
           content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Again"}

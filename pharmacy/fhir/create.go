@@ -71,8 +71,8 @@ func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error 
 // readOrder returns an order that today's settings refuse too, if it could be the resend of
 // one that earlier settings let in. To refuse that would say that its dose had not left.
 func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translated, err error) {
-	if query, err := parseQuery(r.URL.RawQuery); err != nil || len(query) > 0 {
-		return order, errQuery
+	if err := refuseQuery(r); err != nil {
+		return order, err
 	}
 	body, err := d.readBody(w, r)
 	if err != nil {

@@ -48,6 +48,9 @@ func (d *door) show(v view, record *pharmacy.Record) any {
 
 func (d *door) read(v view) once.Handler {
 	return func(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
+		if err := refuseQuery(r); err != nil {
+			return err
+		}
 		record, err := d.get(r.Context(), grant, r.PathValue("hospital"), orderID(r.PathValue("id")))
 		if err != nil {
 			return err
@@ -102,6 +105,14 @@ func parseQuery(rawQuery string) (url.Values, error) {
 	query.Del("_format")
 	query.Del("_pretty")
 	return query, err
+}
+
+// refuseQuery is for the routes that are not searches.
+func refuseQuery(r *http.Request) error {
+	if query, err := parseQuery(r.URL.RawQuery); err != nil || len(query) > 0 {
+		return errQuery
+	}
+	return nil
 }
 
 // parseSearch refuses a parameter that it does not know. FHIR would let it pass,

@@ -52,3 +52,11 @@ func TestASearchByPatientShowsADoseThatNoRecordDoesAsADispenseOfItsOwn(t *testin
 		})
 	}
 }
+
+func TestAReadTakesNoFilter(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t}
+	c.Dispense(goodOrder)
+	path := "/MedicationDispense/" + resourceID(goodOrder.OrderID)
+	c.want(http.MethodGet, path+"?_format=json&_pretty=true", "", http.StatusOK, "MedicationDispense")
+	c.want(http.MethodGet, path+"?status=declined", "", http.StatusBadRequest, "takes no parameter")
+}

@@ -55,10 +55,7 @@ func (a *api) postReplay(w http.ResponseWriter, r *http.Request, grant access.Gr
 }
 
 func (a *api) listActs(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	after, err := slotAfter(r)
-	if err != nil {
-		return err
-	}
+	after := slotAfter(r)
 	acts, err := a.service.Acts(r.Context(), grant, after)
 	if err != nil {
 		return err

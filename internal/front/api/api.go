@@ -4,7 +4,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/exactjson"
@@ -38,13 +37,13 @@ type Node interface {
 }
 
 type api struct {
-	member            config.Replica
-	cell              string
-	node              Node
-	service           service.Service
-	guard             httpdoor.Guard
-	words             app.Words
-	errQuery, errLine error
+	member  config.Replica
+	cell    string
+	node    Node
+	service service.Service
+	guard   httpdoor.Guard
+	words   app.Words
+	errLine error
 	// lineMembers names the members of a stream's line.
 	lineMembers []string
 }
@@ -53,34 +52,34 @@ type api struct {
 func New(cell string, node Node, h *host.Host) http.Handler {
 	definition := h.Service.App
 	a := &api{member: h.Member, cell: cell, node: node, service: h.Service, guard: h.Guard(trail.JSON), words: definition.Words}
-	a.errQuery = &problem{Status: http.StatusBadRequest, Detail: strings.TrimSpace(definition.Say(" a {task} takes no query parameters"))}
 	a.lineMembers = []string{a.words.Tenant, a.words.Task + "_id", "body"}
 	a.errLine = &problem{Status: http.StatusBadRequest, Detail: definition.Say("a line must be a JSON object with {tenant}, {task}_id and body, and nothing else")}
 	errUncleanPath := &problem{Status: http.StatusBadRequest, Detail: definition.Say("{tenant}, {task}_id and {subject} must not be empty or dots alone")}
 	const task = "/v1/{tenant}s/{{tenant}}/{task}s/{{task}_id}"
+	after, copies, system := number("after"), flag("copies"), choice("system", definition.Systems()...)
 	routes := map[string]methods{}
 	for pattern, methods := range map[string]methods{
-		task:                           {http.MethodPut: a.submit, http.MethodGet: a.getTask},
-		task + "/resolutions":          {http.MethodPost: a.resolve},
-		"/v1/stream":                   {http.MethodPost: a.serveStream},
-		"/v1/acts":                     {http.MethodGet: a.listActs, http.MethodPost: a.postAct},
-		task + "/evidence":             {http.MethodPost: a.submitEvidence},
-		"/v1/attempts":                 {http.MethodGet: a.listAttempts},
-		"/v1/incidents":                {http.MethodGet: a.namingCells(a.listIncidents)},
-		"/v1/incidents/closures":       {http.MethodPost: a.namingCells(a.closeIncidents)},
-		"/v1/doubts":                   {http.MethodGet: a.namingCells(a.listDoubts)},
-		"/v1/moves":                    {http.MethodGet: a.getTenancies},
-		"/v1/moves/{{tenant}}":         {http.MethodGet: a.getStanding, http.MethodPut: a.putStep},
-		"/v1/moves/{{tenant}}/records": {http.MethodGet: a.getPage},
-		"/v1/export":                   {http.MethodGet: a.export},
-		"/v1/keys":                     {http.MethodGet: a.listKeys},
-		"/v1/placement":                {http.MethodGet: a.getPlacement},
-		"/v1/replay":                   {http.MethodPost: a.postReplay},
-		"/v1/settings":                 {http.MethodGet: a.getSettings},
-		"/v1/status":                   {http.MethodGet: a.getStatus},
-		"/v1/tokens":                   {http.MethodGet: a.listTokens},
-		"/v1/trail":                    {http.MethodGet: a.getTrail},
-		"/v1/vouch":                    {http.MethodPost: a.vouch},
+		task:                           {http.MethodPut: on(a.submit), http.MethodGet: on(a.getTask)},
+		task + "/resolutions":          {http.MethodPost: on(a.resolve)},
+		"/v1/stream":                   {http.MethodPost: on(a.serveStream)},
+		"/v1/acts":                     {http.MethodGet: on(a.listActs, after), http.MethodPost: on(a.postAct)},
+		task + "/evidence":             {http.MethodPost: on(a.submitEvidence)},
+		"/v1/attempts":                 {http.MethodGet: on(a.listAttempts, system, after, text("parked"))},
+		"/v1/incidents":                {http.MethodGet: on(a.namingCells(a.listIncidents), flag("closed"))},
+		"/v1/incidents/closures":       {http.MethodPost: on(a.namingCells(a.closeIncidents))},
+		"/v1/doubts":                   {http.MethodGet: on(a.namingCells(a.listDoubts), system)},
+		"/v1/moves":                    {http.MethodGet: on(a.getTenancies)},
+		"/v1/moves/{{tenant}}":         {http.MethodGet: on(a.getStanding), http.MethodPut: on(a.putStep)},
+		"/v1/moves/{{tenant}}/records": {http.MethodGet: on(a.getPage, after, text("swept_after"), number("parked_after"))},
+		"/v1/export":                   {http.MethodGet: on(a.export, after, copies)},
+		"/v1/keys":                     {http.MethodGet: on(a.listKeys)},
+		"/v1/placement":                {http.MethodGet: on(a.getPlacement)},
+		"/v1/replay":                   {http.MethodPost: on(a.postReplay)},
+		"/v1/settings":                 {http.MethodGet: on(a.getSettings)},
+		"/v1/status":                   {http.MethodGet: on(a.getStatus)},
+		"/v1/tokens":                   {http.MethodGet: on(a.listTokens)},
+		"/v1/trail":                    {http.MethodGet: on(a.getTrail, text(a.words.Tenant), text(a.words.Subject), after, copies)},
+		"/v1/vouch":                    {http.MethodPost: on(a.vouch)},
 		"/":                            nil,
 	} {
 		routes[definition.Say(pattern)] = methods
@@ -99,13 +98,17 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 // addOwn adds the application's own routes, which can't replace any other.
 func addOwn(routes map[string]methods, own []host.Route) {
 	for _, route := range own {
-		if routes[route.Path][route.Method] != nil || route.Path == "/" {
+		if routes[route.Path][route.Method].handle != nil || route.Path == "/" {
 			panic("once: there is already a route " + route.Method + " " + route.Path)
 		}
 		if routes[route.Path] == nil {
 			routes[route.Path] = methods{}
 		}
-		routes[route.Path][route.Method] = func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+		var parameters []parameter
+		for _, name := range route.Parameters {
+			parameters = append(parameters, text(name))
+		}
+		routes[route.Path][route.Method] = on(func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 			answer, err := route.Answer(r, grant)
 			if err != nil {
 				return err
@@ -115,11 +118,20 @@ func addOwn(routes map[string]methods, own []host.Route) {
 				httpdoor.Write(w, http.StatusOK, "application/json", body)
 			}
 			return err
-		}
+		}, parameters...)
 	}
 }
 
-type methods map[string]httpdoor.Handler
+type methods map[string]endpoint
+
+type endpoint struct {
+	handle     httpdoor.Handler
+	parameters []parameter
+}
+
+func on(handle httpdoor.Handler, parameters ...parameter) endpoint {
+	return endpoint{handle, parameters}
+}
 
 func (a *api) route(methods methods) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -137,8 +149,11 @@ func (a *api) route(methods methods) http.HandlerFunc {
 }
 
 func (m methods) serve(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	if handle := m[r.Method]; handle != nil {
-		return handle(w, r, grant)
+	if e, found := m[r.Method]; found {
+		if err := checkQuery(r.URL.RawQuery, e.parameters); err != nil {
+			return err
+		}
+		return e.handle(w, r, grant)
 	}
 	if m == nil {
 		return httpdoor.ErrNoRoute

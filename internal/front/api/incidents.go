@@ -50,10 +50,7 @@ func (a *api) submitEvidence(w http.ResponseWriter, r *http.Request, grant acces
 }
 
 func (a *api) listAttempts(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	after, err := slotAfter(r)
-	if err != nil {
-		return err
-	}
+	after := slotAfter(r)
 	page, err := a.service.Attempts(r.Context(), grant, r.URL.Query().Get("system"), after, r.URL.Query().Get("parked"))
 	if err != nil {
 		return err

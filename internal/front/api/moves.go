@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
@@ -45,11 +44,8 @@ func (a *api) getTenancies(w http.ResponseWriter, r *http.Request, grant access.
 }
 
 func (a *api) getPage(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	after, err := slotAfter(r)
-	if err != nil {
-		return err
-	}
-	parkedAfter, _ := strconv.ParseUint(r.URL.Query().Get("parked_after"), 10, 64) // Zero is always safe.
+	after := slotAfter(r)
+	parkedAfter := numberIn(r.URL.Query(), "parked_after")
 	page, err := a.service.Page(r.Context(), grant, r.PathValue(a.words.Tenant), after, []byte(r.URL.Query().Get("swept_after")), parkedAfter)
 	if err != nil {
 		return err
@@ -87,10 +83,7 @@ func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant
 }
 
 func (a *api) export(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	after, err := slotAfter(r)
-	if err != nil {
-		return err
-	}
+	after := slotAfter(r)
 	export, err := a.service.Export(r.Context(), grant, after, wantsCopies(r))
 	if err != nil {
 		return err
@@ -110,13 +103,7 @@ func (a *api) export(w http.ResponseWriter, r *http.Request, grant access.Grant)
 
 func wantsCopies(r *http.Request) bool { return r.URL.Query().Get("copies") == "true" }
 
-func slotAfter(r *http.Request) (uint64, error) {
-	after, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("after"), "0"), 10, 64)
-	if err != nil {
-		return 0, &app.FieldError{Field: "after", Problem: "must be the number of a slot"}
-	}
-	return after, nil
-}
+func slotAfter(r *http.Request) uint64 { return numberIn(r.URL.Query(), "after") }
 
 // writeMessage does not escape for HTML. That makes six bytes of one, so a list of tokens could outgrow what a client reads.
 func writeMessage(w http.ResponseWriter, message proto.Message) error {

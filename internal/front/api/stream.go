@@ -64,8 +64,6 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request, grant access.G
 	switch {
 	case !grant.Has(access.Submitting):
 		return service.ErrForbidden
-	case r.URL.RawQuery != "":
-		return a.errQuery
 	case !hasType(r, linesType):
 		return errNotLines
 	case gate.From(r.Context()).Crowded():

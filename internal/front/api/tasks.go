@@ -21,9 +21,6 @@ func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err := a.service.Allow(grant, access.Submitting, tenant); err != nil {
 		return err
 	}
-	if r.URL.RawQuery != "" {
-		return a.errQuery
-	}
 	body, err := a.readJSON(w, r)
 	if err != nil {
 		return err

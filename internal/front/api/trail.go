@@ -9,10 +9,7 @@ import (
 )
 
 func (a *api) getTrail(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	after, err := slotAfter(r)
-	if err != nil {
-		return err
-	}
+	after := slotAfter(r)
 	query := trail.Query{Tenant: r.URL.Query().Get(a.words.Tenant), Subject: r.URL.Query().Get(a.words.Subject), After: after, Copies: wantsCopies(r)}
 	page, err := a.service.Trail(r.Context(), grant, query)
 	if err != nil {

@@ -27,7 +27,9 @@ type Host struct {
 // Route is one more route of the JSON door. Its answer is sent as JSON, with status 200.
 type Route struct {
 	Method, Path string
-	Answer       func(r *http.Request, grant access.Grant) (any, error)
+	// Parameters names those of the query that Answer reads. Any other is refused.
+	Parameters []string
+	Answer     func(r *http.Request, grant access.Grant) (any, error)
 }
 
 // HTTPDoor takes every request whose path begins with Prefix.
