@@ -40,8 +40,9 @@ But one that was copied too early looks whole, so check your copy against the or
   - A forgotten {task} that changed nothing outside is new if it is sent again.
   - One that is older than retention comes back only with --whole-since. Give that if a
     system had been away for so long, or the calls that are owed to it are never made.
-  - Whatever else was done in the lost time is undone. Keys and tokens that were revoked
-    then may work again.
+  - Tokens, and revocations of tokens and keys, are first repeated from this folder and
+    from the other cells. So use the folder in which they were last changed.
+  - Whatever else was done in the lost time is undone.
 
 The other cells are asked where the {tenant}s are. One that moved away in the lost time
 stays there, and one that moved here is copied again. A cell that has never had a {task}
@@ -87,6 +88,9 @@ is taken for fenced.`,
 		if err := p.checkKeepsEnough(ctx, deployment, replicas, cell, patience); err != nil {
 			return err
 		}
+		if err := repeatRevocations(ctx, operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: patience}, cell, *why, say); err != nil {
+			return err
+		}
 		if err := replay.Run(ctx); err != nil {
 			return err
 		}
@@ -110,6 +114,23 @@ func (p *Program) checkKeepsEnough(ctx context.Context, deployment *config.Deplo
 	}
 	if wanted := replicad.Settings(deployment); found.WindowMs < wanted.WindowMs || found.AheadMs < wanted.AheadMs || found.RetentionMs < wanted.RetentionMs {
 		return fmt.Errorf(p.App.Say("cell %s goes by a shorter window, ahead or retention than {name}.toml has: run `{name} settings --apply` first"), cell.Name)
+	}
+	return nil
+}
+
+func repeatRevocations(ctx context.Context, stores operator.TokenStores, cell *config.Cell, why string, say func(string, ...any)) error {
+	repeated, err := stores.RepeatRevocations(ctx, cell, why)
+	if err != nil {
+		return err
+	}
+	if repeated.Tokens != nil {
+		say("revoked again the tokens %q", repeated.Tokens)
+	}
+	if repeated.Nodes != nil {
+		say("revoked again the earlier keys of %q", repeated.Nodes)
+	}
+	if repeated.Missed != nil {
+		say("the cell may still lack some tokens or revocations, so run `token sync` once this is mended: %v", repeated.Missed)
 	}
 	return nil
 }

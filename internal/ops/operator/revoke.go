@@ -68,18 +68,20 @@ func Revoke(ctx context.Context, deployment *config.Deployment, token string, as
 	defer cancel()
 	var telling errgroup.Group
 	for _, cell := range deployment.Cells {
-		telling.Go(func() error {
-			for some := range slices.Chunk(revocations, revocationsPerAct) {
-				act := &wire.Act{Why: asked.Why, Kind: &wire.Act_RevokeKeys{RevokeKeys: &wire.Revocations{List: some}}}
-				if err := Act(ctx, replicas, &cell, act); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		telling.Go(func() error { return tellRevocations(ctx, replicas, &cell, revocations, asked.Why) })
 	}
 	if err := telling.Wait(); err != nil {
 		return fmt.Errorf("the revocation is in %s, which nodes obey once they have it, but not yet in every log: %w", keys.RevokedFile(deployment.Dir), err)
+	}
+	return nil
+}
+
+func tellRevocations(ctx context.Context, replicas *onceclient.Client, cell *config.Cell, revocations []*wire.Revocation, why string) error {
+	for some := range slices.Chunk(revocations, revocationsPerAct) {
+		act := &wire.Act{Why: why, Kind: &wire.Act_RevokeKeys{RevokeKeys: &wire.Revocations{List: some}}}
+		if err := Act(ctx, replicas, cell, act); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -71,6 +71,12 @@ func (a *Authority) Record(revocations []*wire.Revocation) error {
 	return writeRevocations(RevokedFile(a.dir), trust.revocations())
 }
 
+// Revoked returns the revocations in the deployment's RevokedFile that its authorities have signed.
+func Revoked(dir string) ([]*wire.Revocation, error) {
+	trust, err := readTrust(dir, nil)
+	return trust.revocations(), err
+}
+
 func readRevocations(path string) ([]*wire.Revocation, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

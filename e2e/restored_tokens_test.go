@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestWhatWasRevokedInTheLostTimeIsRevokedAgainBeforeTheFenceIsLifted(t *testing.T) {
+	c := startCell(t)
+	laptop := c.laptop()
+	stolen := c.issue(laptop, "stolen", "reading")
+	c.caller.place("a1", newOrder("kept", "ann", "d0003", 1))
+	backups := t.TempDir()
+	c.kill(replicas...)
+	for _, name := range replicas {
+		must(t, os.CopyFS(filepath.Join(backups, name), os.DirFS(c.member(name).Data)))
+	}
+	c.restart(replicas...)
+	c.awaitServing()
+	c.revoke(laptop, "stolen")
+	fresh := c.issue(laptop, "fresh", "reading")
+	c.mustRun("keys", "a5", "--revoke", "--why", "its disk was stolen")
+	revoked, err := os.ReadFile(filepath.Join(c.deployment.Dir, "keys", "revoked.json"))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(laptop, "keys", "revoked.json"), revoked, 0o600))
+	c.caller.place("a1", newOrder("lost", "bob", "d0003", 1))
+
+	c.kill(replicas...)
+	for _, name := range replicas {
+		must(t, os.RemoveAll(c.member(name).Data))
+		must(t, os.Rename(filepath.Join(backups, name), c.member(name).Data))
+	}
+	c.restart(replicas...)
+	c.awaitStatus("shim-cabinet saw entry")
+	args := []string{"unfence", laptop, "a", "--why", "restored"}
+	for _, system := range c.deployment.Systems {
+		args = append(args, "--log", system.Name+"="+system.ActionLog())
+	}
+	c.unidose(args...)
+
+	c.as(stolen).wantRead(http.StatusUnauthorized, replicas...)
+	c.as(fresh).wantRead(http.StatusOK, replicas...)
+	if acts := c.mustRun("acts", "--json"); !strings.Contains(acts, "revokeKeys") {
+		t.Errorf("the cell has forgotten that a key was revoked:\n%s", acts)
+	}
+}
