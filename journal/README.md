@@ -87,6 +87,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | Recovery | [R1](bugs/R1-replay.md), [R2](bugs/R2-unexplained-release.md), [R3](bugs/R3-released-order-rejected.md), [R4](bugs/R4-reconcile-fails-a-released-order.md), [R5](bugs/R5-narrowed-window-and-a-move.md), [R6](bugs/R6-crash-during-an-upgrade.md), [R7](bugs/R7-mover-dies.md), [R8](bugs/R8-dead-cell-stops-reconcile.md), [R9](bugs/R9-confirm-time.md), [R10](bugs/R10-vouch-as-root.md), [R11](bugs/R11-audit-passes-a-forgotten-dose.md) |
 | Security | [S1](bugs/S1-relayed-reply.md), [S2](bugs/S2-wordy-hl7-message.md), [S3](bugs/S3-forged-page.md), [S4](bugs/S4-forged-parked-order.md), [S5](bugs/S5-forged-hand-over.md), [S6](bugs/S6-nested-brackets.md), [S7](bugs/S7-unread-stream.md), [S8](bugs/S8-hidden-token.md), [S9](bugs/S9-unspellable-token.md), [S10](bugs/S10-moves-and-vouches-are-acts.md), [S11](bugs/S11-page-not-in-the-trail.md), [S12](bugs/S12-clean-stop-drops-reads.md), [S13](bugs/S13-good-jwt-refused.md) |
 | The fault tests | [T2](bugs/T2-flood-moves-the-lead.md), [T3](bugs/T3-loosened-tests.md), [T4](bugs/T4-scenarios-that-passed-by-luck.md), [T5](bugs/T5-skipped-sync-tests.md), [T6](bugs/T6-audit-and-corrections.md), [T7](bugs/T7-burst-puts-system-on-probation.md), [T8](bugs/T8-simulator-checker.md) |
+| Tokens and queries | [N273](bugs/N273-expired-certificate.md), [N278](bugs/N278-filter-is-ignored.md), [N279](bugs/N279-fence-lifts-before-revocations.md) |
 | Found by the independent check | [X1](bugs/X1-stale-time-in-a-turn.md), [X2](bugs/X2-waiting-read-takes-a-later-moves.md), [X3](bugs/X3-placed-twice-in-the-trail.md) |
 
 | Not fixed | |
