@@ -43,6 +43,11 @@ func (s *Store) openPebble(dir string, options *pebble.Options) (*pebble.DB, err
 	fs := stoppingFS{FS: s.fs, logger: pebbleLogger{s.Fail}, open: new(atomic.Bool), readOnly: options.ReadOnly}
 	defer fs.open.Store(true)
 	options.FS = fs
+	if !options.ReadOnly {
+		if err := fs.screen(rewriteManifests(s.fs, dir)); err != nil {
+			return nil, err
+		}
+	}
 	return pebble.Open(dir, options)
 }
 

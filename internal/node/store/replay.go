@@ -28,9 +28,10 @@ func (l *log) open(dir string, keepBytes int, saved *replica.Saved) error {
 	if err != nil {
 		return err
 	}
+	var lastFrame []byte
 	for _, file := range files {
 		if segment, ok := parseSegment(file.Name()); ok {
-			if err := l.replay(segment, saved); err != nil {
+			if lastFrame, err = l.replay(segment, saved); err != nil {
 				return err
 			}
 		}
@@ -44,28 +45,34 @@ func (l *log) open(dir string, keepBytes int, saved *replica.Saved) error {
 	if err := l.openLast(); err != nil {
 		return err
 	}
-	return durable.SyncData(l.file) // The last incarnation may have died between its write and its sync.
+	// Each frame is synced before the next is written, so only the last can be missing from the disk.
+	// See rewrite.go for why a sync alone would not put it there.
+	if _, err := l.file.WriteAt(lastFrame, l.offset-int64(len(lastFrame))); err != nil {
+		return err
+	}
+	return durable.SyncData(l.file)
 }
 
-func (l *log) replay(s segment, saved *replica.Saved) error {
+// replay returns the segment's last frame as it lies in the file, if it has any.
+func (l *log) replay(s segment, saved *replica.Saved) (lastFrame []byte, err error) {
 	contents, err := os.ReadFile(l.path(s))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	l.segments, l.offset = append(l.segments, s), 0
 	for body, end := range s.frames(contents) {
 		frame := &wire.LogFrame{}
 		if err := frame.UnmarshalVT(body); err != nil {
-			return fmt.Errorf("%w: %s: %w", replica.ErrUndecodable, s.name(), err)
+			return nil, fmt.Errorf("%w: %s: %w", replica.ErrUndecodable, s.name(), err)
 		}
 		if frame.Serial != l.serial+1 {
 			saved.Entries = nil // The writes that are lost may have replaced any of them.
 		}
 		saved.Head, saved.Entries = frame.Head, redo(saved.Entries, frame)
-		l.offset = int64(end)
+		l.offset, lastFrame = int64(end), contents[end-len(body)-frameHeaderBytes:end]
 		l.note(frame)
 	}
-	return nil
+	return lastFrame, nil
 }
 
 // redo returns the entries as they were after the frame's write.
