@@ -424,7 +424,7 @@ several calls to one system could meet it. Test: `TestALateReplyIsReadAsThatOfIt
 
 ## One odd reply could stop a cell, and some proof was still thrown away
 
-A model that wrote none of the fixes above attacked 0521736 with stand-ins of their own, written from the contract. Each row was
+A model that wrote none of the fixes above attacked 0521736 with stand-ins of its own, written from the contract. Each row was
 reproduced with real processes, except those marked *, which were found by reading and reproduced in their tests.
 
 | What happened | Cause | Fix | Test |
