@@ -17,6 +17,17 @@ const (
 	maxHeldSockets = 2048
 )
 
+// owed counts the calls of which something may still come.
+func (conn *connection) owed() int { return len(conn.unanswered) + len(conn.awaited) }
+
+// stopBlocking follows the silence of the current connection. If the system has answered only on an
+// old one, it may serve one at a time. That one must not then be kept for calls that have had an answer.
+func (s *Shim) stopBlocking() {
+	if old := s.outside.lastHeard; old != nil && s.Sockets == 0 {
+		clear(old.awaited)
+	}
+}
+
 // hasGoneSilent also looks at a connection that has been replaced, unless the system has replied
 // on another meanwhile. Over HTTP an overdue call wears its connection before that is silent.
 func (s *Shim) hasGoneSilent(conn *connection) bool {
@@ -58,7 +69,7 @@ func (s *Shim) makeRoom() {
 	for o := &s.outside; ; {
 		held := 0
 		for _, conn := range o.connections {
-			held += min(len(conn.unanswered), s.Sockets)
+			held += min(conn.owed(), s.Sockets)
 		}
 		if len(o.connections) < maxConnections && held <= maxHeldSockets {
 			return

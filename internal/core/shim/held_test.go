@@ -2,6 +2,7 @@ package shim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,5 +98,70 @@ func TestEveryReplyIsHeardAfterAnHourOfConnectionsThatWoreBeforeTheyWentSilent(t
 	}
 	if r.flush(); r.replies() != len(sentOn) {
 		t.Errorf("%d replies of %d were heard", r.replies(), len(sentOn))
+	}
+}
+
+// voidOnItsConnection makes a call and settles it on one connection, which it returns.
+func (r *rig) voidOnItsConnection(call string) uint64 {
+	for number, vote := range []*wire.Vote{{Call: call, Request: []byte(call)}, {Call: call}} {
+		for id := range uint64(3) {
+			message := r.news(id + 1)
+			message.First, message.Votes = uint64(number+1), []*wire.Vote{vote}
+			r.FromReplica(0, id+1, message)
+			r.flush()
+		}
+	}
+	r.FromOutside(r.connection, &wire.Reply{Call: call})
+	r.flush()
+	r.commit()
+	return r.connection
+}
+
+func (r *rig) replaceConnection() {
+	r.Worn(r.connection)
+	r.wait(heartbeat)
+	r.commit()
+	r.reopen()
+}
+
+const slowCall = "a:1:h1:o1:cabinet:1"
+
+func TestAVoidedCallsOwnReplyIsListenedForUntilItIsTenMinutesLate(t *testing.T) {
+	for _, sockets := range []int{0, 60} {
+		r := newRig(t)
+		r.Sockets = sockets
+		old := r.voidOnItsConnection(slowCall)
+		r.replaceConnection()
+		r.wait(10*time.Minute - time.Second)
+		r.FromOutside(old, &wire.Reply{Call: slowCall, Body: []byte("{}")})
+		if r.flush(); r.replies() != 1 || len(r.hungUp) > 0 {
+			t.Errorf("with %d sockets it heard %d replies, and hung up on %v", sockets, r.replies(), r.hungUp)
+		}
+		if r.wait(2 * time.Minute); !slices.Equal(r.hungUp, []uint64{old}) {
+			t.Errorf("with %d sockets it has at last hung up on %v", sockets, r.hungUp)
+		}
+	}
+}
+
+func TestConnectionsThatAreKeptForVoidedCallsAreBoundedAndTheOldestGoFirst(t *testing.T) {
+	r := newRig(t)
+	for i := range 70 {
+		r.voidOnItsConnection(fmt.Sprint("slow", i))
+		r.replaceConnection()
+	}
+	if want := []uint64{1, 2, 3, 4, 5, 6, 7}; !slices.Equal(r.hungUp, want) {
+		t.Errorf("it hung up on %v, want %v", r.hungUp, want)
+	}
+}
+
+func TestAVoidedCallDoesNotBlockASystemThatServesOneConnectionAtATime(t *testing.T) {
+	r := newRig(t)
+	old := r.voidOnItsConnection(slowCall)
+	r.vote(3, "late", 1, 2, 3)
+	r.replaceConnection()
+	r.FromOutside(old, &wire.Reply{Call: "late", Body: []byte("{}")})
+	r.vote(1, "blocked", 1, 2, 3)
+	if r.wait(r.Call + silence); !slices.Contains(r.hungUp, old) {
+		t.Error("it still holds the only connection that the system serves")
 	}
 }

@@ -33,6 +33,8 @@ type outside struct {
 	// hung says that the system has gone silent, and wokeAt is when that last ended.
 	hung   bool
 	wokeAt time.Duration
+	// lastHeard is the connection that the latest reply came on, if that had been replaced by then.
+	lastHeard *connection
 	// silentAt is when a connection last went silent, and repliedAt when any last had a reply.
 	silentAt, repliedAt time.Duration
 	// servedUntil is when the latest call that has been answered was sent.
@@ -45,6 +47,9 @@ type outside struct {
 type connection struct {
 	number     uint64
 	unanswered map[string]sentCall
+	// awaited has the calls that were both made and settled here, and have had one answer, with when
+	// that came. The other may still come: a system can call a slow call void, and then perform it.
+	awaited map[string]time.Duration
 	// senders has, for each cell that calls' ids have named, the cells that sent those calls. A
 	// deferred call keeps its id when its tenant moves, so they may be others.
 	senders map[string][]*cell
@@ -86,7 +91,9 @@ func (s *Shim) dial() {
 // Connected says that a Dial has succeeded.
 func (s *Shim) Connected(number uint64) {
 	o := &s.outside
-	o.dialing, o.current = false, &connection{number: number, unanswered: map[string]sentCall{}, senders: map[string][]*cell{}}
+	o.dialing, o.current = false, &connection{
+		number: number, unanswered: map[string]sentCall{}, awaited: map[string]time.Duration{}, senders: map[string][]*cell{},
+	}
 	o.connections = append(o.connections, o.current)
 }
 
@@ -186,6 +193,12 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 		return false
 	}
 	delete(conn.unanswered, reply.Call)
+	if call.ticket.vote != nil && call.questions > 0 {
+		conn.awaited[call.ticket.vote.Call] = s.now
+	}
+	if s.outside.lastHeard = conn; conn == s.outside.current {
+		s.outside.lastHeard = nil
+	}
 	delete(s.questions.unheard, reply.Call)
 	delete(s.questions.suspects, reply.Call)
 	conn.unheard, s.outside.repliedAt, s.outside.servedUntil = 0, s.now, max(s.outside.servedUntil, call.sentAt)
@@ -299,6 +312,7 @@ func (s *Shim) watchOutside() {
 		}
 		if o.hung, o.silentAt, conn.silent = true, s.now, true; conn == o.current {
 			s.retireCurrent(false)
+			s.stopBlocking()
 		}
 	}
 	sweep := s.now >= o.sweepAt && !o.hung && s.now >= o.wokeAt+lateReplyTime
@@ -312,8 +326,9 @@ func (s *Shim) watchOutside() {
 		}
 		if sweep {
 			maps.DeleteFunc(conn.unanswered, func(_ string, call sentCall) bool { return s.now-call.sentAt > lateReplyTime })
+			maps.DeleteFunc(conn.awaited, func(_ string, at time.Duration) bool { return s.now-at > lateReplyTime })
 		}
-		if conn != o.current && len(conn.unanswered) == 0 && s.now >= conn.keepUntil {
+		if conn != o.current && conn.owed() == 0 && s.now >= conn.keepUntil {
 			s.hangUp(conn)
 		}
 	}
