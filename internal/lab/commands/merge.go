@@ -4,11 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/lab/waits"
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 func newMergeCommand() *cobra.Command {
@@ -24,7 +24,7 @@ one run. The merged quantiles are high by at most 0.1 ms or 1%.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		parts := make([]*waits.Part, len(args))
 		for i, path := range args {
-			text, err := os.ReadFile(path)
+			text, err := textfile.Read(path)
 			if err != nil {
 				return err
 			}

@@ -1,13 +1,13 @@
 package history
 
 import (
-	"bufio"
-	"errors"
+	"bytes"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 // Read loads a history or an action log, as Each reads it.
@@ -28,23 +28,16 @@ func Each[Line any](path string, visit func(*Line)) error {
 		return err
 	}
 	defer file.Close()
-	reader := bufio.NewReaderSize(file, 1<<20)
-	for number, last := 1, false; !last; number++ {
-		text, err := reader.ReadBytes('\n')
-		if last = errors.Is(err, io.EOF); last {
-			if !json.Valid(text) {
-				return nil
-			}
-			err = nil
-		}
+	_, err = textfile.JSONLines(file, func(text []byte, _ int64) error {
 		var line Line
+		err := json.Unmarshal(bytes.Clone(text), &line) // A line may keep parts of its text.
 		if err == nil {
-			err = json.Unmarshal(text, &line)
+			visit(&line)
 		}
-		if err != nil {
-			return fmt.Errorf("%s, line %d: %w", path, number, err)
-		}
-		visit(&line)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%s, %w", path, err)
 	}
 	return nil
 }

@@ -1,13 +1,11 @@
 package load
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -22,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 const (
@@ -163,18 +162,17 @@ func newIndex(path string, parts int) (index, error) {
 		return x, err
 	}
 	defer file.Close()
-	reader := bufio.NewReaderSize(file, 4<<20)
-	for offset, last := int64(0), false; !last; {
-		line, err := reader.ReadSlice('\n')
-		if last = errors.Is(err, io.EOF); last && !json.Valid(line) {
-			break
+	_, err = textfile.JSONLines(file, func(line []byte, offset int64) error {
+		hospital := hospitalOf(line)
+		if len(hospital) == 0 && !json.Valid(line) {
+			return errors.New("it is not JSON")
 		}
-		if err != nil && !last {
-			return x, fmt.Errorf("%s, byte %d: %w", path, offset, err)
-		}
-		part := xxhash.Sum64(hospitalOf(line)) % uint64(parts)
+		part := xxhash.Sum64(hospital) % uint64(parts)
 		x.parts[part] = append(x.parts[part], extent{offset, int64(len(line))})
-		offset += int64(len(line))
+		return nil
+	})
+	if err != nil {
+		return x, fmt.Errorf("%s, %w", path, err)
 	}
 	return x, nil
 }

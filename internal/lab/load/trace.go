@@ -3,8 +3,6 @@
 package load
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,6 +12,8 @@ import (
 	"slices"
 
 	"github.com/segmentio/encoding/json"
+
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 // maxAtMS is a year, far from overflowing a time.Duration.
@@ -59,20 +59,20 @@ func ReadTrace(path string) (iter.Seq[Event], error) {
 
 func parseTrace(from io.Reader) ([]Event, error) {
 	var events []Event
-	lines := bufio.NewScanner(from)
-	for number := 1; lines.Scan(); number++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-			continue
-		}
-		event, err := parseEvent(lines.Bytes())
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", number, err)
-		}
+	torn, err := textfile.JSONLines(from, func(line []byte, _ int64) error {
+		event, err := parseEvent(line)
 		events = append(events, event)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if torn != nil {
+		return nil, errors.New("its last line is cut short")
 	}
 	slices.SortStableFunc(events, byTime)
 	dateOrders(events)
-	return events, lines.Err()
+	return events, nil
 }
 
 // parseEvent leaves judging an order's fields to the replicas.

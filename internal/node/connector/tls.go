@@ -4,16 +4,16 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 // loadTLS runs for each new Connection, so renewed files need no restart.
 func loadTLS(files *config.TLS) (*tls.Config, error) {
 	settings := &tls.Config{MinVersion: tls.VersionTLS12, ServerName: files.ServerName}
 	if files.CA != "" {
-		text, err := os.ReadFile(files.CA)
+		text, err := textfile.Read(files.CA)
 		if err != nil {
 			return nil, err
 		}

@@ -2,12 +2,12 @@ package cli
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 func (p *Program) newBundleCommand() *cobra.Command {
@@ -38,7 +38,7 @@ func readHosts(file string) ([]layout.Region, error) {
 	if file == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}

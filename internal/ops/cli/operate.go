@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"strings"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/textfile"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -67,7 +67,7 @@ func offerTokenFile(cmd *cobra.Command) func(*config.Deployment) (string, error)
 	file := cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
 	return func(deployment *config.Deployment) (string, error) {
 		if *file != "" {
-			text, err := os.ReadFile(*file)
+			text, err := textfile.Read(*file)
 			return strings.TrimSpace(string(text)), err
 		}
 		token, err := access.Token(deployment.Dir)

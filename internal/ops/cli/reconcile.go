@@ -12,6 +12,7 @@ import (
 
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/textfile"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -21,7 +22,8 @@ func (p *Program) newReconcileCommand() *cobra.Command {
 		Short: "Settle a system's calls in doubt from its action log",
 		Long: `Settle every call in doubt that the action log shows as performed or void. That
 is always safe. Wherever the log contradicts what a cell believes of a call, in doubt
-or not, raise an incident: see the incidents command.
+or not, raise an incident: see the incidents command. Say how many lines were read and
+matched, and warn of answered calls that the log lacks.
 
 With --void-absent, the calls that DOUBTS_FILE names and the log lacks are settled
 as never performed, and are then made again. You attest that the list was taken,
@@ -31,7 +33,8 @@ before it was read is refused. But one that was cut after the last such call loo
 whole, so check your copy against the original. A call that a person resolved as performed,
 and that such a log lacks, raises an incident.
 
-If a cell is out of reach, the others are reconciled, and the command names it and exits 1.`,
+If a cell is out of reach, the others are reconciled, and the command names it and exits 1.
+No call is then voided for being absent, since the log can't be held against that cell.`,
 		Example: `  {name} reconcile run --system {system} --log {system}.jsonl
 
   {name} doubts run --system {system} --json > doubts.json
@@ -70,14 +73,23 @@ If a cell is out of reach, the others are reconciled, and the command names it a
 		reconciliation.Unconfirmed = func(call string) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s was resolved as performed, and the log lacks it: see --void-absent\n", call)
 		}
+		var coverage operator.Coverage
+		reconciliation.Covered = func(found operator.Coverage) {
+			if coverage = found; found.Warning() != "" {
+				fmt.Fprintln(cmd.ErrOrStderr(), "warning:", found.Warning())
+			}
+		}
 		tally, unreached := reconciliation.Run(ctx, replicas)
 		if _, partial := errors.AsType[*onceclient.UnreachedError](unreached); unreached != nil && !partial {
 			return unreached
 		}
 		if *asJSON {
-			return errors.Join(unreached, json.NewEncoder(cmd.OutOrStdout()).Encode(tally))
+			return errors.Join(unreached, json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
+				operator.Tally
+				operator.Coverage
+			}{tally, coverage}))
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %v\n", *system, tally)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %v\n%[1]s: %[3]v\n", *system, tally, coverage)
 		return errors.Join(unreached, err)
 	})
 	return cmd
@@ -87,7 +99,7 @@ func readDoubts(file string) (doubts []onceclient.Doubt, err error) {
 	if file == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}

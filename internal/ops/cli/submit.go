@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/sys/textfile"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -31,7 +32,7 @@ rejected, and 1 if it failed or its fate is unknown.`,
 	p.Connect(cmd, func(ctx context.Context, replicas *onceclient.Client) (err error) {
 		request := json.RawMessage(flags.Arg(1))
 		if flags.NArg() == 1 {
-			if request, err = io.ReadAll(cmd.InOrStdin()); err != nil {
+			if request, err = textfile.ReadAll(cmd.InOrStdin()); err != nil {
 				return err
 			}
 		}

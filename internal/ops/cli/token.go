@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"net"
-	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 // tokenPatience is short because a cell that is missed is told by the next command.
@@ -177,7 +177,7 @@ func useCertificate(token *wire.Token, file string) (secret string, err error) {
 		}
 		return string(text), access.BindCertificate(token, text)
 	}
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return "", err
 	}

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
@@ -18,6 +17,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/sys/textfile"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/once/strictjson"
 )
@@ -34,27 +34,13 @@ type extent struct {
 // That one is returned as torn.
 func readActions(a *app.Definition, system string, log io.Reader, visit func(*outside.Action, extent) error) (torn []byte, err error) {
 	others := slices.DeleteFunc(a.Systems(), func(name string) bool { return name == system })
-	reader, at := bufio.NewReaderSize(log, 1<<20), extent{}
-	for number := 1; ; number++ {
-		line, err := reader.ReadSlice('\n')
-		if errors.Is(err, bufio.ErrBufferFull) {
-			start := bytes.Clone(line)
-			line, err = reader.ReadBytes('\n')
-			line = append(start, line...)
-		}
-		if errors.Is(err, io.EOF) {
-			if strictjson.Members(line, nil, nil) != nil {
-				return bytes.TrimSpace(line), nil
-			}
-			err = nil
-		}
-		if at = (extent{at.offset + int64(at.length), int32(len(line))}); err == nil && len(bytes.TrimSpace(line)) > 0 {
-			err = takeLine(line, others, func(action *outside.Action) error { return visit(action, at) })
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the action log: line %d: %w", number, err)
-		}
+	torn, err = textfile.JSONLines(log, func(line []byte, offset int64) error {
+		return takeLine(line, others, func(action *outside.Action) error { return visit(action, extent{offset, int32(len(line))}) })
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the action log: %w", err)
 	}
+	return torn, nil
 }
 
 // readAction doesn't look inside the reply. A log has the bad replies too, and one of
@@ -148,6 +134,9 @@ type logIndex struct {
 	performed []uint64
 	met       []meeting
 	voided    map[uint64]bool
+	// lines counts them all. unmetVoids counts those of each voided call that no cell has listed yet, and metVoids the rest.
+	lines, metVoids int
+	unmetVoids      map[uint64]int
 }
 
 // A meeting says how a cell has listed a performed call.
@@ -159,7 +148,9 @@ const (
 	metAnswered
 )
 
-func newLogIndex() *logIndex { return &logIndex{voided: map[uint64]bool{}} }
+func newLogIndex() *logIndex {
+	return &logIndex{voided: map[uint64]bool{}, unmetVoids: map[uint64]int{}}
+}
 
 // seal follows the last add.
 func (x *logIndex) seal() {
@@ -168,10 +159,12 @@ func (x *logIndex) seal() {
 }
 
 func (x *logIndex) add(action *outside.Action) {
+	x.lines++
 	if hash := xxhash.Sum64String(action.Call); performed(action) {
 		x.performed = append(x.performed, hash)
 	} else if action.Void || action.Ignored {
 		x.voided[hash] = true
+		x.unmetVoids[hash]++
 	}
 }
 
@@ -183,7 +176,23 @@ func (x *logIndex) meet(hash uint64, answered bool) (performed, voided bool) {
 	} else if performed {
 		x.met[i] = max(x.met[i], metUnanswered)
 	}
+	x.metVoids += x.unmetVoids[hash]
+	delete(x.unmetVoids, hash)
 	return performed, x.voided[hash]
+}
+
+// matched counts the lines of the calls that a cell has listed.
+func (x *logIndex) matched() int {
+	lines, first := x.metVoids, 0
+	for i, hash := range x.performed {
+		if hash != x.performed[first] {
+			first = i
+		}
+		if x.met[first] != unmet {
+			lines++
+		}
+	}
+	return lines
 }
 
 // lacksMeeting is false for a line that was added to the log after it was indexed.

@@ -24,6 +24,8 @@ const (
 type survey struct {
 	log      *logIndex
 	attested map[string]bool
+	// beganUS is when the reading of the log began. Even one that is still being written lacks later calls.
+	beganUS int64
 
 	// urls has the replica by which each cell was asked.
 	urls map[string]string
@@ -32,6 +34,8 @@ type survey struct {
 	cells map[string]*cellSurvey
 	// disputed has the calls of which the log may say other than their cell believes.
 	disputed map[uint64]bool
+	// lacking counts the calls that were answered before beganUS, and that the log lacks.
+	lacking int
 }
 
 // A cellSurvey has what one cell's attempts show of whether the log is whole.
@@ -159,6 +163,9 @@ func (s *survey) takeAttempt(cell *cellSurvey, attempt onceclient.CallAttempt) {
 		cell.onWord = append(cell.onWord, attempt)
 	case answered, attempt.Performed:
 		cell.lacks(attempt)
+		if answered && attempt.AnsweredUS < s.beganUS {
+			s.lacking++
+		}
 	}
 }
 

@@ -57,6 +57,8 @@ type Reconciliation struct {
 	// Unconfirmed, if set, is told of each call that a person resolved as performed and that Log
 	// lacks, unless that is proof against the person.
 	Unconfirmed func(call string)
+	// Covered, if set, is told how much of Log was read and matched.
+	Covered func(Coverage)
 	// Cells has the URL of a replica of each cell that the system serves.
 	Cells []string
 	// Configured names the cells of the configuration that Cells was taken from.
@@ -120,6 +122,7 @@ type verdict struct {
 // The contradictions go between: one may show that a call must not be made again.
 //
 // If some cells don't answer, it reconciles the others, and returns an *onceclient.UnreachedError.
+// It then voids no call for being absent.
 func (r Reconciliation) Run(ctx context.Context, service Service) (Tally, error) {
 	listing, cancel := r.patiently(ctx)
 	defer cancel()
@@ -137,22 +140,26 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (Tally, error)
 	// A cell that this system does not serve is not missed.
 	missed := slices.ContainsFunc(r.Cells, unreached.Lacks)
 	r.Cells = slices.DeleteFunc(slices.Clone(r.Cells), unreached.Lacks)
-	tally, err := r.settle(ctx, service, doubts)
-	if err == nil && missed {
-		err = unreached
+	if !missed {
+		return r.settle(ctx, service, doubts)
 	}
-	return tally, err
+	var incomplete error = unreached
+	if r.VoidAbsent != nil {
+		r.VoidAbsent, incomplete = nil, fmt.Errorf("%w\n%w", unreached, ErrCellMissed)
+	}
+	tally, err := r.settle(ctx, service, doubts)
+	return tally, cmp.Or(err, incomplete)
 }
 
 func (r Reconciliation) settle(ctx context.Context, service Service, doubts []onceclient.Doubt) (tally Tally, err error) {
-	counts := r.countLanes(doubts)
+	began, counts := time.Now(), r.countLanes(doubts)
 	log, err := r.readLog(callsOf(doubts), counts.follow)
 	if err != nil {
 		return tally, err
 	}
 	performed, void, absent := r.judge(doubts, log.wanted)
 	// The survey reads every record, so it holds up the performed calls only if it must.
-	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, log.logIndex) })
+	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, log.logIndex, began) })
 	if len(absent) > 0 {
 		s, err := surveyed()
 		if err == nil {
@@ -168,6 +175,9 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 	s, err := surveyed()
 	if err != nil {
 		return tally, err
+	}
+	if r.Covered != nil {
+		r.Covered(s.coverage(len(log.torn) > 0))
 	}
 	submitting := r.newSubmitter(service)
 	if err = r.submitDisputed(ctx, submitting, s); err == nil {
@@ -187,8 +197,9 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 	return tally, errors.Join(untaken, err)
 }
 
-func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex) (*survey, error) {
+func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex, began time.Time) (*survey, error) {
 	s := newSurvey(log, callsOf(r.VoidAbsent))
+	s.beganUS = began.UnixMicro()
 	return s, s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
 		ctx, cancel := r.patiently(ctx)
 		defer cancel()

@@ -23,6 +23,10 @@ import (
 // ErrNotWhole is why no call is settled as never performed.
 var ErrNotWhole = errors.New("the action log is not whole, so nothing was taken for never performed")
 
+// ErrCellMissed is why an attested absence settles nothing. The only sign that the log is cut may be on that cell's disks.
+var ErrCellMissed = errors.New("no call was voided for being absent from the log, because only all of the system's cells can show that it is not whole. " +
+	"Run this again when they answer, or check each call and use the resolve command")
+
 // cellClockSkew is how far apart two cells' leaders' clocks are taken to be at most.
 const cellClockSkew = time.Second
 

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"github.com/go-jose/go-jose/v4/jwt"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 const (
@@ -100,12 +100,12 @@ func newKeySource(dir string, issuer config.Issuer) (*keySource, error) {
 	s.current.Store(&keySet{})
 	s.next.Store(&reading{ended: make(chan struct{})})
 	if !s.remote {
-		s.read = func(context.Context) ([]byte, error) { return os.ReadFile(within(dir, issuer.JWKSFile)) }
+		s.read = func(context.Context) ([]byte, error) { return textfile.Read(within(dir, issuer.JWKSFile)) }
 		return s, s.refresh(context.Background())
 	}
 	trust := &tls.Config{}
 	if issuer.CAFile != "" {
-		text, err := os.ReadFile(within(dir, issuer.CAFile))
+		text, err := textfile.Read(within(dir, issuer.CAFile))
 		if err != nil {
 			return nil, err
 		}

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 // File returns the path of the configuration file of the deployment in dir.
@@ -23,7 +23,7 @@ func Load(a *app.Definition, dir string) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(File(a, dir))
+	text, err := textfile.Read(File(a, dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no deployment here, `%s init` makes one: %w", a.Name, err)
 	}

@@ -66,7 +66,8 @@ class People:
         self._machine.start(*sick)
 
     def void_alone(self):
-        """Hospitals that have calls of cell a move to cell b, which dies. A person must be able to void the absent calls of the others."""
+        """Hospitals that have calls of cell a move to cell b, which dies. `reconcile` must void none of the others' absent calls,
+        and say so. A person must be able to void each of them."""
         for cell in "ab":
             time.sleep(2)
             for hospital in HOSPITALS:
@@ -81,10 +82,17 @@ class People:
         listing.write_text(self._run_for(30, *asking))
         self._machine.kill("standin-cabinet")
         self._machine.start("standin-cabinet")
-        said = self._try("reconcile", "--system", "cabinet", "--log", self._log("cabinet"), "--void-absent", listing, "--patience", "5s")
-        before, after = ({doubt["call"] for doubt in json.loads(text)} for text in (listing.read_text(), self._run_for(30, *asking)))
-        if not before or before & after:
-            self._found("neighbour", f"with cell b down, reconcile left {len(before & after)} of the {len(before)} doubts of cell a: {said[:200]}")
+        reconcile = ["reconcile", "--system", "cabinet", "--log", self._log("cabinet"), "--void-absent", listing, "--patience", "5s"]
+        before = {doubt["call"] for doubt in json.loads(listing.read_text())}
+        absent = before - performed(self._log("cabinet")).keys()
+        said = self._try(*reconcile)
+        left = before & {doubt["call"] for doubt in json.loads(self._run_for(30, *asking))}
+        if not absent or left != absent or "REFUSED" not in said or "no call was voided" not in said:
+            self._found("neighbour", f"with cell b down, reconcile left {len(left)} doubts of cell a, where {len(absent)} are absent: {said[:200]}")
+        for call in absent:
+            said = self._try("resolve", "--call", call, "--never-performed", "--why", "read the log", "--patience", "5s")
+        if left := before & {doubt["call"] for doubt in json.loads(self._run_for(30, *asking))}:
+            self._found("neighbour", f"with cell b down, resolve left {len(left)} of the {len(before)} doubts of cell a: {said[:200]}")
         self._machine.start(*self._members("b"))
 
     def reconcile_all(self):

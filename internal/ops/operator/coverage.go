@@ -1,0 +1,52 @@
+package operator
+
+import (
+	"fmt"
+	"time"
+)
+
+// Coverage says how much of what the cells remember a log has. Without it, a log that is
+// empty or is of another day would pass for one that contradicts nothing.
+type Coverage struct {
+	Lines int `json:"lines"`
+	// Matched counts the lines of calls that a cell remembers.
+	Matched int `json:"matched"`
+	// Torn says that one more line stops in the middle, and was left out.
+	Torn bool `json:"torn,omitempty"`
+	// Lacking counts the calls that were answered before the command began, and that the log lacks.
+	Lacking int `json:"lacking"`
+	// FirstLacking was the first of those to be answered, at FirstLackingAt.
+	FirstLacking   string    `json:"first_lacking,omitempty"`
+	FirstLackingAt time.Time `json:"first_lacking_at,omitzero"`
+}
+
+func (c Coverage) String() string {
+	said := fmt.Sprintf("%d lines read, %d matched to calls", c.Lines, c.Matched)
+	if c.Torn {
+		said += ", a torn last line left out"
+	}
+	return said
+}
+
+// Warning returns "" if the log lacks no answered call.
+func (c Coverage) Warning() string {
+	if c.Lacking == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the log lacks %d answered calls, so they were not checked. The first is %s, answered at %s. Unless the log was copied before then, it is not whole",
+		c.Lacking, c.FirstLacking, c.FirstLackingAt.Format(time.RFC3339Nano))
+}
+
+// coverage is for a survey that has run.
+func (s *survey) coverage(torn bool) Coverage {
+	c := Coverage{Lines: s.log.lines, Matched: s.log.matched(), Torn: torn, Lacking: s.lacking}
+	for _, cell := range s.cells {
+		if c.Lacking == 0 || cell.firstLacking == nil {
+			continue
+		}
+		if at := time.UnixMicro(cell.firstLacking.AnsweredUS).UTC(); c.FirstLacking == "" || at.Before(c.FirstLackingAt) {
+			c.FirstLacking, c.FirstLackingAt = cell.firstLacking.Call, at
+		}
+	}
+	return c
+}
