@@ -18,4 +18,9 @@ The runbook now says that the signs come only from the cells in reach. The promi
 - The cells share the system's shim, which heard the reply to c's call. It could tell each cell the last call that was answered for any, and `reconcile` could look for that in the log. That would not bring back R8.
   It changes the protocol and the cell's state, and does not help if the shim dies before it has told.
 
-**Still open:** `cut-log-while-a-cell-is-down.py` shows it. Until it is fixed, compare the copy of the log with the original before you give it to `--void-absent`.
+**Fix.** The first of those. While a cell of the system is missed, `--void-absent` attests nothing, and the command says so. It is true by construction, and the second still fails if the shim dies.
+
+**Cost.** A call that never arrived waits for the dead cell, or for a person's `resolve`. That is a delay, where the other was a second dose.
+
+**Test.** `TestNoCallIsVoidedForAbsenceWhileAnotherCellIsDown`. R8's test holds unchanged. The outsider's `lone-voids` demanded the old way. It now demands that `reconcile` leaves just the absent calls and says why,
+and that `resolve` voids each of them while the other cell is still down.
