@@ -67,12 +67,12 @@ what that does to a whole cell. Flat tasks, which the work on capacity calls for
 
 ## What tripped a newcomer
 
-A model that had read only the guide wrote a warehouse in a module of their own: five calls to four systems, a `State` and a daily limit.
-They then made 16 mistakes in it on purpose. The first three rows are mistakes that they made without meaning to.
+A model that had read only the guide wrote a warehouse in a module of its own: five calls to four systems, a `State` and a daily limit.
+It then made 16 mistakes in it on purpose. The first three rows are mistakes that it made without meaning to.
 
-| What tripped them | What changed |
+| What tripped it | What changed |
 | --- | --- |
-| They called `InOrder` for each item of a list. Each lane silently replaced the last, and the kit then told them to use `InOrder`. | A second lane refuses the request, and the error says why. To give a call many lanes would change the engine and the shim, and was not tried. |
+| It called `InOrder` for each item of a list. Each lane silently replaced the last, and the kit then told it to use `InOrder`. | A second lane refuses the request, and the error says why. To give a call many lanes would change the engine and the shim, and was not tried. |
 | A stand-in's nil slice became `null`, and the kit said that the reply "lacks" a field which it showed. | The error names the `null`. It still counts as missing, since to take it for an empty list would be a guess. |
 | The guide did not say that `Recent` returns entries, and not events. | It does now. |
 | A stored struct with unexported fields lost them, and passed the kit, because the serial run lost them too. | Such a type is refused when it is declared. |
