@@ -4,12 +4,9 @@ package wire
 
 //go:generate sh -c "protoc --plugin=$(go tool -n protoc-gen-go) --plugin=$(go tool -n protoc-gen-go-vtproto) --go_out=paths=source_relative:. --go-vtproto_out=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+equal:. *.proto"
 
-// Version numbers the formats in this package. A node refuses a peer or a disk
-// with any other.
-const Version = 11
-
-// OtherFormatAdvice ends the refusal of a disk. A cell that was started on empty ones instead would repeat its calls.
-const OtherFormatAdvice = `keep that folder, and see "Disks of an earlier format" in the runbook`
+// Version numbers the protocol between nodes. A node refuses a peer with any other.
+// Disks are numbered apart: see package migrate.
+const Version = 12
 
 // Marshal encodes a message. Equal messages give equal bytes, which digests and
 // votes rely on, because none of ours has a map field.

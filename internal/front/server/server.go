@@ -44,6 +44,11 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		return err
 	}
 	defer tracer.Close()
+	if err := replicad.Upgrade(ctx, deployment, name, identity); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	started, err := replicad.Start(deployment, name, identity)
 	if err != nil {
 		return err

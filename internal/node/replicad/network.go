@@ -27,6 +27,8 @@ func (n *Node) attend(conn *transport.Conn) {
 	switch {
 	case conn.Protocol == transport.Homes:
 		n.tellHome(conn)
+	case conn.Protocol == transport.Upgrade:
+		n.tellUpgraded(conn)
 	case isPeer && conn.Protocol == transport.Snapshot:
 		var briefed bool
 		if n.loop.Call(func() { briefed = n.briefing.Done() }) && briefed {

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/replica"
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/migrate"
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
@@ -20,27 +20,48 @@ func labelText(label string) string {
 	return fmt.Sprintf("%s\n%08x\n", label, crc32.ChecksumIEEE([]byte(label)))
 }
 
-// checkLabel refuses the disk of another replica, deployment or format version.
-func (s *Store) checkLabel() error {
-	format := fmt.Sprintf("format %d, ", wire.Version)
-	want := fmt.Sprintf("%sdeployment %s, replica %s", format, s.Deployment, s.Name)
+func (s *Store) label(format int) string {
+	return fmt.Sprintf("format %d, deployment %s, replica %s", format, s.Deployment, s.Name)
+}
+
+func (s *Store) writeLabel() error {
+	return durable.Replace(s.path(labelFile), strings.NewReader(labelText(s.label(migrate.Format))))
+}
+
+// readLabel returns the disk's format. It refuses the disk of another replica or deployment.
+func (s *Store) readLabel() (format int, err error) {
 	text, err := os.ReadFile(s.path(labelFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		if _, err := os.Stat(s.path(logFolder)); err == nil {
-			return fmt.Errorf("%w: it has no label", replica.ErrDamaged)
-		}
-		return durable.Replace(s.path(labelFile), strings.NewReader(labelText(want)))
-	}
 	if err != nil {
+		return 0, err
+	}
+	found, _, _ := strings.Cut(string(text), "\n")
+	if string(text) != labelText(found) {
+		return 0, fmt.Errorf("%w: its label can't be read", replica.ErrDamaged)
+	}
+	if _, err := fmt.Sscanf(found, "format %d,", &format); err != nil || found != s.label(format) {
+		return 0, fmt.Errorf("%s is labelled %q, but this is %q", s.Dir, found, s.label(migrate.Format))
+	}
+	return format, nil
+}
+
+// checkLabel labels a blank disk, and refuses one of another format.
+func (s *Store) checkLabel() error {
+	format, err := s.readLabel()
+	switch blank := errors.Is(err, fs.ErrNotExist); {
+	case blank && s.exists(logFolder):
+		return fmt.Errorf("%w: it has no label", replica.ErrDamaged)
+	case blank:
+		// What an upgrade left half made must not count as finished under the new label.
+		if err := os.RemoveAll(s.path(upgradeFolder)); err != nil {
+			return err
+		}
+		return s.writeLabel()
+	case err != nil:
 		return err
+	case format == migrate.Format:
+		return s.finishUpgrade()
+	case migrate.Knows(format):
+		return fmt.Errorf("%s is in format %d: start its replica, which converts it", s.Dir, format)
 	}
-	switch found, _, _ := strings.Cut(string(text), "\n"); {
-	case string(text) != labelText(found):
-		return fmt.Errorf("%w: its label can't be read", replica.ErrDamaged)
-	case !strings.HasPrefix(found, format):
-		return fmt.Errorf("%s is labelled %q, but this is %q: %s", s.Dir, found, want, wire.OtherFormatAdvice)
-	case found != want:
-		return fmt.Errorf("%s is labelled %q, but this is %q", s.Dir, found, want)
-	}
-	return nil
+	return fmt.Errorf("%s is in format %d, which this build of format %d can't read: %s", s.Dir, format, migrate.Format, migrate.OtherFormatAdvice)
 }

@@ -5,6 +5,7 @@
 //	state/  the latest checkpoint, with the records and stored values under it
 //	acted   how far the replica had acted, if it was stuck there
 //	builds/ copies of the last few executables that have run on it
+//	upgrade/ the next log and state, while a disk of an earlier format is converted
 //
 // The state is a Pebble database and the records' segments, which a snapshot replaces
 // whole. The log is plain files, since a task waits for one sync of the log at its

@@ -26,6 +26,8 @@ var (
 	Snapshot = Protocol(fmt.Sprintf("unidose-snapshot/%d", wire.Version))
 	// Homes connections are between cells, and carry one question about where tenants are.
 	Homes = Protocol(fmt.Sprintf("unidose-homes/%d", wire.Version))
+	// Upgrade connections are between peers, and carry one wire.Upgraded.
+	Upgrade = Protocol(fmt.Sprintf("unidose-upgrade/%d", wire.Version))
 )
 
 // idle is how long a read or write may get nowhere. TCP alone would take minutes
@@ -109,7 +111,7 @@ func Keep(ctx context.Context, identity *keys.Identity, name, address string, ha
 func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, handle func(*Conn)) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	config := identity.Accepting()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot), string(Homes)}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot), string(Homes), string(Upgrade)}, true
 	port := gate.Guard(listener, limits)
 	for {
 		raw, err := port.Accept()
