@@ -39,6 +39,9 @@ type tenure struct {
 	burden                    latency.Range
 	// These time how long each peer has been better placed, in each of three ways.
 	reachesMore, farQuicker, quicker [Size + 1]streak
+	// committed is the commit index at the last heartbeat. A peer trails while it lacks any of that.
+	committed uint64
+	trails    [Size + 1]streak
 	// successor has been offered the lead, and slow disks may account for its delay until offerUntil.
 	successor  uint64
 	offerUntil time.Duration
@@ -62,6 +65,8 @@ func (s *streak) lasts(condition bool, now, length time.Duration) bool {
 	}
 	return condition && now-time.Duration(*s) >= length
 }
+
+func (s streak) running() bool { return s != 0 }
 
 // noteLeader is told of each new leader.
 func (r *Replica) noteLeader(id uint64) {
@@ -104,21 +109,41 @@ func (r *Replica) patience(least time.Duration) time.Duration {
 	return (least + r.ballotTime()) << min(max(0, changes-freeChanges), maxDoublings)
 }
 
-// betterPlaced says which peers have been so for long enough to deserve the lead.
+// betterPlaced says which peers deserve the lead. Once any has been quicker for long enough, the
+// fault is the leader's. Then all that are now so much quicker deserve it, whichever showed it first.
 func (r *Replica) betterPlaced() (better [Size + 1]bool) {
 	r.weighBurden()
 	t, reach, rivals := &r.leader.tenure, r.reach(), r.rivals()
+	var farSlower, slower bool
 	for id, peer := range r.others() {
 		linked := r.hears(peer) && peer.heartbeat.HearsYou
 		rival := linked && rivals[id] != nil
 		// Replicas notice a death at different moments, so their reaches differ for a while
 		// after one. This waits longer than that can last.
-		reachesMore := t.reachesMore[id].lasts(linked && peer.heartbeat.Reach > reach, r.now, r.Silence+r.Election)
-		farQuicker := t.farQuicker[id].lasts(rival && !t.mayBeBurdened() && farWorse(r.cost, *rivals[id]), r.now, r.patience(farPatience))
-		quicker := t.quicker[id].lasts(rival && t.trialUntil == 0 && r.yieldsTo(id, *rivals[id]), r.now, r.patience(nearPatience))
-		better[id] = reachesMore || farQuicker || quicker
+		better[id] = t.reachesMore[id].lasts(linked && peer.heartbeat.Reach > reach, r.now, r.Silence+r.Election)
+		if t.farQuicker[id].lasts(rival && !t.mayBeBurdened() && farWorse(r.cost, *rivals[id]), r.now, r.patience(farPatience)) {
+			farSlower = true
+		}
+		if t.quicker[id].lasts(rival && t.trialUntil == 0 && r.yieldsTo(id, *rivals[id]), r.now, r.patience(nearPatience)) {
+			slower = true
+		}
+	}
+	for id := range r.others() {
+		if farSlower && t.farQuicker[id].running() || slower && t.quicker[id].running() {
+			better[id] = true
+		}
 	}
 	return better
+}
+
+// laggards says which peers have trailed the log for too long to be waited for.
+func (r *Replica) laggards(matches [Size + 1]uint64) (lags [Size + 1]bool) {
+	t := &r.leader.tenure
+	for id := range r.others() {
+		lags[id] = t.trails[id].lasts(matches[id] < t.committed, r.now, farPatience)
+	}
+	t.committed = r.status.GetCommit()
+	return lags
 }
 
 func (r *Replica) winsTies(id uint64) bool {
@@ -141,11 +166,12 @@ func (r *Replica) price(id uint64, cost latency.Range) time.Duration {
 }
 
 // handOver passes the lead to a peer that is better placed, or to any if this leader can't go on.
-// Nothing is proposed until the successor has the whole log, so one that has all that is
-// committed comes first, and a leader that can go on takes no other.
+// Nothing is proposed until the successor has the whole log, so a leader that must go takes the
+// peer that has most of it. One that can go on takes the cheapest, and waits while that one trails:
+// whose acknowledgment came first says nothing of who is best placed.
 func (r *Replica) handOver() {
-	mustGo, better := r.election.leaving || r.behind() || r.hung(), r.betterPlaced()
-	t := &r.leader.tenure
+	t, matches := &r.leader.tenure, r.node.Matches()
+	mustGo, better, lags := r.election.leaving || r.behind() || r.hung(), r.betterPlaced(), r.laggards(matches)
 	if r.now < t.offerUntil && r.hears(&r.peers[t.successor]) {
 		// Raft gives up after an election timeout. Each entry that then slipped in would
 		// leave a successor with a slow disk behind again.
@@ -155,16 +181,23 @@ func (r *Replica) handOver() {
 	if r.status.LeadTransferee != raft.None {
 		return
 	}
-	matches, commit := r.node.Matches(), r.status.GetCommit()
 	successor, longest, cheapest := raft.None, uint64(0), time.Duration(0)
 	for id, peer := range r.heard() {
-		length, price := min(matches[id], commit), r.price(id, decodeRange(peer.heartbeat.Cost))
-		fit := peer.heartbeat.Trusted && !peer.heartbeat.Leaving && !peer.heartbeat.Outvoted && matches[id] > 0 && (mustGo || better[id] && length == commit)
-		if fit && (successor == raft.None || length > longest || length == longest && price < cheapest) {
+		if !peer.heartbeat.Trusted || peer.heartbeat.Leaving || peer.heartbeat.Outvoted || matches[id] == 0 {
+			continue
+		}
+		var length uint64
+		if mustGo {
+			length = min(matches[id], r.status.GetCommit())
+		} else if !better[id] || lags[id] {
+			continue
+		}
+		price := r.price(id, decodeRange(peer.heartbeat.Cost))
+		if successor == raft.None || length > longest || length == longest && price < cheapest {
 			successor, longest, cheapest = id, length, price
 		}
 	}
-	if successor != raft.None {
+	if successor != raft.None && (mustGo || !t.trails[successor].running()) {
 		t.successor, t.offerUntil = successor, r.now+r.ballotTime()
 		r.node.TransferLeader(successor)
 	}
