@@ -60,6 +60,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/lab/fresh"
 	"larchfield.example/unidose/internal/lab/serial"
 	"larchfield.example/unidose/internal/lab/sim"
 	"larchfield.example/unidose/internal/lab/workload"
@@ -72,7 +73,7 @@ const defaultSeeds = 100
 
 var (
 	seedsFlag = flag.Int("once.seeds", 0, "how many seeds oncetest.Run simulates")
-	seedFlag  = flag.Uint64("once.seed", 0, "the first seed, and without -once.seeds the only one (default: a fresh one)")
+	seedFlag  = flag.Uint64("once.seed", 0, "the first seed, and without -once.seeds the only one (default: from a hash of the Go sources)")
 	traceFlag = flag.Bool("once.trace", false, "print all that happens in the run of -once.seed")
 )
 
@@ -101,7 +102,8 @@ type options struct {
 // Seeds sets how many seeds are run. The default is 100.
 func Seeds(count int) Option { return func(o *options) { o.seeds = count } }
 
-// FirstSeed makes every test run the same seeds. By default they are fresh each time.
+// FirstSeed makes every test run the same seeds. By default they follow from a hash of the
+// module's Go sources: each change plays new ones, and a run can be repeated.
 func FirstSeed(seed uint64) Option { return func(o *options) { o.first = seed } }
 
 // Run fails the test unless the application keeps the promises in every simulated run.
@@ -109,7 +111,7 @@ func FirstSeed(seed uint64) Option { return func(o *options) { o.first = seed } 
 // keep no state of its own.
 func Run[R any](t testing.TB, app *once.App[R], generate func(Draw) R, with ...Option) {
 	t.Helper()
-	o := options{first: 1 + rand.Uint64N(1<<48), seeds: defaultSeeds}
+	o := options{first: fresh.Seed(t), seeds: defaultSeeds}
 	for _, option := range with {
 		option(&o)
 	}

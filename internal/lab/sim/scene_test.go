@@ -37,11 +37,13 @@ type scene struct {
 }
 
 // play runs the script on a cell at rest, under a few seeds. Each run ends like
-// any other: it is healed, must make progress and is audited.
+// any other: it is healed, must make progress and is audited. The seeds run side by
+// side, so a script must change nothing outside its scene.
 func play(t *testing.T, setup setup, script func(scene)) {
 	t.Parallel()
 	for seed := range *sceneSeeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
 			var story io.Writer
 			if *trace {
 				story = t.Output()

@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 
+	"larchfield.example/unidose/internal/lab/fresh"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 	"larchfield.example/unidose/internal/lab/serial"
 	"larchfield.example/unidose/internal/lab/workload"
@@ -20,7 +20,7 @@ func TestTheSerialCheckAgreesWithThePharmacysAudit(t *testing.T) {
 		}
 		return serial.Audit(&load, run)
 	}
-	Sweep(t.Context(), &load, rand.Uint64N(1<<48), max(seedsPerCore, *seeds/4), func(result Result) {
+	Sweep(t.Context(), &load, fresh.Seed(t), max(seedsPerCore, *seeds/4), func(result Result) {
 		if reached.Add(result.Reached); result.Err != nil {
 			t.Errorf("seed %d failed %v", result.Seed, result.Err)
 		}

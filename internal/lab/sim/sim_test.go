@@ -4,11 +4,11 @@ import (
 	"flag"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"testing"
 
+	"larchfield.example/unidose/internal/lab/fresh"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 )
 
@@ -16,6 +16,8 @@ var seeds = flag.Int("seeds", seedsPerCore*runtime.GOMAXPROCS(0), "how many fres
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(GCPercent)
+	// When the largest scenarios run side by side, that much garbage would take tens of gigabytes.
+	debug.SetMemoryLimit(int64(4+runtime.GOMAXPROCS(0)/4) << 30)
 	if flag.Parse(); *quarry != "" {
 		hunt(*quarry)
 		return
@@ -25,12 +27,10 @@ func TestMain(m *testing.M) {
 
 func TestFreshSeeds(t *testing.T) {
 	t.Parallel()
-	first, reached := rand.Uint64N(1<<48), Counts{}
+	first, reached := fresh.Seed(t), Counts{}
 	Sweep(t.Context(), pharmacysim.Workload, first, *seeds, func(result Result) {
 		reached.Add(result.Reached)
-		if result.Err != nil {
-			t.Errorf("seed %[1]d failed %[2]v\nreplay it with: unidose-lab sim --seed %[1]d --trace", result.Seed, result.Err)
-		}
+		expectPass(t, result)
 	})
 	t.Logf("%d seeds from %d reached:\n%v", *seeds, first, reached)
 }
@@ -39,7 +39,7 @@ func TestASeedReplaysExactlyWithOrWithoutATrace(t *testing.T) {
 	t.Parallel()
 	fingerprints := map[uint64]bool{}
 	var results []Result
-	Sweep(t.Context(), pharmacysim.Workload, rand.Uint64N(1<<48), seedsPerCore, func(result Result) { results = append(results, result) })
+	Sweep(t.Context(), pharmacysim.Workload, fresh.Seed(t), seedsPerCore, func(result Result) { results = append(results, result) })
 	for _, first := range results {
 		again := Run(pharmacysim.Workload, first.Seed, io.Discard)
 		if again.Fingerprint != first.Fingerprint || !maps.Equal(again.Reached, first.Reached) {

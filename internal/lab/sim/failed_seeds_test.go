@@ -1,0 +1,38 @@
+package sim
+
+import (
+	_ "embed"
+	"strconv"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/lab/pharmacysim"
+)
+
+//go:embed testdata/failed-seeds.txt
+var failedSeeds string
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for line := range strings.Lines(failedSeeds) {
+		words := strings.Fields(line)
+		if len(words) == 0 || strings.HasPrefix(line, "#") {
+			continue
+		}
+		t.Run(strings.Join(words, " "), func(t *testing.T) {
+			t.Parallel()
+			seed, err := strconv.ParseUint(words[0], 10, 64)
+			if err != nil {
+				t.Fatal(err)
+			}
+			expectPass(t, Run(pharmacysim.Workload, seed, nil))
+		})
+	}
+}
+
+func expectPass(t *testing.T, result Result) {
+	t.Helper()
+	if result.Err != nil {
+		t.Errorf("seed %[1]d failed %[2]v\nreplay it with: unidose-lab sim --seed %[1]d --trace\nand keep it in testdata/failed-seeds.txt", result.Seed, result.Err)
+	}
+}
