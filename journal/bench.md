@@ -32,7 +32,7 @@ They are now awaited together.
 reported a p99 of 327 to 410 ms at 1,000 orders/s. With ten partitions and five cores for each node, a quiet machine gave 44 ms, and 145 at
 3,000/s. Those settings are now the defaults of `bench/run`. We expected to reproduce that, and did not: on a slower host the p99 was 178 to
 310 ms, and no run at 3,000/s ended within 36 s. So the host seems to matter as much as the settings, though the two were not varied one at a time.
-[The figures](../bench/README.md#figures) show both hosts, and Restate's own.
+[The figures](runs/restate.md) show both hosts, and Restate's own.
 
 ## Rows with something slow or away
 
