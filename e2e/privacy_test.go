@@ -49,7 +49,7 @@ func TestNoPatientDataReachesLogsMetricsOrTraces(t *testing.T) {
 
 	const medicationRequest = `{"resourceType":"MedicationRequest","identifier":[{"system":"urn:ehr","value":"%[1]s-fhir"}],
 		"status":"active","intent":"order","authoredOn":%[2]q,"subject":{"reference":"Patient/%[1]s"},
-		"medicationCodeableConcept":{"coding":[{"system":"urn:drugs","code":"%[1]s-drug"}]},
+		"medicationCodeableConcept":{"coding":[{"system":"urn:unidose:drug","code":"%[1]s-drug"}]},
 		"dispenseRequest":{"performer":{"reference":"Organization/%[1]s-ward"},"quantity":{"value":%[3]s}}}`
 	send("POST", "/fhir/h900/MedicationRequest", fmt.Sprintf(medicationRequest, secret, lost.OrderedAt, "1"), 422)
 	send("POST", "/fhir/h900/MedicationRequest", fmt.Sprintf(medicationRequest, secret, lost.OrderedAt, secret), 400)

@@ -92,7 +92,7 @@ func TestAnHL7OrFHIRDoseIsReleasedOnlyWhileItIsDue(t *testing.T) {
 	fields := strings.Split(s.rde("g"), "|")
 	fields[6] = east(time.Now())
 	lapsed := strings.Replace(strings.Join(fields, "|"), hl7Time(began), hl7Time(earlier), 1) + "TQ1|1|||||||" + east(earlier)
-	s.wantACK(t, "ended before it was sent", lapsed, "AE", "|expired|g||TQ1-8")
+	s.wantACK(t, "ended before it was sent", lapsed, "AE", "|unsupported|g||TQ1-8 has no offset")
 	timed := func(id string, timing object) object {
 		request := requestLikeRDE(id, "")
 		request["dosageInstruction"] = []object{{"timing": timing}}

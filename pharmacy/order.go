@@ -45,8 +45,8 @@ func (o Order) Unread() Order {
 	return Order{Hospital: o.Hospital, OrderID: o.OrderID, Origin: Origin{Door: o.Door}, Digest: o.Digest, ResendOnly: true}
 }
 
-// AsResend returns an order that a door has understood, and refuses only for a name that its tables
-// lack. Its id's record may have no digest, and can then still be compared with it.
+// AsResend returns an order that a door has understood, and refuses only if it is new.
+// Its id's record may have no digest, and can then still be compared with it.
 func (o Order) AsResend() Order {
 	o.ResendOnly = true
 	if _, err := o.Request(); err != nil {
@@ -156,8 +156,11 @@ func (o order) check() error {
 	return nil
 }
 
-// isResentBy lets a digest only add a match. Texts that differ may still be one order.
-func (o order) isResentBy(p order) bool {
+// HasDigest reports whether the order can be known by its text.
+func (o order) HasDigest() bool { return o.digest != "" }
+
+// IsResentBy lets a digest only add a match. Texts that differ may still be one order.
+func (o order) IsResentBy(p order) bool {
 	if sameText := o.digest != "" && o.digest == p.digest; sameText || p.isUnread() {
 		return sameText
 	}

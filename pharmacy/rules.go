@@ -26,7 +26,7 @@ var App = &once.App[order]{
 	Run:   dispense,
 	Done:  Dispensed,
 	Check: order.check,
-	Same:  order.isResentBy,
+	Same:  order.IsResentBy,
 	Amend: chartExtraDose,
 	Parse: parse,
 	Show:  show,

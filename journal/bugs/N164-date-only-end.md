@@ -16,3 +16,5 @@ A setting that gives each hospital's zone to the FHIR door was written, and work
 **Test.** None.
 
 **Cost.** None.
+
+**Fixed after all,** with [N271](N271-end-in-an-unknown-zone.md). The setting is in, and without it such an order is refused and told of the setting.

@@ -18,12 +18,22 @@ The tester's script now sees both orders refused.
 
 **Cost.** None.
 
-**Still open:** the cell's clock still counts the 24 hours from the later time. So an order that was in time when it was written, and is then held up, can leave up to 24 hours after it took
+**Left open at first:** the cell's clock still counts the 24 hours from the later time. So an order that was in time when it was written, and is then held up, can leave up to 24 hours after it took
 effect, which is at most 48 after it was due. To end the period sooner is one line, but the period is kept with the record and compared with a resend's. An ordinary order that an earlier build
 had dispensed would then be refused as `taken` if its resend's text differed at all, and its sender might order it again. To change that comparison, or to keep a second end, would let two builds
-decide one admission differently. The door's own clock would refuse good orders when it is wrong. `held_up_after_its_effective_time_test.go` shows it.
+decide one admission differently. The door's own clock would refuse good orders when it is wrong.
 
 **Reviewed.** A tester who did not write the fix saw its tests and the first case fail without it, and pass with it. On real processes, 432 HL7 and FHIR timings were sent before and after an upgrade.
 Each order that had left got its record when it was resent, also with a changed text, and each that is newly refused is also refused without its effective time. The replaced case is as strict:
 it wants the same period, which only ORC-15 can give, and the old case is now among the refusals.
 One gap remains, as before the fix: the later of two timings holds even if it is not the pharmacist's. With a start of now in ORC-7, both orders of the first case were still released.
+
+**Closed.** Each author has a timing of their own, and the pharmacist's overrules the prescriber's. Lateness and a course's length come from that one timing. Reading it so showed two more ways
+to hide a course: the prescriber's ONCE, and the prescriber's earlier end. Every start and end still bounds the release, so a pharmacist can put a dose off and can't bring it forward.
+To take the earliest start of all was tried, and refuses a dose that was put off.
+
+Beside a start, the end is no longer part of an order's identity, so old records still match. With no start it stays: it is then all that tells the 09:30 dose from the 17:30 one, and no rule changes it.
+A second stored end would have kept the comparison whole, at the price of a field in every order and of computing the old rule for ever.
+
+The two reproductions are now `TestLatenessCountsFromTheDosesOwnStartHoweverLongItsOrderWasHeldUp` and `TestThePrescribersTimingHidesNothingInThePharmacists`. One case of
+`TestEveryStartAndEndIsCarriedToAdmission` wanted the 24 hours to count from ORC-15, which was the bug.

@@ -86,7 +86,7 @@ func TestWhateverIsNotAFieldOfAnOrderIsRefusedByName(t *testing.T) {
 		{"", edit(":2,", ":18446744073709551618,"), "quantity"},
 		{"", good + good, "one JSON object"},
 		{"", good + "x", "one JSON object"},
-		{"?dry_run=true", good, "query"},
+		{"?dry_run=true", good, "dry_run"},
 	} {
 		request := httptest.NewRequest(http.MethodPut, "/v1/hospitals/h1/orders/o1"+c.query, strings.NewReader(c.body))
 		request.Header.Set("Authorization", "Bearer "+token)

@@ -107,7 +107,7 @@ func TestAResendGetsItsRecordWhateverTheVocabularyNowMakesOfIt(t *testing.T) {
 func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
 	c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{Wards: map[string]string{"5E": "c5"}}}
 	c.Dispense(goodOrder) // It has no digest, like one that a restore rebuilt.
-	c.wantCreate(adding(active, `"note":[{"text":"once listed"}]`).body(), http.StatusUnprocessableEntity, "may have dispensed")
+	c.wantCreate(adding(active, `"doNotPerform":true`).body(), http.StatusUnprocessableEntity, "may have dispensed")
 }
 
 func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *testing.T) {
@@ -162,7 +162,9 @@ func TestABodyThatWaitsToPayCountsAgainstItsSender(t *testing.T) {
 func TestAnOrderForAWardThatTheTablesLackDoesNotPassForTheOneAtAnotherCabinet(t *testing.T) {
 	c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{Wards: map[string]string{"4E": "c1"}}}
 	c.Dispense(goodOrder)
-	c.wantCreate(edit{"/c1", "/9W"}.body(), http.StatusUnprocessableEntity, "may have dispensed")
+	c.wantCreate(edit{"/c1", "/9W"}.body(), http.StatusServiceUnavailable, "table of wards")
+	c.tables.Wards["9W"] = "c9"
+	c.wantCreate(edit{"/c1", "/9W"}.body(), http.StatusUnprocessableEntity, "is taken")
 	c.wantCreate(edit{"/c1", "/4E"}.body(), http.StatusOK, "completed")
 }
 

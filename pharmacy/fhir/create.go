@@ -15,6 +15,7 @@ import (
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // create is conditional whether or not it is asked to be. It answers 200 or 201
@@ -27,8 +28,12 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 	if err != nil {
 		return err
 	}
-	record, err := d.service.Place(r.Context(), grant, order.Order, once.PreferredWait(r))
+	record, err := order.reading.Place(r.Context(), d.service, grant, order.Order, once.PreferredWait(r))
 	switch {
+	case errors.Is(err, resend.ErrCannotTell):
+		o := &outcome{status: http.StatusServiceUnavailable}
+		o.add(r4.IssueTypeTransient, order.reading.FirstGap.Where, order.reading.FirstGap.Why+"; "+err.Error())
+		return o
 	case order.refusal != nil && errors.Is(err, once.ErrTaken):
 		return withIDInUse(order.refusal)
 	case order.refusal != nil && pharmacy.IsNoResend(err):
@@ -94,12 +99,8 @@ func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translat
 			return order, cmp.Or(err, error(errCondition))
 		}
 	}
-	switch order.Digest, order.refusal = digestOf(body), err; {
-	case err == nil:
-	case order.understood:
-		order.Order = order.AsResend()
-	default:
-		order.Order = order.Unread()
+	if order.Digest, order.refusal = digestOf(body), err; err != nil {
+		order.Order = order.reading.Refused(order.Order)
 	}
 	return order, nil
 }

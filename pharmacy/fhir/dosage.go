@@ -56,7 +56,7 @@ func (t *translation) readTiming(timing r4.Timing, where string) {
 	case 0:
 	case 1:
 		t.Once()
-		t.readPeriod(&r4.Period{Start: &timing.Event[0]}, where+".event", t.Start, t.End)
+		t.readPeriod(&r4.Period{Start: &timing.Event[0]}, where+".event", t.Start, t.End, intake.MaxLateness)
 	default:
 		t.Refuse(where+".event", aCourse)
 	}
@@ -79,49 +79,59 @@ func (t *translation) readRepeat(repeat r4.TimingRepeat, where string) {
 	case repeat.Period != nil || repeat.PeriodUnit != nil:
 		t.Refuse(where+".period", aCourse)
 	}
-	t.readPeriod(repeat.BoundsPeriod, where+".boundsPeriod", t.Effective, t.End)
+	t.readPeriod(repeat.BoundsPeriod, where+".boundsPeriod", t.Effective, t.End, intake.MaxLateness)
 }
 
-// readPeriod passes on the first moment of a period's start, and the last of its end.
-func (t *translation) readPeriod(period *r4.Period, where string, from, until func(where string, at time.Time)) {
+// A day begins this much sooner or later than in UTC, at most.
+const (
+	furthestEast = 14 * time.Hour
+	furthestWest = 12 * time.Hour
+)
+
+// maxAge is how long after authoredOn an order can be admitted.
+const maxAge = 24 * time.Hour
+
+const noZone = "is only a date, and an authoredOn in UTC does not give the hospital's zone: give it a time and a zone, or set time_zone in the hospital's vocabulary"
+
+// readPeriod passes on the first moment of a period's start, and the last of its end. Lasts, unless
+// zero, is how long after its start the order lapses. A date in an unknown zone passes only if no
+// zone would change the answer, for as long as the order can be admitted.
+func (t *translation) readPeriod(period *r4.Period, where string, from, until func(where string, at time.Time), lasts time.Duration) {
 	if period == nil {
 		return
 	}
+	authored, _ := time.Parse(time.RFC3339, text(t.AuthoredOn)) // orderedAt has reported one that is malformed.
+	mayEndInTime := func(end time.Time) bool { return end.Add(-furthestEast).Before(authored.Add(maxAge)) }
 	if period.Start != nil {
-		if first, last, ok := t.span(*period.Start, where); ok {
-			if !first.Equal(last) {
-				t.checkDayHasBegun(where, first)
+		if first, _, guessed, ok := t.span(*period.Start, where); ok {
+			if guessed && (first.Add(furthestWest).After(authored) || lasts != 0 && mayEndInTime(first.Add(lasts))) {
+				t.UnknownZone(where, "has a start that "+noZone)
 			}
 			from(where, first)
 		}
 	}
 	if period.End != nil {
-		if _, last, ok := t.span(*period.End, where); ok {
+		if _, last, guessed, ok := t.span(*period.End, where); ok {
+			if guessed && mayEndInTime(last) {
+				t.UnknownZone(where, "has an end that "+noZone)
+			}
 			until(where, last)
 		}
 	}
 }
 
-// checkDayHasBegun is for a start with no time. Many senders write authoredOn in UTC wherever
-// they are, and west of Greenwich that midnight comes up to 12 hours before their own.
-func (t *translation) checkDayHasBegun(where string, midnight time.Time) {
-	authored, _ := time.Parse(time.RFC3339, text(t.AuthoredOn)) // span has read it.
-	if _, offset := authored.Zone(); offset == 0 && authored.Sub(midnight) < 12*time.Hour {
-		t.Refuse(where, "starts on a day that may not have begun, since an authoredOn in UTC does not give the hospital's zone: give the start a time and a zone")
-	}
-}
-
-// span reads a dateTime. A date alone has no zone, so it is taken in authoredOn's.
-func (t *translation) span(dateTime, where string) (first, last time.Time, ok bool) {
+// span reads a dateTime. A date alone is in the hospital's zone, or else in authoredOn's. If that is
+// UTC the zone is only guessed, since many senders write UTC wherever they are.
+func (t *translation) span(dateTime, where string) (first, last time.Time, guessed, ok bool) {
 	if at, err := time.Parse(time.RFC3339, dateTime); err == nil {
-		return at, at, true
+		return at, at, false, true
 	}
 	if authored, err := time.Parse(time.RFC3339, text(t.AuthoredOn)); err == nil {
 		_, offset := authored.Zone() // Its Location could be this machine's own.
-		if day, err := time.ParseInLocation(time.DateOnly, dateTime, time.FixedZone("", offset)); err == nil {
-			return day, day.AddDate(0, 0, 1).Add(-time.Nanosecond), true
+		if day, err := time.ParseInLocation(time.DateOnly, dateTime, cmp.Or(t.zone, time.FixedZone("", offset))); err == nil {
+			return day, day.AddDate(0, 0, 1).Add(-time.Nanosecond), t.zone == nil && offset == 0, true
 		}
 	}
 	t.Malformed(where, "must have a time and a zone, or be a whole date beside an authoredOn that has them")
-	return first, last, false
+	return first, last, false, false
 }

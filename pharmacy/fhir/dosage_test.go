@@ -68,7 +68,7 @@ func TestAnythingButOneDoseIsRefusedByName(t *testing.T) {
 func TestAnOrdinaryRequestForOneDoseNowPasses(t *testing.T) {
 	tables := intake.Tables{
 		Hospitals: []string{"h1"}, HarmlessPhrases: []string{"pain"},
-		Drugs: []intake.Drug{{ID: "d0003", Codes: []string{"urn:drugs|d0003"}, PerItem: map[string]string{"TAB": "1", "mg": "500"}}},
+		Drugs: []intake.Drug{{ID: "d0003", Codes: []string{"urn:unidose:drug|d0003"}, PerItem: map[string]string{"TAB": "1", "mg": "500"}}},
 	}
 	for _, e := range []edit{
 		dosage(`"text":"Take 2 tablets (1000 mg) by mouth once","route":{"text":"oral"},"asNeededBoolean":false,` +
@@ -85,7 +85,7 @@ func TestAnOrdinaryRequestForOneDoseNowPasses(t *testing.T) {
 
 func TestAnNDCHasOneSpelling(t *testing.T) {
 	for _, code := range []string{"0002-1433-80", "00002-1433-80", "00002143380"} {
-		body := edit{`"urn:drugs","code":"d0003"`, `"http://hl7.org/fhir/sid/ndc","code":"` + code + `"`}.body()
+		body := edit{`"urn:unidose:drug","code":"d0003"`, `"http://hl7.org/fhir/sid/ndc","code":"` + code + `"`}.body()
 		if order, err := orderOf(body, settings.FHIR{}); err != nil || order.Drug != "00002143380" {
 			t.Errorf("%s: got %+v, %v", code, order, err)
 		}

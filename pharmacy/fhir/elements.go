@@ -28,7 +28,7 @@ var elements = []element{
 	honoured("doNotPerform", "Must be false."),
 	honoured("reportedBoolean", "Must be false."),
 	refused("reportedReference", aReport),
-	honoured("medicationCodeableConcept", "The drug.").of(drugCode),
+	honoured("medicationCodeableConcept", theDrug).of(drugCode),
 	honoured("medicationReference", "The drug. It must be a contained Medication.").of(reference),
 	honoured("subject", "The patient.").of(patientID),
 	harmless("encounter"), harmless("supportingInformation"),
@@ -101,7 +101,7 @@ var medicationElements = []element{
 	honoured("resourceType", "Must be Medication."),
 	honoured("id", "Must be what medicationReference names."),
 	harmless("meta"), harmless("language"), harmless("text"), harmless("extension"), harmless("identifier"),
-	honoured("code", "The drug.").of(drugCode),
+	honoured("code", theDrug).of(drugCode),
 	honoured("status", "Must be active."),
 	harmless("manufacturer"), harmless("form"),
 	refused("amount", "makes it unclear whether items or packages are counted"),
@@ -145,6 +145,7 @@ const (
 // These say how an element is honoured.
 const (
 	byItsParts      = "See its parts."
+	theDrug         = "The drug. Its code must have no system, be an NDC, or be declared in `fhir.drug_system` or in the vocabulary's `drug_systems` or `drug`."
 	anInstruction   = "Must be a harmless text, unless the site ignores instructions."
 	aNote           = "Must be a harmless text, unless the site ignores notes."
 	tellsDosesApart = "Tells a next dose from a resend."

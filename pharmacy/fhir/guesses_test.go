@@ -20,7 +20,7 @@ func TestEveryWordingOfAUnitMustBeKnownToMeanTheSame(t *testing.T) {
 	refuseEach(t, []edit{
 		{two, `"value":500,"code":"mg","unit":"µg"`}, {two, `"value":500,"code":"mg","unit":"mg/kg"`},
 		adding(two, `"code":"EA","_code":{"extension":[{"url":"http://hl7.org/fhir/StructureDefinition/originalText","valueString":"box of 10"}]}`),
-	}, intake.Tables{Hospitals: []string{"h1"}, Drugs: []intake.Drug{{ID: "d0003", Codes: []string{"urn:drugs|d0003"}, PerItem: map[string]string{"mg": "5"}}}})
+	}, intake.Tables{Hospitals: []string{"h1"}, Drugs: []intake.Drug{{ID: "d0003", Codes: []string{"urn:unidose:drug|d0003"}, PerItem: map[string]string{"mg": "5"}}}})
 }
 
 func TestADoseThatCannotBeTurnedIntoItemsIsRefused(t *testing.T) {
@@ -61,7 +61,7 @@ func TestAStrengthThatCastsDoubtOnTheQuantityIsRefused(t *testing.T) {
 	}
 	refuseEach(t, []edit{oneMGIn("mL")})
 	for mg, passes := range map[string]bool{"1": true, "10": false} {
-		tables := intake.Tables{Hospitals: []string{"h1"}, Drugs: []intake.Drug{{ID: "d0003", Codes: []string{"urn:drugs|d0003", "|d0003"}, PerItem: map[string]string{"TAB": "1", "mg": mg}}}}
+		tables := intake.Tables{Hospitals: []string{"h1"}, Drugs: []intake.Drug{{ID: "d0003", Codes: []string{"urn:unidose:drug|d0003", "|d0003"}, PerItem: map[string]string{"TAB": "1", "mg": mg}}}}
 		if _, err := orderOf(oneMGIn("TAB").body(), settings.FHIR{}, tables); (err == nil) != passes {
 			t.Errorf("tablets of 1 mg from a bin of %s mg: got %v", mg, err)
 		}

@@ -13,6 +13,7 @@ import (
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/resend"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -33,21 +34,22 @@ type translation struct {
 	*intake.Draft
 	*medicationRequest
 	settings settings.FHIR
+	// zone is the hospital's, or nil if it is not set.
+	zone *time.Location
 }
 
 // A translated request is an order, and the elements that set its period.
 type translated struct {
 	pharmacy.Order
-	period intake.Period
-	// understood says that it has no flaw but one that stops only a new order.
-	understood bool
+	period  intake.Period
+	reading resend.Reading
 	// refusal, unless nil, is the answer if the order turns out not to be a resend.
 	refusal error
 }
 
 // translate reads no clock, so a resend means the same.
 func translate(hospital string, request *medicationRequest, settings settings.FHIR, vocabulary *intake.Vocabulary) (translated, error) {
-	t := &translation{vocabulary.NewDraft(), request, settings}
+	t := &translation{vocabulary.NewDraft(), request, settings, vocabulary.Zone()}
 	if t.DispenseRequest == nil {
 		t.DispenseRequest = &r4.MedicationRequestDispenseRequest{}
 	}
@@ -55,7 +57,7 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	order := pharmacy.Order{
 		Hospital: hospital, Patient: t.patient(hospital), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
 	}
-	t.readPeriod(t.DispenseRequest.ValidityPeriod, dispensePath+".validityPeriod", t.ValidFrom, t.ValidUntil)
+	t.readPeriod(t.DispenseRequest.ValidityPeriod, dispensePath+".validityPeriod", t.ValidFrom, t.ValidUntil, 0)
 	t.readStrength()
 	t.readDosage()
 	for i, note := range t.MedicationRequest.Note {
@@ -77,7 +79,11 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 		}
 		refusal.add(code, p.Where, p.Why)
 	}
-	return translated{Order: order, period: period, understood: t.Understood()}, refusal.err()
+	former := func() []pharmacy.Order {
+		read, _ := translate(hospital, request, settings, vocabulary.Former()) // Its problems are this reading's.
+		return []pharmacy.Order{read.Order}
+	}
+	return translated{Order: order, period: period, reading: resend.Reading{Fields: order, Verdict: t.Verdict, Former: former}}, refusal.err()
 }
 
 // refuseOtherMeanings finds the values that say something else than "release this".
@@ -216,15 +222,17 @@ func (t *translation) drug() string {
 		}
 		concept = *medication
 	}
+	t.DeclareDrugSystem(cmp.Or(t.settings.DrugSystem, defaultDrugSystem))
 	var codes []intake.Code
 	for _, coding := range concept.Coding {
-		code := intake.Code{System: text(coding.System), Value: text(coding.Code)}
-		isFormularys := t.settings.DrugSystem != "" && code.System == t.settings.DrugSystem
-		if isFormularys && t.HasDrugTable() {
-			codes = append(codes, intake.Code{Value: code.Value})
+		if code := text(coding.Code); code != "" {
+			codes = append(codes, intake.Code{System: text(coding.System), Value: code})
 		}
-		if code.Value != "" && (isFormularys || t.settings.DrugSystem == "" || t.HasDrugTable()) {
-			codes = append(codes, code)
+	}
+	if t.settings.DrugSystem != "" && !t.HasDrugTable() && len(codes) > 0 {
+		if codes = slices.DeleteFunc(codes, func(code intake.Code) bool { return !t.IsDeclared(code) }); len(codes) == 0 {
+			t.UndeclaredDrugSystem(medicationPath)
+			return ""
 		}
 	}
 	return t.checked(t.Drug(medicationPath, codes...), medicationPath)
@@ -260,7 +268,7 @@ func (t *translation) amount(q r4.Quantity, path string) intake.Amount {
 
 func (t *translation) orderedAt() string {
 	if t.AuthoredOn == nil {
-		t.Malformed(authoredOnPath, "is required, since only its date can show that a late resend is not a new order")
+		t.Undated(authoredOnPath)
 		return ""
 	}
 	if _, ok := pharmacy.ParseDate(*t.AuthoredOn); !ok || len(*t.AuthoredOn) > len(time.RFC3339Nano) {

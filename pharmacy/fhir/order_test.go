@@ -16,7 +16,7 @@ import (
 
 const (
 	identifier = `"identifier":[{"system":"urn:ehr","value":"o_1"}]`
-	medication = `"medicationCodeableConcept":{"coding":[{"system":"urn:drugs","code":"d0003"}]}`
+	medication = `"medicationCodeableConcept":{"coding":[{"system":"urn:unidose:drug","code":"d0003"}]}`
 	subject    = `"subject":{"reference":"Patient/p1"}`
 	authoredOn = `"authoredOn":"2027-01-04T08:30:00+01:00"`
 	active     = `"status":"active"`
@@ -143,7 +143,7 @@ func TestWhateverCouldChangeTheMeaningIsRefusedByName(t *testing.T) {
 
 func TestSettingsNarrowWhatIsTaken(t *testing.T) {
 	translated := edit{`"code":"d0003"}`, `"code":"d0003"},{"system":"urn:rx","code":"197"}`}.body()
-	if order, err := orderOf(translated, settings.FHIR{DrugSystem: "urn:drugs"}); err != nil || order != goodOrder {
+	if order, err := orderOf(translated, settings.FHIR{DrugSystem: "urn:unidose:drug"}); err != nil || order != goodOrder {
 		t.Errorf("got %+v, %v, want the formulary's code", order, err)
 	}
 	if _, err := orderOf(good, settings.FHIR{DrugSystem: "urn:rx"}); err == nil {

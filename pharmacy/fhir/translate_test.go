@@ -31,7 +31,9 @@ func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 func TestADayDoesNotBeginAtMidnightInUTCJustBecauseTheSenderWritesUTC(t *testing.T) {
 	for _, tomorrow := range []edit{dosage(`"timing":{"event":["2027-01-05"]}`), adding(performer, `"validityPeriod":{"start":"2027-01-05"}`)} {
 		for written, passes := range map[string]bool{
-			"2027-01-05T01:00:00Z": false, "2027-01-05T01:00:00+00:00": false, "2027-01-05T12:00:00Z": true, "2027-01-05T01:00:00-05:00": true,
+			"2027-01-05T01:00:00Z": false, "2027-01-05T01:00:00+00:00": false, "2027-01-05T01:00:00-05:00": true,
+			// By then a dose that was due on that day in Kiribati has lapsed.
+			"2027-01-05T12:00:00Z": strings.Contains(tomorrow.new, "validityPeriod"),
 		} {
 			if _, err := orderOf(strings.Replace(tomorrow.body(), goodOrder.OrderedAt, written, 1), settings.FHIR{}); (err == nil) != passes {
 				t.Errorf("%s, written at %s: %v", tomorrow.new, written, err)
@@ -75,7 +77,7 @@ func TestASitesVocabularyServesFHIRToo(t *testing.T) {
 	ordinary := strings.NewReplacer(
 		subject, `"subject":{"reference":"Patient/e63f","identifier":{"system":"urn:mrn","value":"p1"}}`,
 		performer, `"performer":{"identifier":{"value":"4 EAST"}}`,
-		`"urn:drugs","code":"d0003"}`, `"urn:local","code":"9"},{"system":"http://www.nlm.nih.gov/research/umls/rxnorm","code":"197"}`,
+		`"urn:unidose:drug","code":"d0003"}`, `"urn:local","code":"9"},{"system":"http://www.nlm.nih.gov/research/umls/rxnorm","code":"197"}`,
 		two, `"value":4,"unit":"milligrams","code":"mg"`,
 	).Replace(dosage(`"text":"Morphine for pain"`).body())
 	if order, err := orderOf(ordinary, settings.FHIR{}, tables); err != nil || order != goodOrder {

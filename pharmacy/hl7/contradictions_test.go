@@ -59,7 +59,7 @@ func TestANextDoseThatDiffersInAmountOrTimeIsNoResend(t *testing.T) {
 		{{"ORC-15", "202701040830", "TQ1-7", "202701040400"}, {"ORC-15", "202701040830", "TQ1-7", "202701040800"}},
 	} {
 		first := f.orderOf(t, with(pair[0]...))
-		if f.orderOf(t, with(pair[1]...)) == first || f.orderOf(t, with(append(pair[0], "MSH-7", "202701040900")...)) != first {
+		if f.orderOf(t, with(pair[1]...)) == first || f.orderOf(t, with(append(pair[0], "MSH-7", "202701040900+0000")...)) != first {
 			t.Errorf("%v passes for a resend of %v, or a true resend does not", pair[1], pair[0])
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/mllp"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/resend"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -47,7 +47,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 
 // Service is what the door needs of pharmacy.Service.
 type Service interface {
-	Place(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
+	resend.Desk
 	MaySubmit(grant once.Grant, hospital string) error
 	NoteRefusal(err error, grant once.Grant, what string, about once.About) error
 }

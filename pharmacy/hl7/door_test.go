@@ -93,7 +93,7 @@ func TestAConnectionOutlastsBadMessagesButNotABadToken(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	f.Add(message("d1", "rejected"))
 	f.Add(edit(message("d1", "d2"), "MODE", "AL|AL", "\r", "\n", "2.5.1", "2.3", "o2", `o\X32\`))
-	f.Add(edit(message("d1"), "RDE^O11", "OMP^O09", "RXE||d1^name^L", "RXO|d1||", "083000", "083000.12-0500"))
+	f.Add(edit(message("d1"), "RDE^O11", "OMP^O09", "RXE||d1^name", "RXO|d1||", "083000", "083000.12-0500"))
 	door := newFixture(f)
 	f.Fuzz(func(t *testing.T, text string) {
 		door.placed = nil

@@ -23,6 +23,35 @@ func TestALaterEffectiveTimeHidesNeitherACourseNorAnOverdueDose(t *testing.T) {
 	})
 }
 
+func TestLatenessCountsFromTheDosesOwnStartHoweverLongItsOrderWasHeldUp(t *testing.T) {
+	heldUp := with("TQ1-7", "202701030230", "ORC-9", "202701031230", "ORC-15", "202701031230")
+	newCellDesk(t).want(t, &settings.Tables{}, heldUp, "AE o1:expired")
+}
+
+func TestThePrescribersTimingHidesNothingInThePharmacists(t *testing.T) {
+	const now, week = "^^^" + effectiveNow, "202701110830"
+	refuseEach(t, [][]string{
+		{"RXE-1", "^^^202701010830", "ORC-7", now},
+		{"TQ1-7", "202701010830", "ORC-7", now},
+		{"TQ1-8", "202701050430", "TQ1-7", "202612290830", "ORC-7", now},
+		{"TQ1-8", week, "TQ1-7", effectiveNow, "ORC-7", "^ONCE"},
+		{"TQ1-8", week, "TQ1-7", effectiveNow, "ORC-7", now + "^202701040930"},
+		{"RXE-1", "^^^202701010830", "TQ1-7", effectiveNow},
+		{"ORC-7", now + "^" + week, "TQ1-7", effectiveNow},
+	})
+	f := newFixture(t)
+	f.wantRefusal(t, edit(with("TQ1-7", "202701010830"), "RXE|", "TQ1|||||||"+effectiveNow+"\rRXE|"), "TQ1-7")
+	f.orderOf(t, edit(with("TQ1-7", effectiveNow), "RXE|", "TQ1|||||||202701010830\rRXE|"))
+	f.orderOf(t, with("ORC-7", now+"^"+week, "TQ1-3", "ONCE"))
+	f.orderOf(t, with("ORC-7", "^ONCE^^^"+week, "TQ1-7", effectiveNow))
+}
+
+func TestWithNoStartAnotherEndIsAnotherDose(t *testing.T) {
+	d := newCellDesk(t)
+	d.want(t, &settings.Tables{}, with("TQ1-8", "202701040930"), "AA")
+	d.want(t, &settings.Tables{}, with("TQ1-8", "202701041730"), "AE o1:taken")
+}
+
 func TestOneDoseThatIsDuePassesWheneverItsOrderTookEffect(t *testing.T) {
 	for _, fields := range [][]string{
 		{"ORC-15", "202701010830", "TQ1-7", effectiveNow, "TQ1-8", "202701041030"},

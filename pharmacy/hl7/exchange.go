@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 const (
@@ -44,8 +45,7 @@ type order struct {
 	period   intake.Period
 	// subject is its patient, if that is known to be the hospital's own number.
 	subject string
-	// understood says that it is all read, and has no flaw but one that stops only a new order.
-	understood bool
+	reading resend.Reading
 	// problem is why it has not dispensed. It is also nil until it is placed.
 	problem *problem
 	// refusal, unless nil, becomes its problem if it turns out not to be a resend.
@@ -177,9 +177,11 @@ func (x *exchange) await(ctx context.Context, wait time.Duration) {
 }
 
 func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
-	switch record, err := x.service.Place(ctx, x.grant, o.Order, wait); {
+	switch record, err := o.reading.Place(ctx, x.service, x.grant, o.Order, wait); {
 	case err == nil:
 		o.problem = explainRecord(record)
+	case errors.Is(err, resend.ErrCannotTell):
+		o.problem = passing("cannot_tell", explainProblem(o.reading.FirstGap).text+"; "+err.Error())
 	case o.refusal != nil && pharmacy.IsNoResend(err):
 		o.problem, o.idInUse = o.refusal, errors.Is(err, once.ErrTaken)
 	case errors.Is(err, once.ErrUnauthorized) && o.problem != nil && o.problem.admitted:

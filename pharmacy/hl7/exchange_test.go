@@ -25,7 +25,7 @@ func TestEverySpellingIsTheSameOrder(t *testing.T) {
 		"resent with new MSH": edit(usual, "083100", "091500", "|m1|", "|m2|"),
 		"2.3":                 edit(usual, "RDE^O11^RDE_O11", "RDE^O01", "2.5.1", "2.3"),
 		"2.8":                 edit(usual, "^~\\&", "^~\\&#", "2.5.1", "2.8.2"),
-		"OMP":                 edit(usual, "RDE^O11^RDE_O11", "OMP^O09", "RXE||d1^name^L", "RXO|d1||"),
+		"OMP":                 edit(usual, "RDE^O11^RDE_O11", "OMP^O09", "RXE||d1^name", "RXO|d1||"),
 		"RXE overrules RXO":   edit(usual, "RXE", "RXO|d9||||||||||9\rRXE"),
 		"decimal quantity":    edit(usual, "|2\r", "|2.00\r"),
 		"own offset":          edit(usual, "083000", "033000-0500", "083100", "083100+0100"),
@@ -40,7 +40,7 @@ func TestEverySpellingIsTheSameOrder(t *testing.T) {
 
 func TestORC15DatesAnOrderThatHasNoORC9(t *testing.T) {
 	f := newFixture(t)
-	f.exchange(t, edit(message("d1"), "|20270104083000", "|||||||20270104083000"))
+	f.exchange(t, edit(message("d1"), "|20270104083000", "|||||||20270104083000+0000"))
 	want := usualOrder
 	want.Validity = validity("2027-01-04T08:30:00Z", "2027-01-05T08:30:00Z")
 	if !slices.Equal(f.placed, []pharmacy.Order{want}) {
@@ -80,8 +80,8 @@ func TestAFlawAnywherePlacesNothing(t *testing.T) {
 		"too many":          {message(slices.Repeat([]string{"d1"}, maxOrders+1)...), "AE :malformed"},
 		"cancel":            {edit(two, "NW|o2", "CA|o2"), "AE o1:not_placed o2:unsupported"},
 		"one id twice":      {edit(two, "o2", "o1"), "AE o1:not_placed o1:malformed"},
-		"half a tablet":     {edit(two, "d2^name^L||||||||2", "d2||||||||2.5"), "AE o1:not_placed o2:malformed"},
-		"RXO's quantity":    {edit(two, "RXE||d2^name^L||||||||2", "RXO|d9||||||||||9\rRXE||d2"), "AE o1:not_placed o2:malformed"},
+		"half a tablet":     {edit(two, "d2^name||||||||2", "d2||||||||2.5"), "AE o1:not_placed o2:malformed"},
+		"RXO's quantity":    {edit(two, "RXE||d2^name||||||||2", "RXO|d9||||||||||9\rRXE||d2"), "AE o1:not_placed o2:malformed"},
 		"two drugs, one id": {two + "RXE||d3||||||||1", "AE o1:not_placed o2:malformed"},
 		"drug with no ORC":  {edit(two, "ORC|NW|o1", "NTE|1"), "AE :malformed"},
 		"second patient":    {edit(two, "ORC|NW|o2", "PID|2||p2\rORC|NW|o2"), "AE o1:malformed o2:not_placed"},

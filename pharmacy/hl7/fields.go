@@ -20,8 +20,8 @@ func (r *reading) findFields() *problem {
 		switch {
 		case p != nil:
 			return p
-		case f.where == "" && name != "unit":
-			return final(missingField, "malformed", from.name+" is required")
+		case f.where == "" && name != "unit" && name != "ordered_at":
+			return from.missing()
 		case f.repeated && name != "patient":
 			return final(badField, "malformed", from.name+" must not be repeated")
 		case f.path.Subcomponent == 1 && !f.Part(f.path.Component).Simple():

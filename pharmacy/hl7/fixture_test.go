@@ -113,7 +113,7 @@ const (
 func message(drugs ...string) string {
 	text := head
 	for i, drug := range drugs {
-		text += fmt.Sprintf("ORC|NW|o%d^cpoe|||||||20270104083000\rRXE||%s^name^L||||||||2\rRXR|PO\r", i+1, drug)
+		text += fmt.Sprintf("ORC|NW|o%d^cpoe|||||||20270104083000\rRXE||%s^name||||||||2\rRXR|PO\r", i+1, drug)
 	}
 	return text
 }
@@ -145,6 +145,10 @@ func summary(t *testing.T, ack []byte) string {
 		text += " " + e.Field(6) + ":" + e.Field(5)
 	}
 	return text
+}
+
+func (*fakeDesk) Sendings(context.Context, once.Grant, string, string) ([]pharmacy.Request, error) {
+	return nil, once.ErrNotFound
 }
 
 func (*fakeDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error { return err }

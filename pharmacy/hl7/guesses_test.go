@@ -64,14 +64,6 @@ func TestASitesZoneDoesNotOverruleTheMessagesOffset(t *testing.T) {
 	}
 }
 
-func TestAnOrderWithNoZoneThatEndedBeforeItWasSentHasLapsed(t *testing.T) {
-	f := newFixture(t)
-	f.wantRefusal(t, with("TQ1-8", "202701040730"), "TQ1-8: the time for this dose has passed")
-	f.orderOf(t, with("TQ1-8", "202701040930"))
-	f.orderOf(t, with("TQ1-8", "202701040730+0000")) // The cell's clock judges this one.
-	f.wantRefusal(t, with("TQ1-8", "202701040730", "MSH-7", ""), "TQ1-8")
-}
-
 func TestANameWithAnAmpersandIsNotCutShort(t *testing.T) {
 	refuseEach(t, [][]string{{"PV1-3", "L&D"}, {"RXE-42", "c1&2"}, {"MSH-4", "h1&2"}})
 	newFixture(t, settings.Site{Facility: "h1", Fields: map[string][]string{"cabinet": {"ZPV-1.2"}}}).wantRefusal(t, with("ZPV-1", "x^L&D"), "ZPV-1")

@@ -52,11 +52,8 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 			o.problem = s.check(o, orders, allow)
 		}
 		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders) {
-			if o.understood && o.problem == ownProblem {
-				o.Order = o.AsResend()
-			} else {
-				o.Order = o.Unread()
-			}
+			o.reading.Flawed = o.reading.Flawed || o.problem != ownProblem && o.problem != errSkipsSite
+			o.Order = o.reading.Refused(o.Order)
 			o.refuseUnlessResent(o.problem)
 		}
 		orders = append(orders, o)

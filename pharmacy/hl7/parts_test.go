@@ -37,8 +37,8 @@ func TestTextAddedToAnyPartIsRefusedUnlessThePartIsListedAsHarmless(t *testing.T
 		"RXE-3", "500", "RXE-4", "500", "RXE-5", "mg^milligram^UCUM", "RXE-7", "^Take 2 tablets by mouth now", "RXE-8", "c1", "RXE-11", tablets,
 		"RXE-12", "0", "RXE-25", "250", "RXE-26", "mg", "RXE-30", "UD", "RXE-33", "1", "RXE-34", "TAB", "RXE-40", "c1")...)
 	prescribed := edit(with(append(shared,
-		"RXO-1", "d1^name^L", "RXO-2", "2", "RXO-4", tablets, "RXO-10", "d1", "RXO-11", "2", "RXO-12", tablets, "RXO-18", "250", "RXO-19", "mg")...),
-		"RXE||d1^name^L||||||||2\r", "")
+		"RXO-1", "d1^name", "RXO-2", "2", "RXO-4", tablets, "RXO-10", "d1", "RXO-11", "2", "RXO-12", tablets, "RXO-18", "250", "RXO-19", "mg")...),
+		"RXE||d1^name||||||||2\r", "")
 	f := newFixture(t)
 	for _, accepted := range []string{with("TQ1-1", "1"), encoded, prescribed} {
 		before := f.orderOf(t, accepted)

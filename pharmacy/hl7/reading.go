@@ -1,6 +1,7 @@
 package hl7
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // doorName is this door in an order's pharmacy.Origin.
@@ -27,8 +29,8 @@ type reading struct {
 	found map[string]field
 	// sentAt is MSH-7, or zero. If it has no offset, it is read as UTC.
 	sentAt time.Time
-	// zoneGuessed says that a start or an end was read as UTC, for want of any zone.
-	zoneGuessed bool
+	// zone is the site's or the hospital's, or nil if neither is set.
+	zone *time.Location
 	// numbers are those that the message gives the order, besides its id.
 	numbers []string
 }
@@ -70,7 +72,11 @@ func (s *site) readNames(o *order, scope er7.Message) (*reading, *problem) {
 	if p := r.findFields(); p != nil {
 		return nil, p
 	}
-	r.Draft = s.vocabularies.Of(o.Hospital).NewDraft()
+	vocabulary := s.vocabularies.Of(o.Hospital)
+	if s.former {
+		vocabulary = vocabulary.Former()
+	}
+	r.Draft, r.zone = vocabulary.NewDraft(), cmp.Or(s.zone, vocabulary.Zone())
 	if r.readPatient(); len(r.Problems) == 0 {
 		o.subject = o.Patient
 	}
@@ -94,9 +100,11 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 	if o.period.NotBeforeNS != 0 {
 		o.SendersClockNS = r.sendersClockNS()
 	}
-	// The cell's clock can't judge an end in an unknown zone, but MSH-7 is in the same zone.
-	o.ResendOnly = r.zoneGuessed && o.period.NotAfterNS != 0 && time.Unix(0, o.period.NotAfterNS).Before(r.sentAt)
-	if o.understood = r.Understood(); len(r.Problems) > 0 {
+	o.reading = resend.Reading{Fields: o.Order, Verdict: r.Verdict, Former: func() []pharmacy.Order { return s.readFormerly(scope) }}
+	switch {
+	case o.OrderedAt == "":
+		return s.sources["ordered_at"].missing()
+	case len(r.Problems) > 0:
 		return explainProblem(r.Problems[0])
 	}
 	return nil
@@ -106,8 +114,13 @@ func (r *reading) checkSegments() {
 	seen := map[string]bool{}
 	for _, segment := range r.scope {
 		name := segment.Name()
-		if !r.Understood() {
+		if r.Flawed {
 			return
+		}
+		if name == "RXE" { // An RDE has the prescriber's timing before it, and the pharmacist's in and after it.
+			seen["TQ1"] = false
+			r.Restate("TQ1-11")
+			r.PharmacistSpeaks()
 		}
 		if name[0] == 'Z' {
 			continue
@@ -125,10 +138,6 @@ func (r *reading) checkSegments() {
 			r.checkFields(segment, segments[i].fields)
 		}
 		seen[name] = true
-		if name == "RXE" { // An RDE has the prescriber's timing before it, and the pharmacist's after.
-			seen["TQ1"] = false
-			r.Restate("TQ1-11")
-		}
 	}
 }
 
@@ -136,7 +145,7 @@ func (r *reading) checkFields(segment er7.Segment, allowed rules) {
 	for number, values := range segment.Fields() {
 		for _, value := range values {
 			f := field{Value: value, segment: segment, number: number, where: nameOf(segment, number), repeated: len(values) > 1}
-			if allowed.apply(r, f); !r.Understood() {
+			if allowed.apply(r, f); r.Flawed {
 				return
 			}
 		}

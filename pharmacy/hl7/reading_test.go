@@ -40,7 +40,7 @@ func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 		{[]string{"TQ1-7", "202701050400-0500"}, tomorrow},
 		{[]string{"ORC-7", "^^^202701050900"}, tomorrow},
 		{[]string{"RXE-1", "^^^202701050900"}, tomorrow},
-		{[]string{"ORC-15", "202701050900", "TQ1-7", "202701040900"}, tomorrow},
+		{[]string{"ORC-15", "202701050900", "TQ1-7", "202701041000"}, validity("2027-01-05T09:00:00Z", "2027-01-05T10:00:00Z")},
 		{[]string{"TQ1-8", "20270103090000"}, ended},
 		{[]string{"ORC-7", "^^^^20270103090000", "TQ1-8", "20270105"}, ended},
 		{[]string{"RXE-1", "^^^^20270103090000"}, ended},
@@ -97,7 +97,7 @@ func TestASitesOrdinaryOrderPassesWithOnlyItsConfiguration(t *testing.T) {
 	})
 	ordinary := func(fields ...string) string {
 		return with(append([]string{
-			"MSH-4", "ST MARY", "PID-3", "88^^^COUNTY^MR~p1^^^STMARY&1.2.3&ISO^MR~77^^^STMARY^AN", "PV1-3", "4 EAST^12^B",
+			"MSH-4", "ST MARY", "MSH-7", "20270104033100", "PID-3", "88^^^COUNTY^MR~p1^^^STMARY&1.2.3&ISO^MR~77^^^STMARY^AN", "PV1-3", "4 EAST^12^B",
 			"ORC-1", "RE", "ORC-2", "1000^OE", "ORC-3", "9999^RX", "ORC-5", "ORDERED", "ORC-9", "202701040330",
 			"RXE-2", "00047040230^Ampicillin 250 mg^NDC", "RXE-3", "500", "RXE-5", "mg", "RXE-11", "TAB", "RXE-42", "4 EAST",
 			"TQ1-3", "1X", "TQ1-7", "202701040330", "NTE-3", "Verified by pharmacy.",

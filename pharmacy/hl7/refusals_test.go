@@ -12,7 +12,7 @@ import (
 // with returns a message of one order, two of d1, with each field named set to the
 // value after it. A segment that the message lacks is added at its end.
 func with(fieldsAndValues ...string) string {
-	lines := strings.Split(strings.TrimSuffix(edit(message("d1"), "|MODE", "||"), "\r"), "\r")
+	lines := strings.Split(strings.TrimSuffix(edit(message("d1"), "|MODE", "||", "083100|", "083100+0000|"), "\r"), "\r")
 	for i := 0; i < len(fieldsAndValues); i += 2 {
 		name, digits, _ := strings.Cut(fieldsAndValues[i], "-")
 		number, _ := strconv.Atoi(digits)
@@ -75,7 +75,7 @@ func TestAnAmountThatIsNotACountOfItemsIsRefused(t *testing.T) {
 		{"RXE-5", "mg/kg", "RXE-3", "2"},
 		{"RXE-4", "2", "RXE-3", "1", "RXE-10", "1"},
 	})
-	newFixture(t).wantRefusal(t, edit(message("d1"), "RDE^O11^RDE_O11", "OMP^O09", "RXE||d1^name^L", "RXO|d1||", "|2\r", "|2|BOX\r"), "RXO-12")
+	newFixture(t).wantRefusal(t, edit(message("d1"), "RDE^O11^RDE_O11", "OMP^O09", "RXE||d1^name", "RXO|d1||", "|2\r", "|2|BOX\r"), "RXO-12")
 }
 
 func TestAnOrderThatIsHeldStoppedOrDoneIsRefused(t *testing.T) {
@@ -104,10 +104,6 @@ func TestACourseOrAnAsNeededOrderIsRefused(t *testing.T) {
 		{"RXO-2", "1", "RXO-4", "TAB"},
 	})
 	newFixture(t).wantRefusal(t, with("TQ1-3", "ONCE")+"TQ1|2||ONCE\r", "TQ1")
-}
-
-func TestALaterStartWithNoTimeZoneIsRefused(t *testing.T) {
-	refuseEach(t, [][]string{{"TQ1-7", "202701041230"}, {"ORC-15", "202701050830"}, {"ORC-7", "^^^20270105"}})
 }
 
 func TestFreeTextThatMightChangeTheDoseIsRefused(t *testing.T) {
@@ -155,7 +151,7 @@ func TestAnOrdinaryOrderForOneDoseNowPasses(t *testing.T) {
 		with("TQ1-2", "1", "TQ1-3", "Once&once only&HL70335", "TQ1-4", "0830", "TQ1-7", "202701040830", "TQ1-8", "202701040830", "TQ1-9", "S^Stat", "TQ1-14", "1"),
 		with("ORC-5", "IP", "ORC-7", "1^ONCE^X1^20270104083000^^S", "RXE-1", "2&TAB^STAT", "ORC-12", "123^Ward^Ada", "RXE-19", `""`),
 		with("AL1-3", "penicillin", "DG1-3", "R52^Pain^I10", "OBX-5", "70", "ZRX-1", "anything", "MSH-18", "8859/1"),
-		edit(with("TQ1-3", "ONCE"), "RXE|", "TQ1|1||ONCE\rRXO|d9|4||TAB|||||||4\rRXR|PO\rRXE|", "name^L|", "name^L|2"),
+		edit(with("TQ1-3", "ONCE"), "RXE|", "TQ1|1||ONCE\rRXO|d9|4||TAB|||||||4\rRXR|PO\rRXE|", "name|", "name|2"),
 	} {
 		f := newFixture(t)
 		if got := f.exchange(t, text); got != "AA" || f.placed[0].Quantity != 2 || f.placed[0].Drug != "d1" {

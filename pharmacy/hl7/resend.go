@@ -2,8 +2,10 @@ package hl7
 
 import (
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
@@ -38,6 +40,17 @@ func (s *site) readsFrom(matches func(er7.Path) bool) bool {
 		}
 	}
 	return false
+}
+
+// readFormerly reads an order as a build of format 7 did. That needed no time_zone, so the site's may be newer.
+func (s *site) readFormerly(scope er7.Message) (orders []pharmacy.Order) {
+	for _, zone := range slices.Compact([]*time.Location{s.zone, nil}) {
+		former, o := *s, &order{}
+		former.zone, former.former = zone, true
+		former.readOrder(o, scope)
+		orders = append(orders, o.Order)
+	}
+	return orders
 }
 
 // refuseUnlessResent leaves the order to be placed, but only as a resend.

@@ -2,12 +2,14 @@ package hl7
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
@@ -42,6 +44,19 @@ func (d *cellDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, 
 		d.released++
 	}
 	return &pharmacy.Record{State: d.cell.Lookup(order.OrderID).State}, nil
+}
+
+func (d *cellDesk) Sendings(_ context.Context, _ once.Grant, hospital, id string) ([]pharmacy.Request, error) {
+	task := &wire.Task{}
+	if err := task.UnmarshalVT(d.cell.Record(hospital, id)); err != nil {
+		return nil, err
+	}
+	requests := make([]pharmacy.Request, 1+len(task.Resends))
+	err := requests[0].UnmarshalBinary(task.Request)
+	for i, resend := range task.Resends {
+		err = errors.Join(err, requests[i+1].UnmarshalBinary(resend.Request))
+	}
+	return requests, err
 }
 
 // want sends a message to a door that has just started with those tables.
@@ -133,9 +148,18 @@ func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *tes
 			{"p1^", "p2^"}, {"^h1^", "^OTHER^"}, {"|c1^", "|c2^"}, {"d1^", "d2^"}, {"|2\r", "|3\r"},
 			{"083000", "082900"}, {"NW", "CA"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
 		} {
+			unlisted := map[string]bool{
+				"^h1^": true, "|c1^": true, "RXR|PO": true, "d1^": lacking.Drugs != nil,
+				"p1^": lacking.PatientIDAuthorities != nil || lacking.PatientIDType != "",
+			}
+			want := "AE"
+			if unlisted[change[0]] {
+				want = "AR o1:cannot_tell"
+			}
 			f := newConfiguredFixture(t, tables)
-			if f.service = d; !strings.HasPrefix(f.exchange(t, edit(resend, change...)), "AE") {
-				t.Errorf("with %+v, a message with %q passed for the resend", lacking, change)
+			f.service = d
+			if got := f.exchange(t, edit(resend, change...)); !strings.HasPrefix(got, want) {
+				t.Errorf("with %+v, a message with %q got %s, want %s", lacking, change, got, want)
 			}
 		}
 		d.want(t, tables, edit(resend, "o1", "o2"), "AE o2:unsupported")
@@ -187,8 +211,10 @@ func TestAResendGetsItsRecordThoughItsSiteNowHasTooMuchToRead(t *testing.T) {
 // The record's dose left at c1, so a nurse who was told AA would wait at another drawer in vain.
 func TestAnOrderForAWardThatTheTablesLackDoesNotPassForTheOneAtAnotherCabinet(t *testing.T) {
 	d, tables := withNoDigest(t), vocabulary(intake.Tables{Wards: map[string]string{"4E": "c1"}})
-	d.want(t, tables, edit(message("d1"), "|c1^", "|9W^"), "AE o1:unsupported")
-	d.want(t, tables, edit(message("d1"), "|c1^", "|c2^"), "AE o1:unsupported")
+	d.want(t, tables, edit(message("d1"), "|c1^", "|9W^"), "AR o1:cannot_tell")
+	d.want(t, tables, edit(message("d1"), "|c1^", "|c2^"), "AR o1:cannot_tell")
+	listed := vocabulary(intake.Tables{Wards: map[string]string{"4E": "c1", "9W": "c9"}})
+	d.want(t, listed, edit(message("d1"), "|c1^", "|9W^"), "AE o1:taken")
 	d.want(t, tables, edit(message("d1"), "|c1^", "|4E^"), "AA")
 }
 

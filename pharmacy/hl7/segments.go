@@ -9,7 +9,7 @@ var segments = []segmentRules{
 		honoured(3, "sending application", "Stands in for a missing namespace of the order's id.", nil).of(whole),
 		honoured(4, "sending facility", "Chooses the site's table, and is the hospital.", nil).of(facility),
 		harmless(5, 6, "receiving application and facility"),
-		honoured(7, "time of message", "Its offset is that of times with none, and must agree with the site's zone.", nil),
+		honoured(7, "time of message", "Its offset is that of times with none, and must agree with the site's `time_zone`. With neither, a start or an end needs an offset of its own.", nil),
 		honoured(8, "security", "The token.", nil),
 		honoured(9, "message type", "Must be RDE^O11, RDE^O01 or OMP^O09.", nil).of(messageType),
 		harmless(10, 10, "control id"),
@@ -64,7 +64,7 @@ var segments = []segmentRules{
 		honoured(3, "repeat pattern", meansOnce, (*reading).repeatPattern).of(pattern),
 		honoured(4, "explicit time", "Must be the time of day of TQ1-7.", (*reading).explicitTime),
 		refused(5, 6, "relative time, service duration", aCourse),
-		honoured(7, "start", "When the dose is due.", (*reading).start),
+		honoured(7, "start", whenDue, (*reading).start),
 		honoured(8, "end", "Nothing is admitted after it.", (*reading).end),
 		oneOf(9, "priority", priorities...),
 		refused(10, 10, "condition", aCondition),
@@ -74,7 +74,7 @@ var segments = []segmentRules{
 		honoured(14, "total occurrences", "Must be 1.", (*reading).occurrences),
 	),
 	fieldByField("RXO", "the prescriber's order",
-		honoured(1, "requested give code", "The drug, unless there is an RXE.", nil).of(drugCode),
+		honoured(1, "requested give code", "The drug, unless there is an RXE. "+declaredSystem, nil).of(drugCode),
 		honoured(2, "requested give amount", checkedAsDose+" RXE-3 overrules it.", unlessEncoded(3, dose(4))),
 		honoured(3, "maximum give amount", "Must equal RXO-2. RXE-3 overrules it.", unlessEncoded(3, (*reading).maximum)),
 		honoured(4, "give units", "The unit of RXO-2. RXE-3 overrules it.", (*reading).requestedGiveUnits).of(whole),
@@ -111,7 +111,7 @@ var segments = []segmentRules{
 	).atMostOnce(),
 	fieldByField("RXE", "the pharmacist's encoded order",
 		honoured(1, "quantity/timing", "See TQ below.", (*reading).timing).of(whole),
-		honoured(2, "give code", "The drug.", nil).of(drugCode),
+		honoured(2, "give code", "The drug. "+declaredSystem, nil).of(drugCode),
 		honoured(3, "give amount", checkedAsDose, dose(5)),
 		honoured(4, "maximum give amount", "Must equal RXE-3.", (*reading).maximum),
 		honoured(5, "give units", "The unit of RXE-3.", unitOf(3)).of(whole),
@@ -186,7 +186,7 @@ var timingComponents = rules{
 	honoured(1, "quantity", checkedAsDose, (*reading).timedQuantity).of(quantity),
 	honoured(2, "interval", meansOnce+" It may have no explicit time.", (*reading).interval),
 	honoured(3, "duration", "Must be X1.", (*reading).duration),
-	honoured(4, "start", "When the dose is due.", (*reading).start),
+	honoured(4, "start", whenDue, (*reading).start),
 	honoured(5, "end", "Nothing is admitted after it.", (*reading).end),
 	oneOf(6, "priority", priorities...),
 	refused(7, 7, "condition", aCondition),
@@ -202,6 +202,8 @@ var priorities = []string{"S", "A", "R", "T", "STAT", "ASAP", "ROUTINE", "AS SOO
 // These say how a field is honoured.
 const (
 	checkedAsDose        = "Checked against the quantity, as one dose."
+	declaredSystem       = "Its code must have no system, be an NDC, or be declared in the vocabulary's `drug_systems` or `drug`."
+	whenDue              = "Nothing is released before it. When the dose is due: the pharmacist's, in or after the RXE, overrules the prescriber's."
 	meansOnce            = "Must mean a single dose."
 	givesStrength        = "Turns a dose in mg into items, to be checked against the quantity."
 	givesStrengthOfItems = "The strength is used only if this unit counts items."

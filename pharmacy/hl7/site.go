@@ -26,6 +26,8 @@ type site struct {
 	vocabularies       intake.Vocabularies
 	// idsElsewhere has, in the default site, the hospitals whose own sites take an order's id from another field.
 	idsElsewhere []string
+	// former is set only in the copies that readFormerly makes.
+	former bool
 }
 
 // A source is where one field of an order is.
@@ -67,10 +69,8 @@ func newSite(setting settings.Site) (s *site, err error) {
 	if len(s.controls) == 0 {
 		s.controls = []string{"NW"}
 	}
-	if setting.TimeZone != "" {
-		if s.zone, err = time.LoadLocation(setting.TimeZone); err != nil {
-			return nil, err
-		}
+	if s.zone, err = intake.LoadZone(setting.TimeZone); err != nil {
+		return nil, err
 	}
 	fields := settings.UsualFields()
 	maps.Copy(fields, setting.Fields)
@@ -91,6 +91,10 @@ func newSite(setting settings.Site) (s *site, err error) {
 // of reads MSH-4 as the hospital is read, or a spelling could name a hospital and skip its site.
 func (s sites) of(header er7.Segment) *site {
 	return cmp.Or(s[valueOf(header, 4).String()], s[settings.AnyFacility])
+}
+
+func (from source) missing() *problem {
+	return final(missingField, "malformed", from.name+" is required")
 }
 
 // find looks only in the first of its segments that is there. An RDE carries the

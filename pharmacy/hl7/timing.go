@@ -23,6 +23,9 @@ func (r *reading) readDate() {
 		r.Malformed("MSH-7", err.Error())
 	}
 	text, name := r.text("ordered_at"), r.site.sources["ordered_at"].name
+	if text == "" {
+		return
+	}
 	orderedAt, err := er7.ParseTime(text, r.zoneOf(name, text))
 	if err != nil {
 		r.Malformed(name, err.Error())
@@ -35,7 +38,7 @@ func (r *reading) sent() string { return valueOf(r.scope.Header(), 7).String() }
 
 // sendersClockNS returns MSH-7, or zero if the message has none.
 func (r *reading) sendersClockNS() int64 {
-	sent, _, err := er7.ParseSpan(r.sent(), cmp.Or(r.site.zone, time.UTC))
+	sent, _, err := er7.ParseSpan(r.sent(), cmp.Or(r.zone, time.UTC))
 	if err != nil {
 		return 0
 	}
@@ -51,11 +54,11 @@ func hasOffset(text string) bool { return strings.ContainsAny(text, "+-") }
 // MSH-7. With neither, it is UTC.
 func (r *reading) zoneOf(where, text string) *time.Location {
 	if !hasOffset(r.sent()) {
-		return cmp.Or(r.site.zone, time.UTC)
+		return cmp.Or(r.zone, time.UTC)
 	}
 	_, offset := r.sentAt.Zone() // Its Location could be this machine's own.
 	zone := time.FixedZone("", offset)
-	sites := cmp.Or(r.site.zone, zone)
+	sites := cmp.Or(r.zone, zone)
 	if _, then := r.sentAt.In(sites).Zone(); then == offset {
 		return sites
 	}
@@ -66,17 +69,15 @@ func (r *reading) zoneOf(where, text string) *time.Location {
 	return zone
 }
 
-// span reads a time as the first and last moments that it stands for. If nothing gives
-// its zone, that is guessed, and the time can be compared only with MSH-7.
-func (r *reading) span(f field) (first, last time.Time, guessed bool) {
+// span reads a start or an end as the first and last moments that it stands for.
+func (r *reading) span(f field) (first, last time.Time) {
 	first, last, err := er7.ParseSpan(f.String(), r.zoneOf(f.where, f.String()))
-	guessed = r.site.zone == nil && !hasOffset(r.sent()+f.String())
-	if r.zoneGuessed = r.zoneGuessed || guessed; err != nil {
+	if err != nil {
 		r.Malformed(f.where, err.Error())
-	} else if guessed && r.sentAt.IsZero() {
-		r.Refuse(f.where, "has no time zone, and there is no MSH-7 to compare it with")
+	} else if r.zone == nil && !hasOffset(r.sent()+f.String()) {
+		r.UnknownZone(f.where, "has no offset, and nor has MSH-7: send one, or set time_zone in the facility's hl7_site")
 	}
-	return first, last, guessed
+	return first, last
 }
 
 // nearClockChange reports whether the clocks of the time's zone are changed within an hour of it.
@@ -86,16 +87,14 @@ func nearClockChange(t time.Time) bool {
 	return before != after
 }
 
-// notBefore reads a time before which the dose must not leave. If we took 13:00 in New
-// York for 13:00 UTC, the dose would leave five hours early. So with no zone to go by,
-// the time must be no later than the message's own, which is in the same zone. The same
-// goes for a time that the site's clocks skip or show twice, as summer time begins or ends.
+// notBefore reads a time before which the dose must not leave. One that the site's clocks skip
+// or show twice, as summer time begins or ends, must be no later on the wall than the message's own.
 func (r *reading) notBefore(f field) time.Time {
-	first, _, guessed := r.span(f)
+	first, _ := r.span(f)
 	onTheWall, _, _ := er7.ParseSpan(f.String(), time.UTC)
 	_, offset := r.sentAt.Zone()
 	sentOnTheWall := r.sentAt.Add(time.Duration(offset) * time.Second)
-	if (guessed || !hasOffset(f.String()) && nearClockChange(first)) && onTheWall.Sub(sentOnTheWall) > sameMoment {
+	if !hasOffset(f.String()) && nearClockChange(first) && onTheWall.Sub(sentOnTheWall) > sameMoment {
 		r.Refuse(f.where, "is later than MSH-7, so the dose is not due yet; send the order when it is")
 	}
 	return first
@@ -108,7 +107,7 @@ func (r *reading) effective(f field) { r.Effective(f.where, r.notBefore(f)) }
 func (r *reading) validFrom(f field) { r.ValidFrom(f.where, r.notBefore(f)) }
 
 func (r *reading) end(f field) {
-	_, last, _ := r.span(f)
+	_, last := r.span(f)
 	r.End(f.where, last)
 }
 

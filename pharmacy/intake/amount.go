@@ -54,7 +54,7 @@ func (d *Draft) Quantity(a Amount) int64 {
 	}
 	switch items := d.items(value, a.unit(), d.perItem); {
 	case items == nil:
-		d.Refuse(a.UnitWhere, "must count what the bin holds, as TAB, CAP or EA do, or be a unit that the site's vocabulary gives for this drug")
+		d.lack(GapAmount, a.UnitWhere, "must count what the bin holds, as TAB, CAP or EA do, or be a unit that the site's vocabulary gives for this drug")
 	case !items.IsInt() || items.Cmp(big.NewRat(maxItems, 1)) > 0:
 		d.Malformed(a.Where, "must come to a whole number of items from 1 to 1000")
 	default:
@@ -148,7 +148,7 @@ func (d *Draft) Dose(a Amount) {
 	items := d.itemsOfDose(value, a)
 	switch quantity := big.NewRat(d.quantity, 1); {
 	case items == nil:
-		d.Refuse(a.UnitWhere, "gives a dose that cannot be turned into a number of items: the message or the site's vocabulary must say how much one item holds")
+		d.lack(GapAmount, a.UnitWhere, "gives a dose that cannot be turned into a number of items: the message or the site's vocabulary must say how much one item holds")
 	case items.Cmp(quantity) > 0 || items.Cmp(big.NewRat(d.quantity-1, 1)) <= 0:
 		d.Refuse(a.Where, "is one dose, and "+d.stated.Where+" is not the number of items that it needs")
 	case items.Cmp(quantity) != 0:

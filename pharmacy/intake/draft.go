@@ -7,10 +7,7 @@
 // that is sent again means the same.
 package intake
 
-import (
-	"math/big"
-	"slices"
-)
+import "math/big"
 
 // Treatment is what a door does with one field of a message.
 type Treatment string
@@ -33,8 +30,6 @@ type Problem struct {
 	Where, Why string
 	// Malformed says that the value is wrong in itself, rather than more than we can do.
 	Malformed bool
-	// ifNew says that the order may have been admitted, under earlier tables or by an earlier build.
-	ifNew bool
 }
 
 // A Draft gathers what a message says about one order. Each method is told where the
@@ -45,8 +40,11 @@ type Draft struct {
 	toldOfDose []string
 
 	Problems []Problem
+	Verdict
 
 	vocabulary *Vocabulary
+	// drugSystems are the formulary's own at this door, besides the vocabulary's.
+	drugSystems []string
 	// perItem is how much one item of the drug holds, by unit, as the site's table says.
 	perItem map[string]*big.Rat
 	// strength is the same, as the message says, though perhaps of another product.
@@ -62,24 +60,3 @@ type Draft struct {
 
 // NewDraft begins an order in this vocabulary.
 func (v *Vocabulary) NewDraft() *Draft { return &Draft{vocabulary: v} }
-
-// Refuse notes that a field says more than an order can.
-func (d *Draft) Refuse(where, why string) {
-	d.Problems = append(d.Problems, Problem{Where: where, Why: why})
-}
-
-// Malformed notes that a field cannot be read.
-func (d *Draft) Malformed(where, why string) {
-	d.Problems = append(d.Problems, Problem{Where: where, Why: why, Malformed: true})
-}
-
-// refuseIfNew is Refuse for what may once have been admitted, such as a name that earlier tables had. The
-// reading goes on, with what can be made of it, so that the order can still be compared with its id's record.
-func (d *Draft) refuseIfNew(where, why string) {
-	d.Problems = append(d.Problems, Problem{Where: where, Why: why, ifNew: true})
-}
-
-// Understood reports whether the message has no problem so far, but for those that stop only a new order.
-func (d *Draft) Understood() bool {
-	return !slices.ContainsFunc(d.Problems, func(p Problem) bool { return !p.ifNew })
-}

@@ -21,7 +21,12 @@ func (d *Draft) Occurrence(numbers []string) string {
 	if len(numbers) == 0 {
 		return ""
 	}
-	return Digest(slices.Compact(slices.Sorted(slices.Values(numbers)))...)
+	numbers = slices.Compact(slices.Sorted(slices.Values(numbers)))
+	if d.vocabulary.former {
+		sum := sha256.Sum256(fmt.Appendf(nil, "%q", numbers))
+		return hex.EncodeToString(sum[:12])
+	}
+	return Digest(numbers...)
 }
 
 // Digest returns a short text that stands for these texts, in this order.

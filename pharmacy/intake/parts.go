@@ -11,13 +11,24 @@ import (
 // that say one thing, such as a unit's code, its name and its second coding, and a test
 // of whether we know a text to mean that. A word that we don't know never agrees.
 func (d *Draft) Understand(where, why string, known func(text string) bool, texts ...string) bool {
-	for _, text := range texts {
-		if text != "" && !known(text) {
-			d.Refuse(where, why)
-			return false
-		}
+	understood := allKnown(known, texts)
+	if !understood {
+		d.Refuse(where, why)
 	}
-	return true
+	return understood
+}
+
+// lookUp is Understand for texts that a vocabulary can list.
+func (d *Draft) lookUp(gap Gap, where, why string, known func(text string) bool, texts ...string) bool {
+	listed := allKnown(known, texts)
+	if !listed {
+		d.lack(gap, where, why)
+	}
+	return listed
+}
+
+func allKnown(known func(text string) bool, texts []string) bool {
+	return !slices.ContainsFunc(texts, func(text string) bool { return text != "" && !known(text) })
 }
 
 // OneOf refuses a coded value unless each of its wordings is among those allowed.

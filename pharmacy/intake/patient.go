@@ -58,8 +58,8 @@ func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) strin
 			continue
 		}
 		// To pass over it could chart the patient under a second id, with a second daily limit.
-		if len(d.vocabulary.tables.PatientIDAuthorities) == 0 && !d.CheckAuthority(where, hospital, id) {
-			return ""
+		if len(d.vocabulary.tables.PatientIDAuthorities) == 0 {
+			d.CheckAuthority(where, hospital, id)
 		}
 		values = append(values, id.Value)
 	}
@@ -67,30 +67,35 @@ func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) strin
 	case 1:
 		return values[0]
 	case 0:
-		d.refuseIfNew(where, "has no identifier of the type and authority by which this hospital knows a patient")
+		d.lack(GapPatient, where, "has no identifier of the type and authority by which this hospital knows a patient: see the vocabulary's patient_id_type and patient_id_authorities")
 		if d.vocabulary != plain {
-			return plain.NewDraft().Patient(where, hospital, identifiers...)
+			unset := plain.NewDraft()
+			if patient := unset.Patient(where, hospital, identifiers...); len(unset.Problems) == 0 {
+				return patient
+			}
 		}
 	default:
-		d.Refuse(where, "has several identifiers that could be the hospital's own, and the site's vocabulary does not say which")
+		if !d.Gaps.Has(GapAuthority) { // That is the cause, and has been noted.
+			d.lack(GapPatient, where, "has several identifiers that could be the hospital's own, and the site's vocabulary does not say which")
+		}
+		d.Gaps |= GapPatient
 	}
 	return ""
 }
 
 // CheckAuthority refuses an identifier that says whose number it is, unless that is the
 // hospital or one of its vocabulary's authorities. Elsewhere the number is somebody else's.
-func (d *Draft) CheckAuthority(where, hospital string, id Identifier) (ours bool) {
+func (d *Draft) CheckAuthority(where, hospital string, id Identifier) {
 	names := id.Authority
 	if cmp.Or(names...) == "" {
 		names = id.Assigner
 	}
-	ours = cmp.Or(names...) == "" || slices.ContainsFunc(names, func(name string) bool {
+	ours := cmp.Or(names...) == "" || slices.ContainsFunc(names, func(name string) bool {
 		return name != "" && (name == hospital || name == PatientIDs || slices.Contains(d.vocabulary.tables.PatientIDAuthorities, name))
 	})
 	if !ours {
-		d.Refuse(where, "has an identifier that another authority than the hospital assigned: if it is the hospital's own, list that authority in the vocabulary's patient_id_authorities")
+		d.lack(GapAuthority, where, "has an identifier that another authority than the hospital assigned: if it is the hospital's own, list that authority in the vocabulary's patient_id_authorities")
 	}
-	return ours
 }
 
 // OwnsPatientIDs reports whether the id in a FHIR reference is the hospital's number for the patient.
@@ -127,7 +132,7 @@ func (d *Draft) Cabinet(where, ward string) string {
 		return cabinet
 	}
 	if len(wards) > 0 && !slices.Contains(slices.Collect(maps.Values(wards)), ward) {
-		d.refuseIfNew(where, "is not in the site's table of wards")
+		d.lack(GapCabinet, where, "is not in the site's table of wards")
 		if once.CheckName("", ward) != nil { // A ward's name may be any text, so that is no second problem.
 			return ""
 		}

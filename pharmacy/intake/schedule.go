@@ -6,16 +6,14 @@ import (
 )
 
 const (
-	// maxLateness is how long after it was due a dose with no end of its own may be released.
-	maxLateness = 24 * time.Hour
+	// MaxLateness is how long after it was due a dose with no end of its own may be released.
+	MaxLateness = 24 * time.Hour
 	// minPeriod is for the senders that give a single dose the same start and end.
 	minPeriod = 5 * time.Minute
 	// maxSinglePeriod is the longest dosing period that is taken for one dose when the
 	// message does not say "once". A longer one is a course whose frequency we were not told.
 	maxSinglePeriod = 24 * time.Hour
 )
-
-const overADay = "is over a day after the start, and nothing says that there is only one dose"
 
 // onceCodes are the codes and names that mean a single dose. The number is SNOMED CT's "single event".
 var onceCodes = []string{
@@ -52,18 +50,36 @@ func (b bound) nanoseconds() int64 {
 	return cmp.Or(int64(b.at.Sub(time.Unix(0, 0))), 1)
 }
 
-// A schedule is what a message says about when. It may say so in several places, and
-// all of them hold.
+// A timing is what one author says about when the dose is given.
+type timing struct {
+	// An author may say it twice. These are then the earliest start and the latest end.
+	start, end bound
+	once       bool
+}
+
+// over fills in what a timing leaves out from the one that it overrules. A "once" belongs to
+// its author's period, and says nothing of one that another author has ended.
+func (t timing) over(under timing) timing {
+	return timing{start: cmp.Or(t.start, under.start), end: cmp.Or(t.end, under.end), once: t.once || under.once && !t.end.given()}
+}
+
+// A schedule is what a message says about when. It may say so in several places. Every
+// bound holds, but only one timing says when the dose is due, and whether it is one dose.
 type schedule struct {
-	// start and end are those of the dosing, and validFrom and validUntil those of the
+	// start and end are the narrowest of the dosing, and validFrom and validUntil those of the
 	// permission to dispense.
 	start, end, validFrom, validUntil bound
 	// starts has every start that was given. The latest of them is start.
 	starts []time.Time
-	// due is the latest start that the dose's own timing gives.
-	due  bound
-	once bool
+	// own is the timing that is being read, and prescribed the one that it overrules.
+	own, prescribed timing
 }
+
+// PharmacistSpeaks notes that any timing from here on is the pharmacist's, which overrules the prescriber's.
+func (d *Draft) PharmacistSpeaks() { d.schedule.prescribed, d.schedule.own = d.schedule.own, timing{} }
+
+// UnknownZone refuses a start or an end that could be any of a day's worth of moments.
+func (d *Draft) UnknownZone(where, why string) { d.lack(GapZone, where, why) }
 
 // Frequency refuses a timing code unless each of its wordings means a single dose. ONCE
 // may be labelled "once as needed".
@@ -71,17 +87,17 @@ func (d *Draft) Frequency(where string, wordings ...string) {
 	const why = "must mean a single dose, as ONCE or STAT do: each dose of a course, or as needed, is an order of its own"
 	if cmp.Or(wordings...) == "" {
 		d.Refuse(where, why)
-	} else if d.Understand(where, why, func(text string) bool { return among(onceCodes, text) || among(d.vocabulary.tables.Once, text) }, wordings...) {
+	} else if d.lookUp(GapWording, where, why, func(text string) bool { return among(onceCodes, text) || among(d.vocabulary.tables.Once, text) }, wordings...) {
 		d.Once()
 	}
 }
 
 // Once notes that the message says in so many words that there is a single dose.
-func (d *Draft) Once() { d.schedule.once = true }
+func (d *Draft) Once() { d.schedule.own.once = true }
 
 // Start notes when the dose is due.
 func (d *Draft) Start(where string, at time.Time) {
-	d.schedule.due = latest(d.schedule.due, bound{at, where})
+	d.schedule.own.start = earliest(d.schedule.own.start, bound{at, where})
 	d.Effective(where, at)
 }
 
@@ -93,6 +109,7 @@ func (d *Draft) Effective(where string, at time.Time) {
 
 // End notes the last moment at which the dose may be given.
 func (d *Draft) End(where string, at time.Time) {
+	d.schedule.own.end = latest(d.schedule.own.end, bound{at, where})
 	d.schedule.end = earliest(d.schedule.end, bound{at, where})
 }
 
@@ -118,43 +135,39 @@ type Period struct {
 // OrderedAt is in RFC 3339. Call it last.
 func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	s := d.schedule
-	if s.end.given() && !s.start.given() && !s.once && quantity > 1 {
-		// With no start the order's date stands in, which may be the day before the dose is due.
-		if written, err := time.Parse(time.RFC3339, orderedAt); err == nil && s.end.at.Sub(written) > 2*maxSinglePeriod {
-			d.Refuse(s.end.where, "is over two days after the order's date, and nothing says that there is only one dose")
-		}
-	}
-	if s.start.given() && s.end.given() {
-		switch {
-		case s.end.at.Sub(s.start.at) > maxSinglePeriod && !s.once:
-			d.Refuse(s.end.where, overADay)
-		case isOneMoment(s.start.at, s.end.at):
-			s.end.at = s.start.at.Add(minPeriod)
-		}
-	}
-	if s.due.given() && s.due.at.Before(s.start.at) {
-		d.checkEarlierStart(orderedAt)
+	dose := s.own.over(s.prescribed)
+	dose.start = cmp.Or(dose.start, s.start)
+	written, _ := time.Parse(time.RFC3339, orderedAt) // The door has reported one that is malformed.
+	d.checkOneDose(dose, quantity, written)
+	if s.start.given() && s.end.given() && isOneMoment(s.start.at, s.end.at) {
+		s.end.at = s.start.at.Add(minPeriod)
 	}
 	from, until := latest(s.start, s.validFrom), earliest(s.end, s.validUntil)
-	if s.start.given() {
-		until = earliest(until, bound{s.start.at.Add(maxLateness), s.start.where})
-	}
 	if from.given() && until.given() && until.at.Before(from.at) {
 		d.Malformed(until.where, "ends the order before "+from.where+" starts it")
+	}
+	if dose.start.given() {
+		lapses := bound{dose.start.at.Add(MaxLateness), dose.start.where}
+		if from.at.After(lapses.at) || dose.start.at.Before(s.start.at) && written.After(lapses.at) {
+			d.refuseIfNew(lapses.where, "says that the dose was due over a day before the order was written or took effect")
+		}
+		until = earliest(until, lapses)
 	}
 	return Period{from.nanoseconds(), until.nanoseconds(), from.where, until.where}
 }
 
-// checkEarlierStart is for a dose that was due before its order took effect. The period is counted
-// from the later time, and must stay so, since a resend's is compared with its record's.
-func (d *Draft) checkEarlierStart(orderedAt string) {
-	s := d.schedule
-	written, _ := time.Parse(time.RFC3339, orderedAt) // The door has reported one that is malformed.
-	switch lapses := s.due.at.Add(maxLateness); {
-	case s.end.given() && s.end.at.Sub(s.due.at) > maxSinglePeriod && !s.once:
-		d.refuseIfNew(s.end.where, overADay)
-	case s.start.at.After(lapses) || written.After(lapses):
-		d.refuseIfNew(s.due.where, "says that the dose was due over a day before the order was written or took effect")
+// checkOneDose refuses a period that is too long for one dose.
+func (d *Draft) checkOneDose(dose timing, quantity int64, written time.Time) {
+	const unsaid = ", and nothing in its timing says that there is only one dose"
+	switch {
+	case dose.once || !dose.end.given():
+	case dose.start.given():
+		if dose.end.at.Sub(dose.start.at) > maxSinglePeriod {
+			d.refuseIfNew(dose.end.where, "is over a day after the start"+unsaid)
+		}
+	// With no start the order's date stands in, which may be the day before the dose is due.
+	case quantity > 1 && !written.IsZero() && dose.end.at.Sub(written) > 2*maxSinglePeriod:
+		d.refuseIfNew(dose.end.where, "is over two days after the order's date"+unsaid)
 	}
 }
 

@@ -49,7 +49,7 @@ func (d *Draft) Note(where string, texts ...string) {
 // An amount in one of ours, such as "2 tablets", is checked like any other dose.
 func (d *Draft) screen(where string, texts []string) {
 	tellsOfDose := false
-	d.Understand(where, "has free text that might change the dose or its time, and that is not listed as harmless", func(text string) bool {
+	d.lookUp(GapWording, where, "has free text that might change the dose or its time, and that is not listed as harmless in the vocabulary's harmless_phrases", func(text string) bool {
 		said := words(text)
 		var pattern []string
 		var amounts []Amount

@@ -90,7 +90,7 @@ func (d *Draft) Unit(where string, wordings ...string) bool {
 	}
 	first := cmp.Or(wordings...)
 	meant, a := unitOf(first), size(first)
-	return d.Understand(where, "must be a known unit, and each of its names and codes must be known to mean the same", func(unit string) bool {
+	return d.lookUp(GapAmount, where, "must be a known unit, and each of its names and codes must be known to mean the same: see the vocabulary's units and per_item", func(unit string) bool {
 		b := size(unit)
 		return d.knowsUnit(unit) && unitOf(unit) == meant || a != nil && b != nil && a.Cmp(b) == 0
 	}, wordings...)

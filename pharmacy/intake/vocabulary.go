@@ -8,6 +8,8 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
+	_ "time/tzdata" // A zone must load on a machine that has no zone files.
 )
 
 // AnyHospital stands for the hospitals that have no vocabulary of their own.
@@ -20,6 +22,10 @@ type Tables struct {
 	// PatientIDType and PatientIDAuthorities choose among a patient's identifiers.
 	PatientIDType        string   `toml:"patient_id_type,omitempty"`
 	PatientIDAuthorities []string `toml:"patient_id_authorities,omitempty"`
+	// TimeZone, such as "Europe/London", is that of a FHIR date, and of an HL7 time with no offset whose site has no zone.
+	TimeZone string `toml:"time_zone,omitempty"`
+	// DrugSystems are the coding systems whose codes are the formulary's own.
+	DrugSystems []string `toml:"drug_systems,omitempty"`
 	// Units are further units that count a bin's items, such as VIAL.
 	Units []string `toml:"units,omitempty"`
 	// Once has further timing codes, and their names, that mean a single dose.
@@ -59,6 +65,31 @@ type Vocabulary struct {
 	perItem map[string]map[string]*big.Rat
 	// phrases has the site's harmless texts, as words leaves them.
 	phrases []string
+	zone    *time.Location
+	// former says that an order's Occurrence is written as on a disk of format 7.
+	former bool
+}
+
+// Zone returns the hospital's time zone, or nil if it is not set.
+func (v *Vocabulary) Zone() *time.Location { return v.zone }
+
+// Former returns the vocabulary as a build of format 7 went by it.
+func (v *Vocabulary) Former() *Vocabulary {
+	former := *v
+	former.zone, former.former = nil, true
+	return &former
+}
+
+// LoadZone returns the zone that a setting names, or nil if that is empty.
+func LoadZone(name string) (*time.Location, error) {
+	if name == "" {
+		return nil, nil
+	}
+	zone, err := time.LoadLocation(name)
+	if err != nil || zone == time.Local { // Local could differ between replicas, and a resend would be another order.
+		return nil, fmt.Errorf("time_zone: %q is not a zone such as Europe/London", name)
+	}
+	return zone, nil
 }
 
 // Vocabularies has one for each hospital that is named in the configuration.
@@ -92,6 +123,10 @@ func Compile(settings []Tables) (Vocabularies, error) {
 				complain("hospitals: %q is named twice", hospital)
 			}
 			all[hospital] = v
+		}
+		var err error
+		if v.zone, err = LoadZone(tables.TimeZone); err != nil {
+			complain("%v", err)
 		}
 		for _, unit := range tables.Units {
 			if isMeasure(unit) {

@@ -40,11 +40,8 @@ type Tables struct {
 
 // FHIR holds the settings of the FHIR front door.
 type FHIR struct {
-	// DrugSystem, if set, is the only code system in which a drug is looked for.
-	//
-	// Without it, a code goes to the formulary whatever its system. The gain was not measured. It is
-	// empty because only the site knows its formulary's system. Set it once you know that, and always
-	// if senders give a drug several codes. See "What is weaker here" in journal/fhir.md.
+	// DrugSystem, if set, is the formulary's code system at every hospital. A coding with no system,
+	// or an NDC, is then passed over like any other that a vocabulary does not declare.
 	DrugSystem string `toml:"drug_system"`
 	// RequireAuthoredOn has no effect, since every order needs a date. Older files have the key.
 	RequireAuthoredOn bool `toml:"require_authored_on"`

@@ -3,10 +3,9 @@ package settings
 import (
 	"slices"
 	"strings"
-	"time"
-	_ "time/tzdata" // A site's zone must load on a machine that has no zone files.
 
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy/intake"
 )
 
 // AnyFacility is the Facility of the Site for senders that have none of their own.
@@ -67,9 +66,8 @@ var (
 func (s Site) check(v *problems) {
 	at := "hl7_site " + s.Facility + ": "
 	v.require(s.Name() != "", "hl7_site.facility: is missing; %q stands for any", AnyFacility)
-	_, err := time.LoadLocation(s.TimeZone)
-	// Local could differ between replicas, and a resend would be another order.
-	v.require(err == nil && s.TimeZone != "Local", "%stime_zone: %q is not a zone such as Europe/London", at, s.TimeZone)
+	_, err := intake.LoadZone(s.TimeZone)
+	v.require(err == nil, "%s%v", at, err)
 	v.require(slices.Contains([]string{"", "P", "T", "D"}, s.ProcessingID), "%sprocessing_id: %q is not P, T or D", at, s.ProcessingID)
 	for _, control := range s.OrderControls {
 		v.require(slices.Contains(newOrderControls, control), "%sorder_controls: %q is not one of %v", at, control, newOrderControls)

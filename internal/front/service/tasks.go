@@ -87,6 +87,15 @@ func (s Service) Get(ctx context.Context, grant access.Grant, tenant, id string)
 	return task, nil
 }
 
+// Holder returns the record that a submission under the id is compared with.
+func (s Service) Holder(ctx context.Context, grant access.Grant, tenant, id string) (*record.Record, error) {
+	task, err := s.find(ctx, grant, access.Submitting, tenant, id)
+	if task == nil {
+		return nil, cmp.Or(err, s.Worded(ErrNotFound))
+	}
+	return task, nil
+}
+
 // find returns nil after an error, and if the id has no record.
 func (s Service) find(ctx context.Context, grant access.Grant, role access.Role, tenant, id string) (*record.Record, error) {
 	if err := cmp.Or(s.Allow(grant, role, tenant), app.CheckName(s.idField, id)); err != nil {

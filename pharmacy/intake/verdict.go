@@ -1,0 +1,66 @@
+package intake
+
+// A Gap is a set of the things in a message that only the site's settings could explain, and don't.
+// Earlier settings may have, so the message may be the resend of an order that has dispensed.
+type Gap uint8
+
+// With the first four, the message is read as it would be with no settings.
+const (
+	GapPatient Gap = 1 << iota
+	GapCabinet
+	GapDrug
+	GapZone
+	// GapAuthority is whoever assigned the patient's number.
+	GapAuthority
+	// GapAmount is a unit, or how much of it one item holds.
+	GapAmount
+	// GapWording is a phrase or a timing code.
+	GapWording
+)
+
+// Has reports whether the two sets share anything.
+func (g Gap) Has(other Gap) bool { return g&other != 0 }
+
+// A Verdict says how far a message can be compared with the record that has its id.
+type Verdict struct {
+	// Flawed says that it has a problem which no setting would mend, and which no resend has.
+	Flawed bool
+	Gaps   Gap
+	// FirstGap is the problem that the first of them caused.
+	FirstGap Problem
+}
+
+// Comparable reports whether the message is a record's resend if their fields are equal.
+func (v Verdict) Comparable() bool {
+	return !v.Flawed && !v.Gaps.Has(GapAuthority|GapAmount|GapWording)
+}
+
+// Refuse notes that a field says more than an order can.
+func (d *Draft) Refuse(where, why string) {
+	d.Problems, d.Flawed = append(d.Problems, Problem{Where: where, Why: why}), true
+}
+
+// Malformed notes that a field cannot be read.
+func (d *Draft) Malformed(where, why string) {
+	d.Problems, d.Flawed = append(d.Problems, Problem{Where: where, Why: why, Malformed: true}), true
+}
+
+// refuseIfNew is Refuse for what an earlier build admitted. The reading goes on, so that the
+// order can still be compared with its id's record.
+func (d *Draft) refuseIfNew(where, why string) {
+	d.Problems = append(d.Problems, Problem{Where: where, Why: why})
+}
+
+// lack is refuseIfNew for what earlier settings may have admitted.
+func (d *Draft) lack(gap Gap, where, why string) {
+	if d.refuseIfNew(where, why); d.Gaps == 0 {
+		d.FirstGap = Problem{Where: where, Why: why}
+	}
+	d.Gaps |= gap
+}
+
+// Undated notes that an order has no date. Only a build that kept no digests admitted such orders.
+func (d *Draft) Undated(where string) {
+	const why = "is required, since only its date can show that a late resend is not a new order"
+	d.Problems = append(d.Problems, Problem{Where: where, Why: why, Malformed: true})
+}
