@@ -31,3 +31,14 @@ for ever, for records that last a week.
 That build needed no `time_zone`, and a site sets one when it upgrades ([N271](bugs/N271-end-in-an-unknown-zone.md)). So the message is also read with no zone. This has a price. If a site that always had a zone uses an id
 again for another dose, with the same numbers, and every time in it is later by exactly the zone's offset, that passes for a resend. It can happen only against a record of format 7, and we took it over refusing
 every resend at each site that follows the upgrade step.
+
+## On real processes
+
+27 kinds of HL7 and FHIR order were sent to a cell of each old build, which was then upgraded. Each was resent as it was and reworded, and again after `time_zone` and `drug_systems` were set. No second dose left.
+Under a new id, each kind that the new rules are about was refused, where the old builds had released it. Every resend of a dispensed order got its record, but for these:
+
+| Order | Answer | |
+| --- | --- | --- |
+| Format 7, with a note that tells of the dose twice | AE, with the warning | Fixed: that now stops only a new order. |
+| Format 7, of over 8 KiB | AE, with the warning | The limit is there so that such a text is not read. |
+| Format 11, with no offset, reworded, after `time_zone` was set | `taken` | Its record has a digest, as every new one has. To read it with no zone too would make the price above a lasting one. |

@@ -63,6 +63,7 @@ func TestAnOrderFromADiskOfFormat7GetsItsRecord(t *testing.T) {
 		{tables: plain},
 		{tables: plain, fields: []string{"ORC-9", ""}},
 		{tables: plain, fields: []string{"RXE-2", "d1^^L"}},
+		{tables: plain, fields: []string{"NTE-3", "2 tablets now~2 tablets now"}},
 		{tables: plain, fields: []string{"PID-3", "p1^^^STMARY"}},
 		{tables: vocabulary(intake.Tables{DrugSystems: []string{"L"}}), fields: []string{"RXE-2", "d1^^L"}},
 		{plain, validity("2027-01-04T08:30:00Z", "2027-01-04T08:35:00Z"), []string{"TQ1-7", "202701040830", "TQ1-8", "202701040832"}},
