@@ -54,3 +54,13 @@ func CrowdDisks(t *testing.T) {
 	t.Cleanup(func() { roomForCopies = copies })
 	roomForCopies = math.MaxUint64
 }
+
+// WatchUpgrades calls after with each step of an upgrade.
+func WatchUpgrades(t *testing.T, after func(step string)) {
+	before := afterUpgradeStep
+	t.Cleanup(func() { afterUpgradeStep = before })
+	afterUpgradeStep = after
+}
+
+// BootID begins a marker.
+var BootID = bootID

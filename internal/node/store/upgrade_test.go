@@ -1,0 +1,162 @@
+package store_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/migrate/migratetest"
+	"larchfield.example/unidose/internal/node/store"
+)
+
+// oldDisk returns a replica's disk in a deployment that a released build left.
+func oldDisk(t *testing.T, deployment, name string) *disk {
+	d := closedDisk(t)
+	d.options.Dir, d.options.Name = filepath.Join(deployment, "data", name), name
+	label, err := os.ReadFile(filepath.Join(d.options.Dir, "label"))
+	must(t, err)
+	d.options.Deployment = strings.TrimSuffix(strings.Fields(string(label))[3], ",")
+	return d
+}
+
+func (d *disk) upgrade() error {
+	return store.Upgrade(d.options, d.options.Name[:1], func(engine.Disk, *wire.Checkpoint) error { return nil })
+}
+
+// upgraded returns all that the replica would start from.
+func (d *disk) upgraded() map[string]string {
+	must(d.t, d.upgrade())
+	d.reopen()
+	defer d.close()
+	if len(d.saved.Entries) > 0 || d.saved.Loss() != "" {
+		d.t.Errorf("it has %d old entries, and the loss %q", len(d.saved.Entries), d.saved.Loss())
+	}
+	all := map[string]string{"checkpoint": string(wire.Marshal(d.saved.Checkpoint))}
+	note := func(key string) (found bool) {
+		value, err := d.Get(key)
+		must(d.t, err)
+		all[key] = string(value)
+		return value != nil
+	}
+	for key, err := d.Next(""); key != ""; key, err = d.Next(key) {
+		must(d.t, err)
+		note(key)
+	}
+	for slot := uint64(1); note(string(binary.BigEndian.AppendUint64([]byte{engine.RecordPrefix}, slot))); slot++ {
+	}
+	return all
+}
+
+// filesIn leaves out the folder of an upgrade that is under way.
+func filesIn(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	must(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || strings.HasPrefix(path, "upgrade/") {
+			return err
+		}
+		contents, err := os.ReadFile(filepath.Join(dir, path))
+		files[path] = string(contents)
+		return err
+	}))
+	return files
+}
+
+func forEachFormat(t *testing.T, test func(t *testing.T, deployment string)) {
+	for _, format := range migratetest.Formats {
+		t.Run(fmt.Sprint(format), func(t *testing.T) { test(t, migratetest.Unpack(t, "../../..", format)) })
+	}
+}
+
+func TestReplicasThatStoppedTogetherUpgradeToOneState(t *testing.T) {
+	forEachFormat(t, func(t *testing.T, deployment string) {
+		want := oldDisk(t, deployment, "a1").upgraded()
+		for _, name := range []string{"a2", "a3", "a4", "a5"} {
+			if got := oldDisk(t, deployment, name).upgraded(); len(want) < 200 || !maps.Equal(got, want) {
+				t.Errorf("%s has %d keys, which are not the %d of a1", name, len(got), len(want))
+			}
+		}
+	})
+}
+
+func TestACrashAtAnyStepOfAnUpgradeLosesNothing(t *testing.T) {
+	forEachFormat(t, func(t *testing.T, deployment string) {
+		d := oldDisk(t, deployment, "a1")
+		before, crashes := filesIn(t, d.options.Dir), map[string]string{}
+		store.WatchUpgrades(t, func(step string) {
+			crashes[step] = t.TempDir()
+			must(t, os.CopyFS(crashes[step], os.DirFS(d.options.Dir)))
+		})
+		want := d.upgraded()
+		store.WatchUpgrades(t, func(string) {})
+		if len(crashes) != 8 {
+			t.Errorf("the steps were %v", crashes)
+		}
+		for step, dir := range crashes {
+			if files := filesIn(t, dir); files["label"] == before["label"] && !maps.Equal(files, before) {
+				t.Errorf("when it had %s, the previous build's disk had changed", step)
+			}
+			d.options.Dir = dir
+			if !maps.Equal(d.upgraded(), want) {
+				t.Errorf("a crash when it had %s left another state", step)
+			}
+		}
+	})
+}
+
+func TestADiskThatCanNotBeUpgradedIsLeftAsItIs(t *testing.T) {
+	forEachFormat(t, func(t *testing.T, deployment string) {
+		early, clean := oldDisk(t, deployment, "b1"), oldDisk(t, deployment, "b5")
+		before := filesIn(t, deployment)
+		if _, unclean := errors.AsType[*store.UncleanError](early.upgrade()); !unclean {
+			t.Error("a replica that was stopped before its cell was not refused as unclean")
+		}
+		refusal := errors.New("the rules refuse it")
+		if err := store.Upgrade(clean.options, "b", func(engine.Disk, *wire.Checkpoint) error { return refusal }); !errors.Is(err, refusal) {
+			t.Errorf("a failed check gave %v", err)
+		}
+		if err := clean.open(); err == nil || !strings.Contains(err.Error(), "converts it") {
+			t.Errorf("opening it without an upgrade gave %v", err)
+		}
+		if !maps.Equal(filesIn(t, deployment), before) {
+			t.Error("the files have changed")
+		}
+	})
+}
+
+func TestAnAbandonedDiskIsBlank(t *testing.T) {
+	d := oldDisk(t, migratetest.Unpack(t, "../../..", 11), "b1")
+	must(t, store.Abandon(d.options))
+	if d.reopen(); d.saved.Loss() != replica.Blank || d.saved.Checkpoint != nil {
+		t.Errorf("it has the loss %q, and the checkpoint at %d", d.saved.Loss(), d.saved.Checkpoint.GetIndex())
+	}
+}
+
+func TestADamagedOldDiskIsSetAside(t *testing.T) {
+	d := oldDisk(t, migratetest.Unpack(t, "../../..", 11), "a1")
+	must(t, os.Truncate(filepath.Join(d.options.Dir, "state", "0000000000000000.records"), 10))
+	must(t, d.upgrade())
+	if d.reopen(); d.saved.Loss() != replica.SetAside {
+		t.Errorf("it has the loss %q", d.saved.Loss())
+	}
+}
+
+func TestAMarkerOfFormat7StillCounts(t *testing.T) {
+	d := oldDisk(t, migratetest.Unpack(t, "../../..", 7), "a1")
+	boot, err := store.BootID()
+	must(t, err)
+	marker := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(boot, 5), 6)
+	must(t, os.WriteFile(filepath.Join(d.options.MarkerDir, d.options.Deployment+"-a1"), marker, 0o600))
+	must(t, d.upgrade())
+	if d.reopen(); !d.saved.Marker.EqualVT(&wire.Marker{Incarnation: 5, Syncs: 6}) {
+		t.Errorf("the marker is %v", d.saved.Marker)
+	}
+}
