@@ -53,6 +53,9 @@ func startShippedCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 	c.caller = c.newCaller(http2)
 	t.Cleanup(c.shutDown)
 	must(t, c.StartAll())
+	if len(c.hosted()) > 0 {
+		c.found()
+	}
 	c.awaitServing()
 	return c
 }

@@ -24,16 +24,8 @@ func TestOldDisksAreFencedByShimsThatHaveOnlySeenABlankCell(t *testing.T) {
 	lost := newOrder("lost", "bob", "d0003", 1)
 	c.caller.place("a1", lost)
 
-	var emptied []string
-	for _, node := range c.Nodes() {
-		if !strings.HasPrefix(node.Name, "standin-") {
-			c.kill(node.Name)
-			must(t, os.RemoveAll(node.Data))
-			emptied = append(emptied, node.Name)
-		}
-	}
-	c.restart(emptied...)
-	c.awaitServing()
+	c.loseEveryDisk()
+	c.awaitStatus("Cell a is fenced")
 	for _, system := range c.deployment.Systems {
 		c.awaitProbe("shim-"+system.Name, "/readyz", http.StatusOK, "ok")
 	}

@@ -46,6 +46,8 @@ func (e *Engine) carryOut(act *wire.Act) error {
 		return nil // Its record is all the state that it needs. Each replica's shell reads that.
 	case *wire.Act_Vouch:
 		return nil // It took effect when it was given.
+	case *wire.Act_Found:
+		return e.acceptAsNew()
 	case *wire.Act_Unfence:
 		return e.liftFence(act.Id, kind.Unfence)
 	}

@@ -92,6 +92,7 @@ func (e *Engine) Begin(entry *wire.Entry) {
 	if e.state.Settings == nil {
 		e.state.Settings = entry.Settings
 		e.takeFirstWindows(entry.FirstWindows)
+		e.demandCharter(entry)
 	}
 	e.found(entry.Placement)
 	if entry.TickMs != 0 {

@@ -53,7 +53,7 @@ func newCellPreferring(t *testing.T, preferred uint64) *cell {
 			Settings: &wire.Settings{WindowMs: 1000, DeadlineMs: 1000, RetentionMs: 10_000, MaxInFlight: 100, CallTicks: 10},
 			Election: 400 * time.Millisecond, Silence: time.Second, KeepLogBytes: 1 << 20,
 			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
-		}, replica.Saved{Disk: c.disks[id]})
+		}, replica.Saved{Disk: c.disks[id], Charter: true})
 		if err != nil {
 			t.Fatal(err)
 		}

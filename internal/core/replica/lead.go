@@ -85,13 +85,13 @@ func (r *Replica) lead() {
 	if tick {
 		entry.Decided = cmp.Or(entry.Decided, r.decided())
 		entry.Comparison = r.comparison()
+		if r.engine.Settings() == nil && !r.addFounding(entry) {
+			return
+		}
 		if !r.addTick(entry) {
 			return // Nothing is admitted by a stale time.
 		}
 		entry.Lagging = l.lag.lagging(r.now)
-		if r.engine.Settings() == nil {
-			entry.Settings, entry.FirstWindows = r.Settings, r.FirstWindows
-		}
 		if r.engine.Founding() == nil {
 			entry.Placement = r.Placement
 		}

@@ -27,7 +27,7 @@ func TestACellThatStartsWithLogsBeyondTheirLimitServes(t *testing.T) {
 			var err error
 			c.disks[id], c.writing[id] = enginetest.Disk{}, false
 			c.replicas[id], err = replica.New(c.replicas[id].Config, replica.Saved{
-				Head: &wire.LogHead{Term: 1, LastIndex: entries}, Entries: slices.Clone(log), Checkpoint: checkpoint, Disk: c.disks[id],
+				Head: &wire.LogHead{Chartered: true, Term: 1, LastIndex: entries}, Entries: slices.Clone(log), Checkpoint: checkpoint, Disk: c.disks[id],
 			})
 			if err != nil {
 				t.Fatal(err)

@@ -79,6 +79,8 @@ type Saved struct {
 	Lasting *wire.Digest
 	// SetAside says that a damaged disk is kept beside this one.
 	SetAside bool
+	// Charter says that the disk was given one when the cell was laid out. It counts only while there is no head.
+	Charter bool
 }
 
 // Replica is not safe for concurrent use.
@@ -129,6 +131,8 @@ type Replica struct {
 
 	// joined says that it has applied a proposal of this incarnation.
 	joined bool
+	// hadCharter says that it started with one: see charter.go.
+	hadCharter bool
 	// inspector decodes entries as they arrive.
 	inspector wire.EntryDecoder
 
@@ -160,6 +164,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 		return nil, fmt.Errorf("starting raft: %w", err)
 	}
 	r.status = r.node.BasicStatus()
+	r.hadCharter = saved.chartered()
 	r.lives = newLives(saved.Head.GetLives())
 	if r.trust = newTrust(saved); r.trust.inherited.GetVouched() {
 		r.leapTerms()

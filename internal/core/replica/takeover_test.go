@@ -31,7 +31,7 @@ func TestAReplicaDecidesNothingUntilTheTakeoverThatItsLeaderNamesIsCommitted(t *
 func TestALeaderThatHasRestartedNamesNoTakeoverEarlierThanOneItMayHaveDropped(t *testing.T) {
 	c := newCell(t)
 	dropped := &wire.Checkpoint{Index: 100, Term: 1}
-	c.restartAll(replica.Saved{Checkpoint: dropped})
+	c.restartAll(replica.Saved{Checkpoint: dropped, Charter: true})
 	var named uint64
 	c.garble = func(_ uint64, message *wire.PeerMessage) { named = max(named, message.Heartbeat.GetAfterTakeover()) }
 	c.run(time.Second)

@@ -38,6 +38,8 @@ type Entry struct {
 	Placement *Placement `protobuf:"bytes,12,opt,name=placement,proto3" json:"placement,omitempty"`
 	// With those settings: what the systems can take, until their shims have said.
 	FirstWindows []*FirstWindow `protobuf:"bytes,175,rep,name=first_windows,json=firstWindows,proto3" json:"first_windows,omitempty"`
+	// With those settings: the cell has no right to be new, so it begins fenced. See engine/founding.go.
+	Unchartered bool `protobuf:"varint,300,opt,name=unchartered,proto3" json:"unchartered,omitempty"`
 	// Unless zero, a tick: the uptime of the leader's machine.
 	TickMs int64 `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
 	// With a tick, the uptime of each replica's machine, in the order of their ids.
@@ -135,6 +137,13 @@ func (x *Entry) GetFirstWindows() []*FirstWindow {
 		return x.FirstWindows
 	}
 	return nil
+}
+
+func (x *Entry) GetUnchartered() bool {
+	if x != nil {
+		return x.Unchartered
+	}
+	return false
 }
 
 func (x *Entry) GetTickMs() int64 {
@@ -870,6 +879,7 @@ type Act struct {
 	//	*Act_Unfence
 	//	*Act_RevokeKeys
 	//	*Act_MergeTokens
+	//	*Act_Found
 	//	*Act_Move
 	//	*Act_Vouch
 	//	*Act_Replay
@@ -988,6 +998,15 @@ func (x *Act) GetMergeTokens() *Tokens {
 	return nil
 }
 
+func (x *Act) GetFound() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_Found); ok {
+			return x.Found
+		}
+	}
+	return false
+}
+
 func (x *Act) GetMove() *MoveStep {
 	if x != nil {
 		if x, ok := x.Kind.(*Act_Move); ok {
@@ -1040,6 +1059,11 @@ type Act_MergeTokens struct {
 	MergeTokens *Tokens `protobuf:"bytes,90,opt,name=merge_tokens,json=mergeTokens,proto3,oneof"`
 }
 
+type Act_Found struct {
+	// The cell began on blank disks because it is new.
+	Found bool `protobuf:"varint,300,opt,name=found,proto3,oneof"`
+}
+
 type Act_Move struct {
 	// These three only record what was done in another way. A page has only its move.
 	Move *MoveStep `protobuf:"bytes,120,opt,name=move,proto3,oneof"`
@@ -1064,6 +1088,8 @@ func (*Act_Unfence) isAct_Kind() {}
 func (*Act_RevokeKeys) isAct_Kind() {}
 
 func (*Act_MergeTokens) isAct_Kind() {}
+
+func (*Act_Found) isAct_Kind() {}
 
 func (*Act_Move) isAct_Kind() {}
 
@@ -1796,14 +1822,15 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xf6\x04\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x99\x05\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
 	"\troll_call\x183 \x03(\tR\brollCall\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12:\n" +
-	"\rfirst_windows\x18\xaf\x01 \x03(\v2\x14.unidose.FirstWindowR\ffirstWindows\x12\x17\n" +
+	"\rfirst_windows\x18\xaf\x01 \x03(\v2\x14.unidose.FirstWindowR\ffirstWindows\x12!\n" +
+	"\vunchartered\x18\xac\x02 \x01(\bR\vunchartered\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12)\n" +
 	"\auptimes\x18* \x03(\v2\x0f.unidose.UptimeR\auptimes\x12\x1b\n" +
 	"\tclocks_ms\x18) \x03(\x03R\bclocksMs\x12\x18\n" +
@@ -1867,7 +1894,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06replay\x183 \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replay\x12/\n" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosureB\x06\n" +
-	"\x04kind\"\xd8\x03\n" +
+	"\x04kind\"\xf1\x03\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -1878,7 +1905,8 @@ const file_log_proto_rawDesc = "" +
 	"\aunfence\x182 \x01(\v2\x0e.unidose.FenceH\x00R\aunfence\x127\n" +
 	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
 	"revokeKeys\x124\n" +
-	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokens\x12'\n" +
+	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokens\x12\x17\n" +
+	"\x05found\x18\xac\x02 \x01(\bH\x00R\x05found\x12'\n" +
 	"\x04move\x18x \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12\x16\n" +
 	"\x05vouch\x18y \x01(\tH\x00R\x05vouch\x12-\n" +
 	"\x06replay\x18z \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replayB\x06\n" +
@@ -2067,6 +2095,7 @@ func file_log_proto_init() {
 		(*Act_Unfence)(nil),
 		(*Act_RevokeKeys)(nil),
 		(*Act_MergeTokens)(nil),
+		(*Act_Found)(nil),
 		(*Act_Move)(nil),
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),

@@ -276,6 +276,8 @@ type Heartbeat struct {
 	Majority *Majority `protobuf:"bytes,141,opt,name=majority,proto3" json:"majority,omitempty"`
 	// The sender has applied a proposal of its present incarnation.
 	Joined bool `protobuf:"varint,50,opt,name=joined,proto3" json:"joined,omitempty"`
+	// The sender holds a charter that is not yet spent. See replica/charter.go.
+	Chartered bool `protobuf:"varint,300,opt,name=chartered,proto3" json:"chartered,omitempty"`
 	// How far the sender has applied.
 	Point *Point `protobuf:"bytes,51,opt,name=point,proto3" json:"point,omitempty"`
 	Build uint64 `protobuf:"fixed64,25,opt,name=build,proto3" json:"build,omitempty"`
@@ -527,6 +529,13 @@ func (x *Heartbeat) GetMajority() *Majority {
 func (x *Heartbeat) GetJoined() bool {
 	if x != nil {
 		return x.Joined
+	}
+	return false
+}
+
+func (x *Heartbeat) GetChartered() bool {
+	if x != nil {
+		return x.Chartered
 	}
 	return false
 }
@@ -1329,7 +1338,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\x87\t\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xa6\t\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
@@ -1362,7 +1371,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x05syncs\x18> \x01(\v2\x0e.unidose.RangeR\x05syncs\x12\"\n" +
 	"\x04cost\x18? \x01(\v2\x0e.unidose.RangeR\x04cost\x12.\n" +
 	"\bmajority\x18\x8d\x01 \x01(\v2\x11.unidose.MajorityR\bmajority\x12\x16\n" +
-	"\x06joined\x182 \x01(\bR\x06joined\x12$\n" +
+	"\x06joined\x182 \x01(\bR\x06joined\x12\x1d\n" +
+	"\tchartered\x18\xac\x02 \x01(\bR\tchartered\x12$\n" +
 	"\x05point\x183 \x01(\v2\x0e.unidose.PointR\x05point\x12\x14\n" +
 	"\x05build\x18\x19 \x01(\x06R\x05build\x12\x1a\n" +
 	"\bstopping\x18\x1a \x01(\bR\bstopping\x12\x18\n" +

@@ -2436,7 +2436,9 @@ type LogHead struct {
 	// The latest life of each replica that this one knows of, in the order of their ids.
 	Lives []uint64 `protobuf:"fixed64,8,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	// A bit for the id of each peer that has outvoted it, so that a restart does not clear its name.
-	OutvotedBy    uint32 `protobuf:"varint,9,opt,name=outvoted_by,json=outvotedBy,proto3" json:"outvoted_by,omitempty"`
+	OutvotedBy uint32 `protobuf:"varint,9,opt,name=outvoted_by,json=outvotedBy,proto3" json:"outvoted_by,omitempty"`
+	// The replica holds a charter that is not yet spent. See replica/charter.go.
+	Chartered     bool `protobuf:"varint,300,opt,name=chartered,proto3" json:"chartered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2539,6 +2541,13 @@ func (x *LogHead) GetOutvotedBy() uint32 {
 		return x.OutvotedBy
 	}
 	return 0
+}
+
+func (x *LogHead) GetChartered() bool {
+	if x != nil {
+		return x.Chartered
+	}
+	return false
 }
 
 // LogFrame is one write of the log, as it lies on the disk.
@@ -3038,7 +3047,7 @@ const file_state_proto_rawDesc = "" +
 	"\astopped\x18= \x01(\bR\astopped\x12\x14\n" +
 	"\x05heard\x18\r \x01(\fR\x05heard\x12\x14\n" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x18\n" +
-	"\abatches\x18\x10 \x01(\rR\abatches\"\xaf\x02\n" +
+	"\abatches\x18\x10 \x01(\rR\abatches\"\xce\x02\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -3052,7 +3061,8 @@ const file_state_proto_rawDesc = "" +
 	"\x04loss\x182 \x01(\tR\x04loss\x12\x14\n" +
 	"\x05lives\x18\b \x03(\x06R\x05lives\x12\x1f\n" +
 	"\voutvoted_by\x18\t \x01(\rR\n" +
-	"outvotedBy\"\xc2\x01\n" +
+	"outvotedBy\x12\x1d\n" +
+	"\tchartered\x18\xac\x02 \x01(\bR\tchartered\"\xc2\x01\n" +
 	"\bLogFrame\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
 	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +

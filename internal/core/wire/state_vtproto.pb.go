@@ -1122,6 +1122,9 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 	if this.Loss != that.Loss {
 		return false
 	}
+	if this.Chartered != that.Chartered {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3329,6 +3332,18 @@ func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Chartered {
+		i--
+		if m.Chartered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Loss) > 0 {
 		i -= len(m.Loss)
 		copy(dAtA[i:], m.Loss)
@@ -4505,6 +4520,9 @@ func (m *LogHead) SizeVT() (n int) {
 	l = len(m.Loss)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Chartered {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10491,6 +10509,26 @@ func (m *LogHead) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Loss = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chartered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Chartered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16962,6 +17000,26 @@ func (m *LogHead) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Loss = stringValue
 			iNdEx = postIndex
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chartered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Chartered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,12 +22,20 @@ type disk struct {
 	beganBlank bool
 	// lasting is the note that a replica synced when it was stuck, or nil.
 	lasting *wire.Digest
+	// charter says that the disk was laid out with its cell.
+	charter bool
+}
+
+func newCellsDisk() *disk {
+	d := blankDisk()
+	d.charter = true
+	return d
 }
 
 func blankDisk() *disk { return &disk{stored: map[string][]byte{}, beganBlank: true} }
 
 func (d *disk) clone() *disk {
-	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored), d.beganBlank, d.lasting}
+	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored), d.beganBlank, d.lasting, d.charter}
 }
 
 // Get implements engine.Disk.

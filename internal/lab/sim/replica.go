@@ -79,6 +79,7 @@ func (r *replicaNode) boot() {
 		Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker, Acted: r.acted, Lasting: r.disk.lasting,
+		Charter: r.disk.charter,
 	})
 	if err != nil {
 		r.stop(err)

@@ -13,8 +13,8 @@ import (
 )
 
 // Some runs end with a fault that no cell survives: three to five of its replicas come
-// back on old or blank disks. At least one shim keeps its memory, so the cell must be
-// fenced. Once the operator has replayed the action logs it must serve again, and have every task
+// back on old or blank disks. Unless all five are blank, at least one shim keeps its memory. So the
+// cell must be fenced. Once the operator has replayed the action logs it must serve again, and have every task
 // that acted. All are then resent, and no call may ever have gone out twice.
 
 // drawRestore has its own source of chance, so other runs are not changed by it.
@@ -160,8 +160,15 @@ func (r *restoration) strike() (seen uint64) {
 
 	shims := shuffled(w.random, w.shims())
 	seen = shims[0].memory[0].Point.Position
+	unwitnessed := c.count(func(node *replicaNode) bool { return node.disk.head != nil }) == 0 && !r.late && w.chance(0.5)
+	if unwitnessed {
+		w.reached["cell lost every disk and every witness"]++
+		seen = 0
+	}
 	for i, s := range shims {
-		if w.chance(0.3) {
+		if unwitnessed {
+			s.forgetAll()
+		} else if w.chance(0.3) {
 			s.crash()
 			if i > 0 && !r.late && w.chance(0.7) {
 				s.memory = nil
@@ -181,6 +188,13 @@ func (r *restoration) strike() (seen uint64) {
 		}
 	}
 	return seen
+}
+
+// forgetAll restarts the shim as no witness.
+func (s *shimNode) forgetAll() {
+	s.crash()
+	s.memory = nil
+	s.start()
 }
 
 // inherit notes the checkpoint of a restored disk.

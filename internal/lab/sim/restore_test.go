@@ -40,9 +40,7 @@ func startAndVouchFor(restored []*replicaNode) {
 // loseEveryShimsMemory leaves a restored cell unable to tell that it has forgotten.
 func (s scene) loseEveryShimsMemory() {
 	for _, shim := range s.shims() {
-		shim.crash()
-		shim.memory = nil
-		shim.start()
+		shim.forgetAll()
 	}
 }
 

@@ -160,6 +160,9 @@ func (n *Node) openCore() error {
 		return err
 	}
 	slog.Info("starting", "build", store.BuildName(build))
+	if err := layout.TakeCharter(n.deployment, n.member(n.id)); err != nil {
+		slog.Warn("could not take the right to found the cell, so a new cell waits for the command found", "error", err)
+	}
 	saved, err := n.openStore()
 	if err != nil {
 		return err
@@ -249,7 +252,7 @@ func (n *Node) flush() (more bool, err error) {
 func (n *Node) logChanges(status replica.Status) {
 	status.Applied = n.logged.Applied
 	if fence := status.Fence; fence != nil && fence != n.logged.Fence {
-		slog.Error("the cell has forgotten something that a witness saw, and is fenced",
+		slog.Error("the cell is fenced: it has forgotten something that a witness saw, or began on blank disks",
 			"position", fence.Position, "witnesses", health.DescribeFence(fence).Witnesses)
 	}
 	if status != n.logged {

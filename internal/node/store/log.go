@@ -36,7 +36,11 @@ type log struct {
 
 // WriteLog syncs a write, and then puts its marker in place.
 func (s *Store) WriteLog(write *replica.LogWrite) error {
-	if err := s.log.write(write); err != nil {
+	err := s.log.write(write)
+	if err == nil {
+		err = s.dropCharterFile()
+	}
+	if err != nil {
 		return fmt.Errorf("the disk failed: %w", err)
 	}
 	if write.KeepsMarker {

@@ -4,6 +4,7 @@
 //	log/    the Raft log, synced before anything is acknowledged
 //	state/  the latest checkpoint, with the records and stored values under it
 //	acted   how far the replica had acted, if it was stuck there
+//	charter the right to found the cell, until the first write of the log
 //	builds/ copies of the last few executables that have run on it
 //	upgrade/ the next log and state, while a disk of an earlier format is converted
 //
@@ -52,6 +53,8 @@ type Store struct {
 	lasting lastingNote
 
 	log log
+	// hasCharterFile lasts until the first write of the log.
+	hasCharterFile bool
 
 	// swap is locked for writing to replace state, and for reading to use it from another
 	// goroutine.
@@ -132,6 +135,9 @@ func (s *Store) load() (saved replica.Saved, err error) {
 	}
 	saved.Disk, saved.Marker, saved.SetAside = s, s.marker.read(), s.exists(damagedFolder)
 	saved.Acted = s.readActed()
+	if saved.Charter, err = s.readCharter(); err != nil {
+		return saved, err
+	}
 	saved.Lasting, err = s.lasting.read(s.path(lastingFile))
 	return saved, err
 }

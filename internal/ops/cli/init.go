@@ -26,7 +26,8 @@ stand-in. One that is not on loopback needs ,tls after its address, or else
 ,insecure to say that its network is trusted.
 
 With --hosts it lays the nodes out over those machines, and writes for each a
-bundle that holds only its own keys: see docs/operating/deploying.md.`,
+bundle that holds only its own keys: see docs/operating/deploying.md. Once the nodes
+run, give "{name} found".`,
 		Example: `  {name} init run
   {name} init run --hosts hosts.toml --data /var/lib/{name}
   {name} init run --base-port 9000 --outside {system}=10.0.0.7:4100,ordered,settle,tls
@@ -62,7 +63,8 @@ bundle that holds only its own keys: see docs/operating/deploying.md.`,
 			}
 			next := p.App.Name + " up " + args[0]
 			if hosts != "" {
-				next = fmt.Sprintf("copy %s to each host, and there: %s up BUNDLE --host HOST", layout.BundleDir(args[0], "HOST"), p.App.Name)
+				next = fmt.Sprintf("copy %s to each host, and there: %s up BUNDLE --host HOST\nThen here, once: %[2]s found %s",
+					layout.BundleDir(args[0], "HOST"), p.App.Name, args[0])
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %d nodes. To run them: %s\n", d.File(), len(d.Nodes("")), next)
 			return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -11,6 +12,7 @@ import (
 
 	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // unreachable is the role shown for a replica that gave no status.
@@ -51,11 +53,19 @@ With --json it also shows each replica's recent stalls.`,
 		}
 		errs := []error{show(cmd.OutOrStdout(), reports)}
 		for _, cell := range d.Cells {
-			errs = append(errs, survey.Diagnose(p.App, reports, cell.Name))
+			trouble := survey.Diagnose(p.App, reports, cell.Name)
+			if isNew, _ := layout.MayFound(d, &cell); isNew && isFenced(reports, cell.Name) {
+				trouble = fmt.Errorf(p.App.Say("cell %s is fenced, and has not been founded from this folder: if it is new, run `{name} found`"), cell.Name)
+			}
+			errs = append(errs, trouble)
 		}
 		return errors.Join(errs...)
 	}
 	return cmd
+}
+
+func isFenced(reports []survey.Report, cell string) bool {
+	return slices.ContainsFunc(reports, func(r survey.Report) bool { return r.Node.Cell == cell && r.Status.Fence != nil })
 }
 
 func printStatusJSON(w io.Writer, reports []survey.Report) error {

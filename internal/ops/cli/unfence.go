@@ -15,6 +15,7 @@ import (
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -92,6 +93,10 @@ is taken for fenced.`,
 			return err
 		}
 		if err := replay.Run(ctx); err != nil {
+			return err
+		}
+		// A cell that has served is not new, however it came to serve.
+		if err := layout.SpendCharters(deployment, cell); err != nil {
 			return err
 		}
 		say(`cell %s is no longer fenced; now look at "%s incidents" and "%[2]s doubts"`, cell.Name, p.App.Name)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -47,6 +46,9 @@ func Grow(d *config.Deployment, g Growth) (*config.Cell, error) {
 	if err := IssueKeys(d, names...); err != nil {
 		return nil, err
 	}
+	if err := grantCharters(d, cell); err != nil {
+		return nil, err
+	}
 	// The file comes after the keys, so that an interrupted Grow can be run again.
 	if err := d.Save(); err != nil {
 		return nil, err
@@ -77,7 +79,7 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 	for i := range cell.Replicas {
 		replica := &cell.Replicas[i]
 		replica.Data = filepath.Join(filepath.Dir(last.Replicas[0].Data), replica.Name)
-		if left, _ := os.ReadDir(replica.Data); len(left) > 0 {
+		if holdsData(replica.Data) {
 			return cell, fmt.Errorf("%s already holds data", replica.Data)
 		}
 	}

@@ -109,6 +109,9 @@ func Init(a *app.Definition, dir string, options Options) (*config.Deployment, e
 	if err := access.Init(a, dir); err != nil {
 		return nil, err
 	}
+	if err := grantCharters(d, d.Cells...); err != nil {
+		return nil, err
+	}
 	// The file comes last, so that an interrupted Init can be run again.
 	if err := d.Save(); err != nil {
 		return nil, err
@@ -228,7 +231,7 @@ func dataFolder(dir, node string) string { return filepath.Join(dir, "data", nod
 func makeDataFolders(d *config.Deployment) error {
 	nodes := slices.DeleteFunc(d.Nodes(""), func(node config.Node) bool { return node.Host != "" })
 	for _, node := range nodes {
-		if left, _ := os.ReadDir(node.Data); len(left) > 0 {
+		if holdsData(node.Data) {
 			return fmt.Errorf("%s already holds the data of another deployment", node.Data)
 		}
 	}

@@ -17,11 +17,13 @@ DRUG = "d0004"  # It is billed, and its daily limit is 20.
 
 class Spares:
     def lost_without_witness(self):
-        """Cell b loses its disks along with every shim's, so nothing fences it. Its hospital is then moved there again."""
+        """Cell b loses its disks along with every shim's, and must be fenced all the same. Its hospital is then moved there again."""
         orders = [self._stay("a"), self._stay("b")]
         self._machine.kill(*self._shims)
         self._machine.wipe(*self._shims)
         self._lose("b", "wipe", also_start=self._shims)
+        if (halts := [self._status(name).get("halt") for name in self._members("b")]) != ["fenced"] * 5:
+            self._found("fenced", f"five blank disks with no witness have the halts {halts}")
         self._resend(orders)
         self._try("move", ODD, "b", "--patience", "10s")
         self._resend(orders)

@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// loseEveryDisk reboots every replica and shim with an empty data folder.
+func (c *cell) loseEveryDisk() {
+	c.t.Helper()
+	var emptied []string
+	for _, node := range c.Nodes() {
+		if node.Role != config.RoleStandin {
+			c.kill(node.Name)
+			within, err := filepath.Rel(c.deployment.Dir, node.Data)
+			must(c.t, err)
+			must(c.t, os.RemoveAll(filepath.Join(c.folderOf(node.Name), within)))
+			emptied = append(emptied, node.Name)
+		}
+	}
+	must(c.t, os.RemoveAll(c.deployment.MarkerDir))
+	c.restart(emptied...)
+}
+
+// found gives the command that a cell needs whose replicas run from bundles.
+func (c *cell) found() {
+	c.t.Helper()
+	c.awaitStatus("run `unidose found`")
+	if output, err := c.outputOf("found"); err != nil {
+		c.t.Fatal(output)
+	}
+}
+
+// moveData edits the file so that the replicas' data folders are not where init put them.
+func moveData(d *config.Deployment) {
+	for i, replica := range d.Cells[0].Replicas {
+		d.Cells[0].Replicas[i].Data = filepath.Join(d.Dir, "elsewhere", replica.Name)
+	}
+}
+
+func TestACellIsFoundedOnceAndBlankDisksAreThenFenced(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *cell{
+		"on one machine":          func(t *testing.T) *cell { return startCell(t) },
+		"with its data elsewhere": func(t *testing.T) *cell { return startCell(t, moveData) },
+		"with two disks emptied first": func(t *testing.T) *cell {
+			return startCell(t, func(d *config.Deployment) {
+				for _, replica := range d.Cells[0].Replicas[:2] {
+					must(t, os.RemoveAll(replica.Data))
+				}
+			})
+		},
+		"from bundles": func(t *testing.T) *cell { return startCell(t, onHosts) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t)
+			order := newOrder("lost", "bob", "d0003", 1)
+			position := c.caller.place("a1", order).record().Position
+
+			c.deliver(c.hosted()...)
+			c.loseEveryDisk()
+			c.awaitStatus("Cell a is fenced")
+			if output, err := c.outputOf("found"); err == nil || !strings.Contains(output, "used once") {
+				t.Errorf("a second founding gave %q (%v)", output, err)
+			}
+			if got := c.caller.put("a1", order); got.status != http.StatusServiceUnavailable {
+				t.Fatalf("a resend got %v", got)
+			}
+
+			c.awaitStatus("halted: fenced")
+			if output, err := c.unfence(); err != nil {
+				t.Fatal(output)
+			}
+			if resent := c.caller.place("a2", order).record(); resent.State != "dispensed" || resent.Position != position {
+				t.Errorf("the order had position %d, and a resend got %+v", position, resent)
+			}
+			c.wantDoses("bob", 1)
+			log, err := os.ReadFile(c.cabinetLog())
+			if must(t, err); strings.Count(string(log), ":lost:") != 1 {
+				t.Errorf("the cabinet's log is %s", log)
+			}
+		})
+	}
+}
