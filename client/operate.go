@@ -27,6 +27,8 @@ var (
 	ErrNotInDoubt = onceclient.ErrNotInDoubt
 	// ErrNoIncident means that no cell has an incident of that call.
 	ErrNoIncident = onceclient.ErrNoIncident
+	// ErrAlreadyClosed means that a closure was not kept, because a different one came first.
+	ErrAlreadyClosed = onceclient.ErrAlreadyClosed
 )
 
 // Doubt is a call that may or may not have been performed.
@@ -45,6 +47,12 @@ type Doubt struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	// NeedsNobody says that the call changes nothing, and that its order fails if no reply comes.
 	NeedsNobody bool `json:"needs_nobody,omitempty"`
+	// IfVoid says what follows if the call is now resolved as never performed. With "sent_again"
+	// it is. With "fails" nothing is sent, and the order fails. With "earlier_stands" nothing
+	// is sent, because an incident proves that an earlier attempt was performed.
+	IfVoid string `json:"if_void"`
+	// ResendUntil, unless zero, is when "sent_again" turns into "fails".
+	ResendUntil time.Time `json:"resend_until,omitzero"`
 	// ListedUS is when the list was made, by the leader's clock.
 	ListedUS int64 `json:"listed_us"`
 }
@@ -98,6 +106,17 @@ func (c *Client) Incidents(ctx context.Context, closedToo bool) ([]Incident, err
 	return withOrders[Incident](c.generic.Incidents(ctx, closedToo))
 }
 
+// DoubtsOf lists one order's calls in doubt.
+func (c *Client) DoubtsOf(ctx context.Context, hospital, orderID string) ([]Doubt, error) {
+	return withOrders[Doubt](c.generic.DoubtsOf(ctx, hospital, orderID))
+}
+
+// IncidentsOf lists one order's incidents, open and closed, oldest first. A final record never
+// changes, so only these show that a dose left after all, or never did.
+func (c *Client) IncidentsOf(ctx context.Context, hospital, orderID string) ([]Incident, error) {
+	return withOrders[Incident](c.generic.IncidentsOf(ctx, hospital, orderID))
+}
+
 // withOrders decodes a generic list again, this time with the order of each entry.
 func withOrders[Ours any, Generic json.Marshaler](list []Generic, unlisted error) (ours []Ours, _ error) {
 	if len(list) == 0 && unlisted != nil {
@@ -117,7 +136,8 @@ func (c *Client) Resolve(ctx context.Context, hospital, orderID string, resoluti
 }
 
 // CloseIncidents closes a call's incidents, in every cell that has any, in the name of
-// the client's token. It is safe to repeat: the first closure is the one that is kept.
+// the client's token. It is safe to repeat. If they were all closed already, by another token
+// or in other words, it returns ErrAlreadyClosed and says by whom.
 func (c *Client) CloseIncidents(ctx context.Context, call, why string) error {
 	return translate(c.generic.CloseIncidents(ctx, call, why))
 }

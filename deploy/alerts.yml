@@ -124,8 +124,9 @@ groups:
           summary: "{{ $labels.replica }} voted for a different {{ $labels.system }} call than its peers"
           runbook: docs/operating/outages.md#a-diverged-or-damaged-replica
 
+      # This goes by the cell's own record, since an order can fail long after its client has had a 202.
       - alert: UnidoseOrdersFailing
-        expr: sum by (cell) (increase(unidose_order_answers_total{outcome="failed"}[5m])) > 0
+        expr: time() - (max by (cell) (unidose_last_failure_timestamp_seconds) > 0) < 300
         labels: {severity: page}
         annotations:
           summary: "Orders of cell {{ $labels.cell }} have failed, and released nothing"

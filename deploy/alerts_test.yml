@@ -123,3 +123,18 @@ tests:
             exp_annotations:
               summary: "A shim of cell a made a report that it had no right to make: its key may have been stolen"
               runbook: docs/operating/doubts.md#a-refused-report
+
+  - name: an order that fails after its 202 pages once, for five minutes, and a replica that replays its log does not page again
+    interval: 1m
+    input_series:
+      - {series: 'unidose_order_answers_total{cell="a", node="a1", outcome="failed"}', values: 0x10}
+      - {series: 'unidose_last_failure_timestamp_seconds{cell="a", node="a1"}', values: 0 0 100x8}
+      - {series: 'unidose_last_failure_timestamp_seconds{cell="a", node="a2"}', values: 0 0 100x4 0 100x2}
+    alert_rule_test:
+      - {alertname: UnidoseOrdersFailing, eval_time: 1m, exp_alerts: []}
+      - alertname: UnidoseOrdersFailing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cell: a, severity: page}
+            exp_annotations: {summary: "Orders of cell a have failed, and released nothing", runbook: "docs/operating/slow-orders.md#slow-refused-or-failing-orders"}
+      - {alertname: UnidoseOrdersFailing, eval_time: 9m, exp_alerts: []}

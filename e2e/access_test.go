@@ -50,6 +50,8 @@ var rules = map[string]rule{
 	"GET /v1/hospitals/{hospital}/patients/{patient}/doses": {thatHospital, access.Reading, true},
 
 	"POST " + orderRoute + "/evidence": {thatHospital, access.Resolving, false},
+	"GET " + orderRoute + "/doubts":    {thatHospital, access.Resolving, true},
+	"GET " + orderRoute + "/incidents": {thatHospital, access.Reading, true},
 	"POST /v1/incidents/closures":      {thatHospital, access.Resolving, false},
 
 	"POST /v1/stream":                  {anyHospital, access.Submitting, true},
@@ -213,6 +215,8 @@ func TestEachTokenIsRefusedWhereverItDoesNotBelong(t *testing.T) {
 			refusal, order := rule.refusal(h, "h900"), dispensed
 			if refusal != 0 && rule.role == access.Submitting {
 				order = intruder
+			} else if route == "GET "+orderRoute+"/doubts" {
+				order = inDoubt
 			}
 			method, path, body := requestAbout(route, order)
 			got := insist(func() answer { return c.caller.send("a2", method, path, body, "Authorization", "Bearer "+h.token) })

@@ -84,6 +84,20 @@ func TestAPharmacistClosesAnIncidentInChromium(t *testing.T) {
 	}
 }
 
+func TestAPharmacistIsToldWhatAWrongVoidDoesInChromium(t *testing.T) {
+	var token string
+	s := startCell(t, func(d *config.Deployment) {
+		cabinet, err := d.System("cabinet")
+		must(t, err)
+		cabinet.Settle, cabinet.Standin.LostReplyShare = false, 1
+		d.Tasks.Deadline.Duration = 15 * time.Second
+		token, err = access.Issue(d.App, d.Dir, "asha", []string{"h017"}, []access.Role{access.Resolving, access.Reading})
+		must(t, err)
+	})
+	s.placeUntil(t, "o-late", "p-ada", "c-ward7", client.InDoubt)
+	s.browse(t, "tooLate", token)
+}
+
 func TestTheConsoleSaysWhenItsReplicaIsCutOff(t *testing.T) {
 	s := startCell(t)
 	for _, member := range s.replicas()[2:] {

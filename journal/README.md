@@ -57,6 +57,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [floods](floods.md) | Strangers at the ports, and scans off the loop |
 | [overload](overload.md) | One way to refuse: a window, CoDel, a quota and a budget |
 | [access](access.md), [console](console.md) | Checking a token, and watching a cell |
+| [what is now known](what-is-now-known.md) | Incidents beside a record that never changes, and counting failures in the cell |
 | [tokens](tokens.md), [trail](trail.md) | Tokens in the log, client certificates, and who did what |
 | [generic-doors](generic-doors.md) | The JSON door, the console and further doors, for any application |
 | [programs](programs.md) | The command line, the configuration and the stand-ins of any application |
@@ -90,6 +91,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | Security | [S1](bugs/S1-relayed-reply.md), [S2](bugs/S2-wordy-hl7-message.md), [S3](bugs/S3-forged-page.md), [S4](bugs/S4-forged-parked-order.md), [S5](bugs/S5-forged-hand-over.md), [S6](bugs/S6-nested-brackets.md), [S7](bugs/S7-unread-stream.md), [S8](bugs/S8-hidden-token.md), [S9](bugs/S9-unspellable-token.md), [S10](bugs/S10-moves-and-vouches-are-acts.md), [S11](bugs/S11-page-not-in-the-trail.md), [S12](bugs/S12-clean-stop-drops-reads.md), [S13](bugs/S13-good-jwt-refused.md) |
 | The fault tests | [T2](bugs/T2-flood-moves-the-lead.md), [T3](bugs/T3-loosened-tests.md), [T4](bugs/T4-scenarios-that-passed-by-luck.md), [T5](bugs/T5-skipped-sync-tests.md), [T6](bugs/T6-audit-and-corrections.md), [T7](bugs/T7-burst-puts-system-on-probation.md), [T8](bugs/T8-simulator-checker.md) |
 | Tokens and queries | [N273](bugs/N273-expired-certificate.md), [N278](bugs/N278-filter-is-ignored.md), [N279](bugs/N279-fence-lifts-before-revocations.md) |
+| What people were told | [N280](bugs/N280-page-ignores-its-incidents.md), [N281](bugs/N281-send-again-sends-nothing.md), [N282](bugs/N282-failing-cell-looks-well.md), [N283](bugs/N283-second-closing-drops-its-note.md) |
 | Found by a fresh seed in CI | [N269](bugs/N269-healthy-leader-hands-over.md) |
 | Found by the independent check | [X1](bugs/X1-stale-time-in-a-turn.md), [X2](bugs/X2-waiting-read-takes-a-later-moves.md), [X3](bugs/X3-placed-twice-in-the-trail.md) |
 

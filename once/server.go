@@ -58,6 +58,9 @@ type Record[R any] struct {
 	Reason, Fault string
 	// Created says that this very Submit admitted the task.
 	Created bool
+	// Incidents counts the task's, open and closed, in the answer to a read or a resend. Unless it
+	// is zero, the record may be wrong, and a door must not say that the task changed nothing.
+	Incidents int
 
 	kept *record.Record
 }
@@ -113,7 +116,7 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 	r := &Record[R]{
 		Tenant: kept.Tenant, ID: kept.Id, Cell: kept.Cell, Position: kept.Position, Moves: kept.Moves, AdmittedAt: kept.AdmittedAt(),
 		PlacedBy: kept.PlacedBy, State: kept.State(), Reason: kept.FinalReason(), Fault: kept.Fault, Created: kept.Created,
-		kept: kept,
+		Incidents: kept.Incidents, kept: kept,
 	}
 	if err := decodeWhole(kept.Request, &r.Request); err != nil {
 		return nil, err

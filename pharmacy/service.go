@@ -17,6 +17,8 @@ type Record struct {
 	State, Reason string
 	// Created is set in the answer to the one request that admitted the order.
 	Created bool
+	// Incidents counts the order's. Unless it is zero, the record may be wrong.
+	Incidents int
 	// Origins has that of its first sending, and of the first resend through each other door.
 	Origins []Origin
 	// Extra, from 1, numbers a dose that left under this order's id, and that its record does not
@@ -25,6 +27,9 @@ type Record struct {
 
 	cabinetReply []byte
 }
+
+// Caution takes the place of "no dose was released", for an order that has Incidents.
+const Caution = "it has an incident, so a dose may have been released; ask a pharmacist before you order it anew"
 
 // Released reports whether the cabinet has released the dose, even if the order has not ended.
 func (r *Record) Released() bool { return r.Extra > 0 || saysReleased(r.cabinetReply) }
@@ -37,7 +42,7 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
 	}
-	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, r.Created, origins, 0, r.Reply(cabinet)}, nil
+	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, r.Created, r.Incidents, origins, 0, r.Reply(cabinet)}, nil
 }
 
 // Place admits an order, unless it was admitted before, and waits for it to end. After

@@ -83,6 +83,34 @@ const scenes = {
     await see(page, 'No incident is open');
   },
 
+  // The cabinet has released the dose and lost its reply, and the order's deadline passes while the dialog is open.
+  async tooLate(page) {
+    const post = (path, data) => page.request.post(`${url}/v1/${path}`, { headers: { Authorization: `Bearer ${token}` }, data });
+    await signIn(page, token);
+    await doubts(page);
+    await press(page, button(page, 'Resolve'));
+    await page.getByLabel('It was never performed').check();
+    for (const box of await page.getByRole('checkbox').all()) await box.check();
+    await fill(page, 'How do you know?', 'the bin looked full');
+    await press(page, button(page, 'Review'));
+    await see(page.getByRole('dialog'), 'it must be ordered again');
+    await press(page, button(page, 'Fail the order'));
+    await see(page, 'No dose was released');
+    await see(page.getByRole('alert'), 'Orders have failed');
+
+    const call = 'a:1:h017:o-late:cabinet:1';
+    await post('hospitals/h017/orders/o-late/evidence', { call, replies: [{ released: true, remaining: 99998 }] });
+    await see(page, '1 dose left the cabinet');
+    assert.equal(await page.getByText('No dose was released').count(), 0);
+
+    await press(page, page.getByRole('link', { name: 'Review incidents' }));
+    await press(page, button(page, 'Close'));
+    await post('incidents/closures', { call, why: '<b>told</b> the ward' });
+    await fill(page, 'What was done about it?', 'told the doctor');
+    await page.keyboard.press('Enter');
+    await see(page, /closed already.*asha closed it.*<b>told<\/b> the ward/);
+  },
+
   // The ledger loses every reply, so both of a payment's calls to it end up in doubt.
   async payments(page) {
     await page.request.put(`${url}/v1/merchants/m1/payments/p1`, {
@@ -90,7 +118,7 @@ const scenes = {
       data: { payer: 'ada', payee: 'ben', cents: 250, made_at: new Date().toISOString() },
     });
     await signIn(page, token);
-    for (const text of ['Payments a second', 'shim-ledger']) await see(page, text);
+    for (const text of ['Payments in flight', 'shim-ledger']) await see(page, text);
     for (const [call, balance] of [['ledger.debit', -250], ['ledger.credit', 250]]) {
       await doubts(page);
       const card = page.getByRole('article').filter({ hasText: `Was the call ${call} performed?` });

@@ -112,3 +112,17 @@ func TestACellThatIsKnownUnderTwoAddressesIsListedAndCountedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosureThatNoCellKeepsSaysWhoCameFirst(t *testing.T) {
+	closed, none := answer(409, `{"cause":"already_closed","detail":"asha closed it"}`), answer(409, `{}`)
+	for _, test := range []struct {
+		a, b http.HandlerFunc
+		want error
+	}{{closed, none, ErrAlreadyClosed}, {closed, answer(204, ""), nil}, {none, none, ErrNoIncident}} {
+		c := connect(t, []*fakeReplica{newFakeReplica(t, test.a)}, []*fakeReplica{newFakeReplica(t, test.b)})
+		err := c.CloseIncidents(t.Context(), "a:1:t:x:card:1", "seen")
+		if !errors.Is(err, test.want) || errors.Is(err, ErrAlreadyClosed) && !strings.Contains(err.Error(), "asha") {
+			t.Errorf("got %v, want %v", err, test.want)
+		}
+	}
+}

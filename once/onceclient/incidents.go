@@ -63,11 +63,30 @@ func (c *Client) Incidents(ctx context.Context, closedToo bool) ([]Incident, err
 	return incidents, err
 }
 
-// ErrNoIncident means that no cell has an incident of that call.
-var ErrNoIncident = errors.New("that call has no incident")
+// IncidentsOf lists one task's incidents, open and closed, oldest first. A final record never
+// changes, so only these say what has since been learned. The role that reads records may ask.
+func (c *Client) IncidentsOf(ctx context.Context, tenant, id string) (incidents []Incident, err error) {
+	err = c.Do(ctx, http.MethodGet, c.taskPath(tenant, id)+"/incidents", nil, &incidents)
+	return incidents, err
+}
+
+var (
+	// ErrNoIncident means that no cell has an incident of that call.
+	ErrNoIncident = errors.New("that call has no incident")
+	// ErrAlreadyClosed means that a closure was not kept, because a different one came first. The
+	// error that wraps it says whose.
+	ErrAlreadyClosed = errors.New("the incident is closed already")
+)
+
+type closedError struct{ detail string }
+
+func (e closedError) Error() string { return e.detail }
+
+func (e closedError) Unwrap() error { return ErrAlreadyClosed }
 
 // CloseIncidents closes a call's incidents, in every cell that has any, in the name of
-// the client's token. It is safe to repeat: the first closure is the one that is kept.
+// the client's token. It is safe to repeat. If they were all closed already, by another token
+// or in other words, it returns ErrAlreadyClosed.
 func (c *Client) CloseIncidents(ctx context.Context, call, why string) error {
 	post, err := c.newRequest(http.MethodPost, "/v1/incidents/closures", map[string]string{"call": call, "why": why})
 	if err != nil {
@@ -77,21 +96,30 @@ func (c *Client) CloseIncidents(ctx context.Context, call, why string) error {
 	return cmp.Or(unknown, err)
 }
 
+// closeIn succeeds if some cell has kept the closure, and no other can still have the incident open.
 func (c *Client) closeIn(ctx context.Context, r request, cells []*cell) error {
-	var found atomic.Bool
+	var kept atomic.Bool
+	var closed atomic.Pointer[Problem]
 	var closing errgroup.Group
 	for _, cell := range cells {
 		closing.Go(func() error {
 			err := c.resend(ctx, r.in(cell), nil)
-			if problem, ok := errors.AsType[*Problem](err); ok && problem.Status == http.StatusConflict {
-				return nil
+			problem, refused := errors.AsType[*Problem](err)
+			if !refused || problem.Status != http.StatusConflict {
+				kept.Store(true)
+				return err
 			}
-			found.Store(true)
-			return err
+			if problem.Cause == "already_closed" {
+				closed.Store(problem)
+			}
+			return nil
 		})
 	}
-	if err := closing.Wait(); err != nil || found.Load() {
+	if err := closing.Wait(); err != nil || kept.Load() {
 		return err
+	}
+	if problem := closed.Load(); problem != nil {
+		return closedError{problem.Detail}
 	}
 	return ErrNoIncident
 }

@@ -25,6 +25,12 @@ type Doubt struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	// NeedsNobody says that the call changes nothing, and that its task fails if no reply comes.
 	NeedsNobody bool `json:"needs_nobody,omitempty"`
+	// IfVoid says what follows if the call is now resolved as never performed. With "sent_again"
+	// it is. With "fails" nothing is sent, and the task fails. With "earlier_stands" nothing
+	// is sent, because an incident proves that an earlier attempt was performed.
+	IfVoid string `json:"if_void"`
+	// ResendUntil, unless zero, is when "sent_again" turns into "fails".
+	ResendUntil time.Time `json:"resend_until,omitzero"`
 	// ListedUS is when the list was made, by the leader's clock.
 	ListedUS int64 `json:"listed_us"`
 	// JSON is the whole doubt as the cell listed it, with the members of its request.
@@ -70,6 +76,12 @@ var ErrNotInDoubt = errors.New("that call is not in doubt")
 // doubts and an *UnreachedError.
 func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {
 	return gather[Doubt](ctx, c, "/v1/doubts?system="+url.QueryEscape(system))
+}
+
+// DoubtsOf lists one task's calls in doubt. It needs only that task's cell.
+func (c *Client) DoubtsOf(ctx context.Context, tenant, id string) (doubts []Doubt, err error) {
+	err = c.Do(ctx, http.MethodGet, c.taskPath(tenant, id)+"/doubts", nil, &doubts)
+	return doubts, err
 }
 
 // Resolve settles a call of that task in the name of the client's token. It is

@@ -13,7 +13,8 @@ type Problem struct {
 	Type   string `json:"type"`
 	Title  string `json:"title"`
 	Detail string `json:"detail"`
-	// Cause says why a 429 was given, such as "overload" or "lane_full". A 422 that time will end has "too_early".
+	// Cause says why a 429 was given, such as "overload" or "lane_full". A 422 that time will end has "too_early",
+	// and a 409 for an incident that another closure came to first has "already_closed".
 	Cause string `json:"cause,omitempty"`
 	// JSON is the whole answer, which need not be JSON if a proxy gave it.
 	JSON json.RawMessage `json:"-"`

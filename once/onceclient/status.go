@@ -13,6 +13,8 @@ type Status struct {
 	Role     string `json:"role"` // "leader", "follower" or "recovering"
 	InFlight int    `json:"in_flight"`
 	InDoubt  int    `json:"in_doubt"`
+	// Incidents counts the cell's open ones.
+	Incidents int `json:"incidents"`
 	// Halt, unless empty, says why the cell serves nobody until its operator acts.
 	Halt string `json:"halt,omitempty"`
 	// DiskLoss is "set_aside", "blank" or "rolled_back" until a replica that has lost its disk has caught up.

@@ -20,7 +20,8 @@ settled as never performed. The record never changes, but an extra dose counts t
 the patient's limit.
 
 With --close, close one call's incidents instead. The cell keeps why, when, and the
-name of your token. The dose goes on counting.`,
+name of your token. The dose goes on counting. If someone has closed them already,
+it says who, and exits with 1.`,
 		},
 	}
 }

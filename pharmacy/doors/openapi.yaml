@@ -160,6 +160,44 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/hospitals/{hospital}/orders/{order_id}/doubts:
+    get:
+      operationId: listOrderDoubts
+      summary: List one order's calls in doubt
+      description: "Role: pharmacist. Each says what would follow if it were resolved as void."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+      responses:
+        "200":
+          description: The list, which is empty for an unknown order too.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Doubt"}}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/orders/{order_id}/incidents:
+    get:
+      operationId: listOrderIncidents
+      summary: List one order's incidents, open and closed, oldest first
+      description: "Role: reading. A final record never changes, so only these show that a dose left after all, or never did. If there are any, the answer to the order's GET, or to a resend of it once it has ended, counts them in the header Unidose-Incidents."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+      responses:
+        "200":
+          description: The list, which is empty for an unknown order too.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Incident"}}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/doubts:
     get:
       operationId: listDoubts
@@ -198,7 +236,7 @@ paths:
     post:
       operationId: closeIncidents
       summary: Close this cell's incidents of one call
-      description: "Role: pharmacist, at the call's hospital. It is safe to repeat, and the first closure is kept."
+      description: "Role: pharmacist, at the call's hospital. It is safe to repeat with the same token and the same why."
       requestBody:
         required: true
         content:
@@ -212,7 +250,7 @@ paths:
       responses:
         "204": {description: They are closed.}
         "409":
-          description: That call has no incident in this cell.
+          description: That call has no incident in this cell. Or, with the cause already_closed, a different closure came first, and the detail says whose. Nothing changed.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "400": {$ref: "#/components/responses/Bad"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -723,6 +761,13 @@ components:
           type: object
           description: What the system said, perhaps without its long members. It proves that the call was performed, and a resolution must agree with it.
         needs_nobody: {type: boolean, description: "The call changes nothing, and its order fails if no reply comes."}
+        if_void:
+          type: string
+          enum: [sent_again, fails, earlier_stands]
+          description: >-
+            What follows if the call is now resolved as void. With fails, nothing is sent, the order fails, and the dose must be ordered anew.
+            With earlier_stands, nothing is sent, because an incident proves that an earlier attempt was performed.
+        resend_until: {type: string, format: date-time, description: "When sent_again turns into fails. It is left out if the order can no longer fail."}
         listed_us: {type: integer, description: "When this list was made, in Unix microseconds."}
     Incident:
       type: object
@@ -840,6 +885,7 @@ components:
         applied: {type: integer}
         in_flight: {type: integer, description: "The orders that have not ended, the deferred ones among them."}
         in_doubt: {type: integer}
+        incidents: {type: integer, description: The open ones.}
         sync_ms: {type: integer, description: How long a write of the replica's log now takes.}
         slow:
           type: string
@@ -892,6 +938,6 @@ components:
             Why a 429 was given. overload: the cell is offered more than it can do. queue_full: the sender's share of one of this replica's queues is full.
             token_full: the token has too many requests waiting. cell_full, deferred_full: the cell, or the hospital's share of it, has too many
             unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. A 422 has too_early if ordered_at is too far ahead:
-            a sending that is still on its way may be admitted once it no longer is.
-          enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, too_early]
+            a sending that is still on its way may be admitted once it no longer is. A 409 has already_closed if another closure came first.
+          enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, too_early, already_closed]
         order: {$ref: "#/components/schemas/Record"}

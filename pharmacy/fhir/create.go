@@ -68,7 +68,11 @@ func withIDInUse(refusal error) error {
 }
 
 func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error {
-	o := refuse(status, code, "the order is "+record.State+" for good, and released nothing: "+record.Reason)
+	doses := "and released nothing"
+	if record.Incidents > 0 {
+		doses = "but " + pharmacy.Caution
+	}
+	o := refuse(status, code, "the order is "+record.State+" for good, "+doses+": "+record.Reason)
 	o.issues[0].Details = reason(record)
 	return o
 }

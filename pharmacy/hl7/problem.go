@@ -119,7 +119,11 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 	case pharmacy.Dispensed:
 		return nil
 	case pharmacy.Rejected, pharmacy.Failed:
-		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): no dose was or will be released", record.State, record.Reason))
+		doses := "no dose was or will be released"
+		if record.Incidents > 0 {
+			doses = pharmacy.Caution
+		}
+		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Reason, doses))
 	default:
 		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")
 	}

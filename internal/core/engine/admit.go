@@ -17,6 +17,8 @@ type Receipt struct {
 	Record    []byte
 	// Created is set for the one Admit that made the task, and not for a resend.
 	Created bool
+	// Incidents counts those of the task whose Record this is.
+	Incidents int
 	// Owner is the cell to ask, after Elsewhere.
 	Owner string
 	// Why explains Declined to the person who gave the act, or is the cause of Overloaded.
@@ -62,6 +64,8 @@ const (
 	// TimeInDoubt: the request is valid by the cell's time and not by the majority's, or
 	// the other way round.
 	TimeInDoubt
+	// AlreadyClosed: another closure came first. Why says whose.
+	AlreadyClosed
 )
 
 // These are the causes of Overloaded, as clients are told them. The engine gives the first three.

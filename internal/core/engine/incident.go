@@ -2,8 +2,10 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -87,13 +89,15 @@ func (e *Engine) incidentsChanged(tenant string) {
 	e.haltForIncidents()
 }
 
+// closeIncidents accepts a closure only if its words are then kept. So a copy of one that
+// took effect is accepted again, and any other that finds nothing open is told who came first.
 func (e *Engine) closeIncidents(closure *wire.Closure) Receipt {
-	receipt := Receipt{Refusal: NoIncident}
+	var kept bool
+	var latest *wire.Signature
 	for _, incident := range e.incidentsUnder(closure.Call + "/") {
 		if !e.answersFor(incident) {
 			continue
 		}
-		receipt = Receipt{}
 		if incident.Closed == nil {
 			incident.Closed = &wire.Signature{By: closure.By, Why: closure.Why, AtMs: e.state.NowMs}
 			tenant, id, _ := ParseCall(incident.Call)
@@ -101,8 +105,19 @@ func (e *Engine) closeIncidents(closure *wire.Closure) Receipt {
 			e.incidentsChanged(tenant)
 			e.retryAfterFault(incident)
 		}
+		kept = kept || incident.Closed.By == closure.By && incident.Closed.Why == closure.Why
+		if incident.Closed.AtMs >= latest.GetAtMs() {
+			latest = incident.Closed
+		}
 	}
-	return receipt
+	switch {
+	case kept:
+		return Receipt{}
+	case latest == nil:
+		return Receipt{Refusal: NoIncident}
+	}
+	at := time.UnixMilli(latest.AtMs).UTC().Format(time.RFC3339)
+	return Receipt{Refusal: AlreadyClosed, Why: fmt.Sprintf("%s closed it at %s, with the note %q", latest.By, at, latest.Why)}
 }
 
 // answersFor is false for a copy that a move has left in a cell which does not own the tenant.
@@ -180,6 +195,25 @@ func (e *Engine) outlasted(incident *wire.Incident) bool {
 
 // Incidents returns copies of those that this cell answers for, open or closed.
 func (e *Engine) Incidents() []*wire.Incident { return e.copyIncidents(e.answersFor) }
+
+// IncidentsOf is Incidents for the task that has that id now, which may have no record.
+func (e *Engine) IncidentsOf(tenant, id string) []*wire.Incident {
+	names := ":" + tenant + ":" + id + ":"
+	found := e.copyIncidents(func(incident *wire.Incident) bool {
+		if !strings.Contains(incident.Call, names) { // This is far quicker than parsing each.
+			return false
+		}
+		itsTenant, itsID, _ := ParseCall(incident.Call)
+		return itsTenant == tenant && itsID == id && e.answersFor(incident)
+	})
+	if len(found) == 0 {
+		return nil
+	}
+	// An open incident outlasts its task's record, after which another task may take the id.
+	takenMS, _ := e.Horizon()
+	earlierMS := e.held(tenant, id).GetAdmittedMs() - takenMS
+	return slices.DeleteFunc(found, func(incident *wire.Incident) bool { return incident.AdmittedMs <= earlierMS })
+}
 
 func (e *Engine) copyIncidents(wanted func(*wire.Incident) bool) (copies []*wire.Incident) {
 	for _, incident := range e.state.Incidents {

@@ -157,9 +157,9 @@ func (c *call) takeProof() {
 	if c.Stage != wire.Call_NEEDED || len(e.state.Incidents) == 0 {
 		return
 	}
-	own, performed := attemptsPrefix(c.attemptID()), false
+	proves, performed := c.provesPerformed(), false
 	for _, incident := range e.state.Incidents {
-		if incident.Kind != VoidedButPerformed || !strings.HasPrefix(incident.Call, own) && !c.repeatsForgotten(incident) {
+		if !proves(incident) {
 			continue
 		}
 		if performed = true; task.program.Understands(c.spec.index, incident.Truth) {
@@ -173,6 +173,14 @@ func (c *call) takeProof() {
 		// There is no reply to go by, so a person must say how the call ended.
 		c.doubtUnsent()
 		c.Binding.Stopped = true
+	}
+}
+
+// provesPerformed returns a test of whether an incident shows that some attempt at the call was performed.
+func (c *call) provesPerformed() func(*wire.Incident) bool {
+	own := attemptsPrefix(c.attemptID())
+	return func(incident *wire.Incident) bool {
+		return incident.Kind == VoidedButPerformed && (strings.HasPrefix(incident.Call, own) || c.repeatsForgotten(incident))
 	}
 }
 

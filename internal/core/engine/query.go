@@ -115,6 +115,10 @@ type Doubt struct {
 	Reply []byte
 	// NeedsNobody says that the call changes nothing, and that its task can still fail.
 	NeedsNobody bool
+	// IfVoid says what would follow if the call were resolved as void now.
+	IfVoid string
+	// DeadlineMS, unless zero, is when SentAgain turns into TaskFails.
+	DeadlineMS int64
 }
 
 // maxBehind keeps a long lane from making the list of doubts quadratic.
@@ -131,6 +135,7 @@ func (e *Engine) Doubts() []Doubt {
 			}
 			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
 			doubt.Reply, doubt.NeedsNobody = call.Binding.Heard, call.spec.Harmless && task.canFail()
+			doubt.IfVoid, doubt.DeadlineMS = call.ifVoid()
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Tenant == task.Tenant {
 					doubt.Behind = append(doubt.Behind, c.task.Id)

@@ -69,6 +69,7 @@ func (e *Engine) end(task *Task) {
 	e.assert(task.Result != "" && !task.HoldsClaims, "a task ends only once it is decided and holds nothing")
 	task.EndedMs, task.Resumed = e.state.NowMs, 0
 	e.recentEnds.add(task, e.state.NowMs)
+	e.countEnd(task)
 	e.ended = append(e.ended, Ended{task.number, e.file(task.key, task.mark, &task.Task)})
 	e.remove(task)
 }

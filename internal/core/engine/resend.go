@@ -19,6 +19,7 @@ func (e *Engine) resend(admit *wire.Admit, key string, program Program) (receipt
 		task, first, receipt.Admission = &running.Task, running.program, running.number
 	} else if receipt.Record = e.currentRecord(admit.Tenant, key); receipt.Record != nil {
 		task, first = e.decodeRecord(receipt.Record)
+		receipt.Incidents = len(e.IncidentsOf(admit.Tenant, admit.Id))
 	} else {
 		return Receipt{}, false
 	}

@@ -24,6 +24,9 @@ type Record struct {
 	// Created is no part of the record. It is set in the answer to the one request that
 	// admitted the task.
 	Created bool
+	// Incidents is no part of it either. It counts the task's, open and closed, in the answer to a read
+	// or a resend. Unless it is zero, the record may be wrong.
+	Incidents int
 
 	app *app.Definition
 }

@@ -63,6 +63,8 @@ type Answer struct {
 	Record []byte
 	// Created says that this request admitted the task.
 	Created bool
+	// Incidents counts those of a task that had ended before the request came.
+	Incidents int
 	// Cell is the one to ask, after engine.Elsewhere.
 	Cell string
 	// Why explains engine.Halted and engine.Declined, and is the cause of engine.Overloaded.
@@ -167,7 +169,7 @@ func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
 		// The cell's time lags, as it does after a pause. A refusal would be final.
 		r.answer(Answer{Request: request, Unavailable: true})
 	default:
-		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record, Cell: receipt.Owner, Why: receipt.Why})
+		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record, Incidents: receipt.Incidents, Cell: receipt.Owner, Why: receipt.Why})
 	}
 }
 

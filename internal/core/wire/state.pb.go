@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9, 0}
+	return file_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -285,6 +285,7 @@ type EngineState struct {
 	FoundRoundsPpm int64 `protobuf:"varint,133,opt,name=found_rounds_ppm,json=foundRoundsPpm,proto3" json:"found_rounds_ppm,omitempty"`
 	// The number of the latest chain of rounds. See engine/chain.go.
 	LastChain     uint64 `protobuf:"varint,134,opt,name=last_chain,json=lastChain,proto3" json:"last_chain,omitempty"`
+	Ends          *Ends  `protobuf:"bytes,280,opt,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +544,92 @@ func (x *EngineState) GetLastChain() uint64 {
 	return 0
 }
 
+func (x *EngineState) GetEnds() *Ends {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+// Ends counts the tasks that have ended in a cell. It decides nothing. It is saved so that
+// every replica has the same counts, however much of the log it has applied twice or skipped.
+type Ends struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Done     uint64                 `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	Rejected uint64                 `protobuf:"varint,2,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	Failed   uint64                 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	// When the latest task failed, and its reason.
+	FailedMs      int64  `protobuf:"varint,4,opt,name=failed_ms,json=failedMs,proto3" json:"failed_ms,omitempty"`
+	FailedReason  string `protobuf:"bytes,5,opt,name=failed_reason,json=failedReason,proto3" json:"failed_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ends) Reset() {
+	*x = Ends{}
+	mi := &file_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ends) ProtoMessage() {}
+
+func (x *Ends) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ends.ProtoReflect.Descriptor instead.
+func (*Ends) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ends) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *Ends) GetRejected() uint64 {
+	if x != nil {
+		return x.Rejected
+	}
+	return 0
+}
+
+func (x *Ends) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *Ends) GetFailedMs() int64 {
+	if x != nil {
+		return x.FailedMs
+	}
+	return 0
+}
+
+func (x *Ends) GetFailedReason() string {
+	if x != nil {
+		return x.FailedReason
+	}
+	return ""
+}
+
 // Parking is what a cell keeps in memory of the tasks that wait on its disk. See engine/park.go.
 type Parking struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +648,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +660,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +673,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Parking) GetQueues() []*ParkedQueue {
@@ -657,7 +744,7 @@ type ParkedQueue struct {
 
 func (x *ParkedQueue) Reset() {
 	*x = ParkedQueue{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +756,7 @@ func (x *ParkedQueue) String() string {
 func (*ParkedQueue) ProtoMessage() {}
 
 func (x *ParkedQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +769,7 @@ func (x *ParkedQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedQueue.ProtoReflect.Descriptor instead.
 func (*ParkedQueue) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ParkedQueue) GetTenant() string {
@@ -780,7 +867,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +879,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +892,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -948,7 +1035,7 @@ type SystemHealth struct {
 
 func (x *SystemHealth) Reset() {
 	*x = SystemHealth{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1047,7 @@ func (x *SystemHealth) String() string {
 func (*SystemHealth) ProtoMessage() {}
 
 func (x *SystemHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1060,7 @@ func (x *SystemHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemHealth.ProtoReflect.Descriptor instead.
 func (*SystemHealth) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SystemHealth) GetUnheard() uint64 {
@@ -1175,7 +1262,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1274,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1287,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vote) GetCall() string {
@@ -1313,7 +1400,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1412,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1425,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Task) GetCell() string {
@@ -1618,7 +1705,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1717,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1730,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sending) GetDoor() string {
@@ -1679,7 +1766,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1778,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1791,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Wait) GetCall() string {
@@ -1759,7 +1846,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1858,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1871,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -1811,7 +1898,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1910,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1923,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -1915,7 +2002,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2014,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2027,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settled) GetCall() string {
@@ -2035,7 +2122,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2134,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2147,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -2244,7 +2331,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2343,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2356,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -2445,7 +2532,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2544,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2557,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -2563,7 +2650,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2662,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2675,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -2625,7 +2712,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2724,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2737,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -2685,7 +2772,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2784,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2797,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -2738,7 +2825,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2837,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2850,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -2800,7 +2887,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xc1\t\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xe5\t\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -2835,7 +2922,14 @@ const file_state_proto_rawDesc = "" +
 	"\aparking\x18\x1e \x01(\v2\x10.unidose.ParkingR\aparking\x12)\n" +
 	"\x10found_rounds_ppm\x18\x85\x01 \x01(\x03R\x0efoundRoundsPpm\x12\x1e\n" +
 	"\n" +
-	"last_chain\x18\x86\x01 \x01(\x04R\tlastChainJ\x06\b\x82\x01\x10\x85\x01\"\xb2\x01\n" +
+	"last_chain\x18\x86\x01 \x01(\x04R\tlastChain\x12\"\n" +
+	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04endsJ\x06\b\x82\x01\x10\x85\x01\"\x90\x01\n" +
+	"\x04Ends\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\x04R\x04done\x12\x1a\n" +
+	"\brejected\x18\x02 \x01(\x04R\brejected\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x1b\n" +
+	"\tfailed_ms\x18\x04 \x01(\x03R\bfailedMs\x12#\n" +
+	"\rfailed_reason\x18\x05 \x01(\tR\ffailedReason\"\xb2\x01\n" +
 	"\aParking\x12,\n" +
 	"\x06queues\x18\x01 \x03(\v2\x14.unidose.ParkedQueueR\x06queues\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x16\n" +
@@ -3092,77 +3186,79 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
 	(*Checkpoint)(nil),     // 2: unidose.Checkpoint
 	(*EngineState)(nil),    // 3: unidose.EngineState
-	(*Parking)(nil),        // 4: unidose.Parking
-	(*ParkedQueue)(nil),    // 5: unidose.ParkedQueue
-	(*Epoch)(nil),          // 6: unidose.Epoch
-	(*SystemHealth)(nil),   // 7: unidose.SystemHealth
-	(*Vote)(nil),           // 8: unidose.Vote
-	(*Task)(nil),           // 9: unidose.Task
-	(*Sending)(nil),        // 10: unidose.Sending
-	(*Wait)(nil),           // 11: unidose.Wait
-	(*History)(nil),        // 12: unidose.History
-	(*HistoryEntry)(nil),   // 13: unidose.HistoryEntry
-	(*Settled)(nil),        // 14: unidose.Settled
-	(*Call)(nil),           // 15: unidose.Call
-	(*Binding)(nil),        // 16: unidose.Binding
-	(*LogHead)(nil),        // 17: unidose.LogHead
-	(*LogFrame)(nil),       // 18: unidose.LogFrame
-	(*Marker)(nil),         // 19: unidose.Marker
-	(*Round)(nil),          // 20: unidose.Round
-	(*LogFrame_Entry)(nil), // 21: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 22: unidose.Settings
-	(*Timekeeping)(nil),    // 23: unidose.Timekeeping
-	(*Tenancy)(nil),        // 24: unidose.Tenancy
-	(*TrailState)(nil),     // 25: unidose.TrailState
-	(*Lineage)(nil),        // 26: unidose.Lineage
-	(*RollCall)(nil),       // 27: unidose.RollCall
-	(*Fence)(nil),          // 28: unidose.Fence
-	(*Replay)(nil),         // 29: unidose.Replay
-	(*Incident)(nil),       // 30: unidose.Incident
-	(*Resolve)(nil),        // 31: unidose.Resolve
+	(*Ends)(nil),           // 4: unidose.Ends
+	(*Parking)(nil),        // 5: unidose.Parking
+	(*ParkedQueue)(nil),    // 6: unidose.ParkedQueue
+	(*Epoch)(nil),          // 7: unidose.Epoch
+	(*SystemHealth)(nil),   // 8: unidose.SystemHealth
+	(*Vote)(nil),           // 9: unidose.Vote
+	(*Task)(nil),           // 10: unidose.Task
+	(*Sending)(nil),        // 11: unidose.Sending
+	(*Wait)(nil),           // 12: unidose.Wait
+	(*History)(nil),        // 13: unidose.History
+	(*HistoryEntry)(nil),   // 14: unidose.HistoryEntry
+	(*Settled)(nil),        // 15: unidose.Settled
+	(*Call)(nil),           // 16: unidose.Call
+	(*Binding)(nil),        // 17: unidose.Binding
+	(*LogHead)(nil),        // 18: unidose.LogHead
+	(*LogFrame)(nil),       // 19: unidose.LogFrame
+	(*Marker)(nil),         // 20: unidose.Marker
+	(*Round)(nil),          // 21: unidose.Round
+	(*LogFrame_Entry)(nil), // 22: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 23: unidose.Settings
+	(*Timekeeping)(nil),    // 24: unidose.Timekeeping
+	(*Tenancy)(nil),        // 25: unidose.Tenancy
+	(*TrailState)(nil),     // 26: unidose.TrailState
+	(*Lineage)(nil),        // 27: unidose.Lineage
+	(*RollCall)(nil),       // 28: unidose.RollCall
+	(*Fence)(nil),          // 29: unidose.Fence
+	(*Replay)(nil),         // 30: unidose.Replay
+	(*Incident)(nil),       // 31: unidose.Incident
+	(*Resolve)(nil),        // 32: unidose.Resolve
 }
 var file_state_proto_depIdxs = []int32{
-	22, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	23, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	6,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	9,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	24, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	25, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
-	26, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	27, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	28, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	29, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
-	30, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
-	4,  // 11: unidose.EngineState.parking:type_name -> unidose.Parking
-	5,  // 12: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	8,  // 13: unidose.Epoch.stream:type_name -> unidose.Vote
-	7,  // 14: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	15, // 15: unidose.Task.calls:type_name -> unidose.Call
-	31, // 16: unidose.Task.resolutions:type_name -> unidose.Resolve
-	14, // 17: unidose.Task.settled:type_name -> unidose.Settled
-	20, // 18: unidose.Task.placed_round:type_name -> unidose.Round
-	20, // 19: unidose.Task.unplaced_round:type_name -> unidose.Round
-	11, // 20: unidose.Task.waits:type_name -> unidose.Wait
-	10, // 21: unidose.Task.resends:type_name -> unidose.Sending
-	0,  // 22: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	13, // 23: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 24: unidose.Call.stage:type_name -> unidose.Call.Stage
-	16, // 25: unidose.Call.binding:type_name -> unidose.Binding
-	19, // 26: unidose.LogHead.marker:type_name -> unidose.Marker
-	19, // 27: unidose.LogHead.inherited:type_name -> unidose.Marker
-	17, // 28: unidose.LogFrame.head:type_name -> unidose.LogHead
-	21, // 29: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	24, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	7,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	10, // 3: unidose.EngineState.tasks:type_name -> unidose.Task
+	25, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	26, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
+	27, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	28, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	29, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
+	30, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
+	31, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
+	5,  // 11: unidose.EngineState.parking:type_name -> unidose.Parking
+	4,  // 12: unidose.EngineState.ends:type_name -> unidose.Ends
+	6,  // 13: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	9,  // 14: unidose.Epoch.stream:type_name -> unidose.Vote
+	8,  // 15: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	16, // 16: unidose.Task.calls:type_name -> unidose.Call
+	32, // 17: unidose.Task.resolutions:type_name -> unidose.Resolve
+	15, // 18: unidose.Task.settled:type_name -> unidose.Settled
+	21, // 19: unidose.Task.placed_round:type_name -> unidose.Round
+	21, // 20: unidose.Task.unplaced_round:type_name -> unidose.Round
+	12, // 21: unidose.Task.waits:type_name -> unidose.Wait
+	11, // 22: unidose.Task.resends:type_name -> unidose.Sending
+	0,  // 23: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	14, // 24: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 25: unidose.Call.stage:type_name -> unidose.Call.Stage
+	17, // 26: unidose.Call.binding:type_name -> unidose.Binding
+	20, // 27: unidose.LogHead.marker:type_name -> unidose.Marker
+	20, // 28: unidose.LogHead.inherited:type_name -> unidose.Marker
+	18, // 29: unidose.LogFrame.head:type_name -> unidose.LogHead
+	22, // 30: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3183,7 +3279,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,6 +61,8 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 	for pattern, methods := range map[string]methods{
 		task:                           {http.MethodPut: on(a.submit), http.MethodGet: on(a.getTask)},
 		task + "/resolutions":          {http.MethodPost: on(a.resolve)},
+		task + "/doubts":               {http.MethodGet: on(a.listOfTask(a.service.DoubtsOf))},
+		task + "/incidents":            {http.MethodGet: on(a.listOfTask(a.service.IncidentsOf))},
 		"/v1/stream":                   {http.MethodPost: on(a.serveStream)},
 		"/v1/acts":                     {http.MethodGet: on(a.listActs, after), http.MethodPost: on(a.postAct)},
 		task + "/evidence":             {http.MethodPost: on(a.submitEvidence)},

@@ -74,6 +74,9 @@ func (a *api) explain(err error) problem {
 	if declined, ok := errors.AsType[*service.DeclinedError](err); ok {
 		return problem{Status: http.StatusConflict, Detail: declined.Error()}
 	}
+	if errors.Is(err, service.ErrAlreadyClosed) {
+		return problem{Status: http.StatusConflict, Detail: err.Error(), Cause: "already_closed"}
+	}
 	for known, status := range statuses {
 		if errors.Is(err, known) {
 			return problem{Status: status, Detail: a.service.Worded(known).Error(), Cause: causes[known]}

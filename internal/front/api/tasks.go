@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"encoding/json"
 	"net/http"
 	"strconv"
 	"sync"
@@ -33,6 +35,7 @@ func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err != nil {
 		return err
 	}
+	flagIncidents(w, task)
 	status, retryAfter, err := a.statusOf(task)
 	if err != nil {
 		return err
@@ -47,7 +50,11 @@ func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant)
 func (a *api) statusOf(task *record.Record) (status, retryAfter int, err error) {
 	switch task.State() {
 	case engine.Failed:
-		return 0, 0, &problem{Status: http.StatusFailedDependency, Detail: a.service.Worded(service.ErrFailed).Error() + ": " + task.Reason, task: task}
+		detail := a.service.Worded(service.ErrFailed).Error() + ": " + task.Reason
+		if task.Incidents > 0 {
+			detail = a.service.App.Disproved(task.Reason)
+		}
+		return 0, 0, &problem{Status: http.StatusFailedDependency, Detail: detail, task: task}
 	case record.Pending, record.InDoubt:
 		if task.Parked {
 			// The longer that a system has been away, the longer it is likely to stay so.
@@ -64,7 +71,26 @@ func (a *api) getTask(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err != nil {
 		return err
 	}
+	flagIncidents(w, task)
 	return writeRecord(w, http.StatusOK, task)
+}
+
+// flagIncidents uses a header, because a final record never changes.
+func flagIncidents(w http.ResponseWriter, task *record.Record) {
+	if task.Incidents > 0 {
+		w.Header().Set("Unidose-Incidents", strconv.Itoa(task.Incidents))
+	}
+}
+
+func (a *api) listOfTask(list func(ctx context.Context, grant access.Grant, tenant, id string) ([]json.RawMessage, error)) httpdoor.Handler {
+	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+		tenant, id := a.service.PathOf(r)
+		items, err := list(r.Context(), grant, tenant, id)
+		if err != nil {
+			return err
+		}
+		return writeJSON(w, http.StatusOK, items)
+	}
 }
 
 // recordSpace saves each answer its largest allocation.

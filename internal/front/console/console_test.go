@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -13,46 +14,64 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-// browser has just enough of a document to run the page's scripts. It prints the banner once that has been drawn.
+// browser has just enough of a document to run the page's scripts. It is given the answer at each path,
+// and prints the words of one part of the page once the scripts have nothing left to wait for.
 const browser = `
 const words = (part) => (typeof part === 'string' ? part : part.childNodes.map(words).join(''));
 const element = () => new Proxy({
   childNodes: [], children: [], classList: { toggle() {} }, style: {}, get innerHTML() { return words(this); },
   append(...parts) { this.childNodes.push(...parts); }, replaceChildren(...parts) { this.childNodes = parts; },
 }, { get: (it, name) => (name in it ? it[name] : () => {}) });
-const found = {};
+const [found, hash, part, answers] = [{}, process.argv[2], process.argv[3], JSON.parse(process.argv[4])];
 Map.groupBy ??= () => new Map();
 Object.assign(globalThis, {
   document: { querySelector: (selector) => found[selector] ??= element(), createElement: element, createElementNS: element },
-  sessionStorage: { getItem: () => 'token' }, location: { hash: '' }, addEventListener() {},
-  fetch: async () => ({ status: 200, json: async () => JSON.parse(process.argv[2]) }),
+  sessionStorage: { getItem: () => 'token' }, location: { hash }, addEventListener() {},
+  fetch: async (path) => ({ status: answers[path]?.status ?? (answers[path] ? 200 : 503), json: async () => answers[path] ?? {} }),
 });
 await import('./main.js');
-setInterval(() => { if (found['#banner']) { console.log(words(found['#banner'])); process.exit(); } }, 10);
+if (answers.later) { // These are given at the page's next poll, whose timer was set before this one.
+  await new Promise(setImmediate);
+  Object.assign(answers, answers.later);
+  await new Promise((resolve) => setTimeout(resolve, 1000));
+}
+setImmediate(() => { console.log(words(found[part])); process.exit(); });
 `
 
-func bannerFor(t *testing.T, report *health.Report) string {
+// pageFor returns the words in one part of the pharmacy's page at that hash. A path with no answer gets 503.
+func pageFor(t *testing.T, hash, part string, answers map[string]any) string {
 	// The variable CI forbids this skip. e2e/fsync_linux_test.go says why and when to set it.
 	if _, err := exec.LookPath("node"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("it needs node")
 	}
 	dir := t.TempDir()
 	static, _ := fs.Sub(embedded, "static")
-	if err := os.CopyFS(dir, static); err != nil {
+	parts, err := os.ReadFile("../../../pharmacy/doors/console/parts.js")
+	if err := errors.Join(err, os.CopyFS(dir, static)); err != nil {
 		t.Fatal(err)
 	}
-	for name, text := range map[string]string{"names.js": namesScript(pharmacy.Definition), "package.json": `{"type": "module"}`, "browser.js": browser} {
+	for name, text := range map[string]string{
+		"names.js": namesScript(pharmacy.Definition), "parts.js": string(parts), "package.json": `{"type": "module"}`, "browser.js": browser,
+	} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
-	encoded, _ := json.Marshal(report)
-	// A running replica never gives null for a list.
-	banner, err := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "browser.js"), strings.ReplaceAll(string(encoded), `s":null`, `s":[]`)).CombinedOutput()
+	encoded, err := json.Marshal(answers)
 	if err != nil {
-		t.Fatalf("%v: %s", err, banner)
+		t.Fatal(err)
 	}
-	return string(banner)
+	// A running replica never gives null for a list.
+	given := strings.ReplaceAll(string(encoded), `s":null`, `s":[]`)
+	words, err := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "browser.js"), hash, part, given).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, words)
+	}
+	return string(words)
+}
+
+func bannerFor(t *testing.T, report *health.Report) string {
+	return pageFor(t, "", "#banner", map[string]any{"data/cell": report})
 }
 
 func TestTheBannerOfAHaltedCellBlamesTheHaltAndNotTheNetwork(t *testing.T) {

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
@@ -26,6 +27,12 @@ type Doubt struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	// NeedsNobody says that the call changes nothing, and that its task fails if no reply comes.
 	NeedsNobody bool `json:"needs_nobody,omitempty"`
+	// IfVoid says what follows if the call is now resolved as never performed. With "sent_again"
+	// it is. With "fails" nothing is sent, and the task fails. With "earlier_stands" nothing
+	// is sent, because an incident proves that an earlier attempt was performed.
+	IfVoid string `json:"if_void"`
+	// ResendUntil, unless zero, is when "sent_again" turns into "fails".
+	ResendUntil time.Time `json:"resend_until,omitzero"`
 	// ListedUS is when this list was made, by the leader's clock.
 	ListedUS int64 `json:"listed_us"`
 }
@@ -36,23 +43,41 @@ func (s Service) Doubts(ctx context.Context, grant access.Grant, system string) 
 	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
+	return s.doubts(ctx, grant, "", func(doubt engine.Doubt) bool { return system == "" || system == doubt.System })
+}
+
+// DoubtsOf lists one task's calls in doubt.
+func (s Service) DoubtsOf(ctx context.Context, grant access.Grant, tenant, id string) ([]json.RawMessage, error) {
+	if err := s.allowTask(grant, access.Resolving, tenant, id); err != nil {
+		return nil, err
+	}
+	return s.doubts(ctx, grant, tenant, func(doubt engine.Doubt) bool { return isCallOf(doubt.Call, tenant, id) })
+}
+
+// doubts is refused if it names a tenant that this cell does not own.
+func (s Service) doubts(ctx context.Context, grant access.Grant, tenant string, wanted func(engine.Doubt) bool) ([]json.RawMessage, error) {
 	var all []engine.Doubt
 	var listedUS int64
 	var events []*wire.Event
 	doubts := []json.RawMessage{}
 	// The tasks in doubt are in memory, so only the loop can list them.
-	err := s.scan(ctx, grant, "", func(e *engine.Engine) { all, listedUS = e.Doubts(), e.StampUS() }, func(*engine.View) error {
+	err := s.scan(ctx, grant, tenant, func(e *engine.Engine) { all, listedUS = e.Doubts(), e.StampUS() }, func(*engine.View) error {
 		for _, doubt := range all {
 			task, err := record.Decode(s.App, doubt.Record)
 			if err != nil {
 				return err
 			}
-			if !grant.Covers(task.Tenant) || system != "" && system != doubt.System {
+			if !grant.Covers(task.Tenant) || !wanted(doubt) {
 				continue
+			}
+			var deadline time.Time
+			if doubt.DeadlineMS != 0 {
+				deadline = time.UnixMilli(doubt.DeadlineMS).UTC()
 			}
 			shown, err := record.WithRequest(s.App, Doubt{
 				Call: doubt.Call, System: doubt.System, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
 				Behind: append([]string{}, doubt.Behind...), Reply: doubt.Reply, NeedsNobody: doubt.NeedsNobody, ListedUS: listedUS,
+				IfVoid: doubt.IfVoid, ResendUntil: deadline,
 			}, task.Tenant, task.Id, task.Request)
 			if err != nil {
 				return err

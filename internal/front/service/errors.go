@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
@@ -14,19 +15,20 @@ import (
 // words. It may also return an *app.FieldError, an *ElsewhereError, a *HaltedError, a
 // *DeclinedError, or access.ErrUnauthorized for a token that has just ended.
 var (
-	ErrForbidden   = errors.New("this token does not allow that")
-	ErrNotFound    = errors.New("there is no such {task}")
-	ErrTaken       = errors.New("{task}_id is taken by a different {task}")
-	ErrTooOld      = errors.New("its date is too long ago for a new {task}")
-	ErrTooNew      = errors.New("its date is too far ahead")
-	ErrNotDue      = errors.New("the {task} is not due yet; send it when it is")
-	ErrExpired     = errors.New("the time for this {task} has passed")
-	ErrNotInDoubt  = errors.New("that call is not in doubt")
-	ErrReplied     = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
-	ErrNoIncident  = errors.New("that call has no incident in this cell")
-	ErrOutOfStep   = errors.New("the move is not at the stage for that")
-	ErrOverloaded  = errors.New("the cell, or this {tenant}'s or this lane's share of it, is full; send it again")
-	ErrUnavailable = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
+	ErrForbidden     = errors.New("this token does not allow that")
+	ErrNotFound      = errors.New("there is no such {task}")
+	ErrTaken         = errors.New("{task}_id is taken by a different {task}")
+	ErrTooOld        = errors.New("its date is too long ago for a new {task}")
+	ErrTooNew        = errors.New("its date is too far ahead")
+	ErrNotDue        = errors.New("the {task} is not due yet; send it when it is")
+	ErrExpired       = errors.New("the time for this {task} has passed")
+	ErrNotInDoubt    = errors.New("that call is not in doubt")
+	ErrReplied       = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
+	ErrNoIncident    = errors.New("that call has no incident in this cell")
+	ErrAlreadyClosed = errors.New("the incident is closed already, so this note was not kept")
+	ErrOutOfStep     = errors.New("the move is not at the stage for that")
+	ErrOverloaded    = errors.New("the cell, or this {tenant}'s or this lane's share of it, is full; send it again")
+	ErrUnavailable   = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
 	// ErrFailed is only a phrase for doors. A task that has failed has a record like any other.
 	ErrFailed = errors.New("the {task} failed, and changed nothing")
 )
@@ -110,6 +112,8 @@ func (s Service) refusal(answer replica.Answer) error {
 		return &HaltedError{answer.Why}
 	case answer.Refusal == engine.Declined:
 		return &DeclinedError{answer.Why}
+	case answer.Refusal == engine.AlreadyClosed:
+		return fmt.Errorf("%w: %s", ErrAlreadyClosed, answer.Why)
 	}
 	return s.Worded(refusals[answer.Refusal])
 }

@@ -26,11 +26,33 @@ func (s Service) Incidents(ctx context.Context, grant access.Grant, closedToo bo
 	if err != nil {
 		return nil, err
 	}
+	return s.showIncidents(ctx, grant, cell, slices.DeleteFunc(all, func(kept *wire.Incident) bool { return !closedToo && kept.Closed != nil }))
+}
+
+// IncidentsOf lists one task's incidents, open and closed, oldest first. It is for whoever may
+// read the task's record, since they say what is wrong with that.
+func (s Service) IncidentsOf(ctx context.Context, grant access.Grant, tenant, id string) ([]json.RawMessage, error) {
+	if err := s.allowTask(grant, access.Reading, tenant, id); err != nil {
+		return nil, err
+	}
+	var cell string
+	var all []*wire.Incident
+	err := s.read(ctx, grant, tenant, DefaultWait, func(e *engine.Engine, _ uint64) bool {
+		cell, all = e.Cell(), e.IncidentsOf(tenant, id)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.showIncidents(ctx, grant, cell, all)
+}
+
+func (s Service) showIncidents(ctx context.Context, grant access.Grant, cell string, all []*wire.Incident) ([]json.RawMessage, error) {
 	var events []*wire.Event
 	incidents := []json.RawMessage{}
 	for _, kept := range slices.SortedStableFunc(slices.Values(all), func(a, b *wire.Incident) int { return cmp.Compare(a.AtMs, b.AtMs) }) {
 		tenant, id, _ := engine.ParseCall(kept.Call)
-		if !grant.Covers(tenant) || !closedToo && kept.Closed != nil {
+		if !grant.Covers(tenant) {
 			continue
 		}
 		shown, err := record.ShowIncident(s.App, cell, kept)
@@ -51,7 +73,8 @@ type Closure struct {
 	Why  string `json:"why"`
 }
 
-// CloseIncidents puts a closure into the log, in the name of the grant.
+// CloseIncidents puts a closure into the log, in the name of the grant. It returns ErrAlreadyClosed
+// if a different closure has left nothing open.
 func (s Service) CloseIncidents(ctx context.Context, grant access.Grant, c Closure) error {
 	tenant, _, system := engine.ParseCall(c.Call)
 	if system == "" {

@@ -46,7 +46,7 @@ func (s Service) UnlessResent(ctx context.Context, grant access.Grant, tenant, i
 }
 
 func (s Service) admission(grant access.Grant, tenant, id string, request []byte) (*replica.Request, error) {
-	if err := cmp.Or(s.Allow(grant, access.Submitting, tenant), app.CheckName(s.idField, id)); err != nil {
+	if err := s.allowTask(grant, access.Submitting, tenant, id); err != nil {
 		return nil, err
 	}
 	admit := &wire.Admit{Tenant: tenant, Id: id, Request: request, By: grant.Name}
@@ -71,7 +71,7 @@ func (s Service) outcome(grant access.Grant, answer replica.Answer) (*record.Rec
 	if task.PlacedBy != grant.Name && !s.Replica.Trail().AddListed(eventOf(grant, "resend", task.Tenant, task.Subject(), task.Id)) {
 		return nil, ErrUnavailable
 	}
-	task.Created = answer.Created
+	task.Created, task.Incidents = answer.Created, answer.Incidents
 	return task, nil
 }
 
@@ -96,18 +96,27 @@ func (s Service) Holder(ctx context.Context, grant access.Grant, tenant, id stri
 	return task, nil
 }
 
+func (s Service) allowTask(grant access.Grant, role access.Role, tenant, id string) error {
+	return cmp.Or(s.Allow(grant, role, tenant), app.CheckName(s.idField, id))
+}
+
 // find returns nil after an error, and if the id has no record.
 func (s Service) find(ctx context.Context, grant access.Grant, role access.Role, tenant, id string) (*record.Record, error) {
-	if err := cmp.Or(s.Allow(grant, role, tenant), app.CheckName(s.idField, id)); err != nil {
+	if err := s.allowTask(grant, role, tenant, id); err != nil {
 		return nil, err
 	}
 	var encoded []byte
+	var incidents int
 	err := s.read(ctx, grant, tenant, DefaultWait, func(e *engine.Engine, _ uint64) bool {
-		encoded = e.Record(tenant, id)
+		encoded, incidents = e.Record(tenant, id), len(e.IncidentsOf(tenant, id))
 		return true
 	})
 	if err != nil || encoded == nil {
 		return nil, err
 	}
-	return record.Decode(s.App, encoded)
+	task, err := record.Decode(s.App, encoded)
+	if err == nil {
+		task.Incidents = incidents
+	}
+	return task, err
 }

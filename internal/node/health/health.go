@@ -5,8 +5,10 @@ package health
 
 import (
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -39,7 +41,7 @@ type Report struct {
 	Stuck bool `json:"stuck"`
 	// Total says that every task waits for all those before it.
 	Total bool `json:"total"`
-	// Position is the highest that a task has taken, and so counts the cell's tasks.
+	// Position is the highest that a task has taken.
 	Position    uint64    `json:"position"`
 	InFlight    int       `json:"in_flight"`
 	MaxInFlight int       `json:"max_in_flight"`
@@ -53,10 +55,33 @@ type Report struct {
 	Incidents int `json:"incidents"`
 	// RefusedReports counts those that shims had no right to make, since the replica started.
 	RefusedReports uint64 `json:"refused_reports"`
-	// Wait runs from admission to the last reply.
+	Ends           Ends   `json:"ends"`
+	// Wait runs from admission to the last reply, of the tasks that were served.
 	Wait Waits `json:"wait"`
 	// AtMS is when all this was read, in Unix milliseconds.
 	AtMS int64 `json:"at_ms"`
+}
+
+// Ends counts the tasks that have ended in the cell. Replicas that are in step agree on it.
+type Ends struct {
+	Done     uint64 `json:"done"`
+	Rejected uint64 `json:"rejected"`
+	Failed   uint64 `json:"failed"`
+	// These say when the latest task failed, in Unix milliseconds, and why. They are zero if none has.
+	FailedMS     int64  `json:"failed_ms"`
+	FailedReason string `json:"failed_reason"`
+	// FailedLately says that this was in the last five minutes.
+	FailedLately bool `json:"failed_lately"`
+}
+
+// lately is also how long the alert for failures in deploy/alerts.yml lasts.
+const lately = 5 * time.Minute
+
+func describeEnds(ends *wire.Ends, nowMS int64) Ends {
+	return Ends{
+		Done: ends.GetDone(), Rejected: ends.GetRejected(), Failed: ends.GetFailed(), FailedMS: ends.GetFailedMs(), FailedReason: ends.GetFailedReason(),
+		FailedLately: ends.GetFailed() > 0 && nowMS-ends.GetFailedMs() < lately.Milliseconds(),
+	}
 }
 
 // Replica is a member of the cell.
@@ -102,7 +127,7 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Re
 		Slow: status.Slow, BestCostUS: core.Cost().Best.Microseconds(), WorstCostUS: core.Cost().Worst.Microseconds(),
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
-		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(),
+		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(), Ends: describeEnds(engine.Ends(), engine.NowMS()),
 		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),
 		Deferred: engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()),
 	}

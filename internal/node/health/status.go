@@ -11,6 +11,8 @@ import (
 type Status struct {
 	replica.Status
 	InFlight, InDoubt int
+	// Incidents counts the open ones.
+	Incidents int
 	// Sync is how long its log's writes now take.
 	Sync    time.Duration
 	Holdups []engine.Holdup
@@ -20,5 +22,5 @@ type Status struct {
 // ReadStatus must be called on the core's loop.
 func ReadStatus(core *replica.Replica) Status {
 	e := core.Engine()
-	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), core.SyncTime(), e.Holdups(), e.Failing()}
+	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing()}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 )
 
@@ -36,7 +37,7 @@ func (v *Report) measure(definition *app.Definition, records [][]byte, now time.
 	calls := map[string][]int64{}
 	for _, encoded := range records {
 		task, err := record.Decode(definition, encoded)
-		if err != nil {
+		if err != nil || task.Result == engine.Failed { // To fail at once is no short wait.
 			continue
 		}
 		timeline := task.Timeline()

@@ -36,7 +36,7 @@ func NewAnswers(definition *app.Definition) *Answers {
 		}, []string{"outcome"}),
 		byOutcome: map[string]prometheus.Counter{},
 		waits: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: fullName(definition, "{task}_wait_seconds"), Help: definition.Say("How long this replica's clients waited for a {task}'s record."),
+			Name: fullName(definition, "{task}_wait_seconds"), Help: definition.Say("How long this replica's clients waited for the record of a {task} that had not failed."),
 			Buckets: []float64{.01, .05, .1, .2, .3, .4, .5, .6, .7, .85, 1, 1.5, 2.5, 5, 10, 30},
 		}),
 	}
@@ -61,7 +61,9 @@ func (a *Answers) Count(answer replica.Answer, waited time.Duration) {
 			counter = a.byOutcome[unfinished]
 		}
 		counter.Inc()
-		a.waits.Observe(waited.Seconds())
+		if counter != a.byOutcome[engine.Failed] { // To fail at once is no short wait.
+			a.waits.Observe(waited.Seconds())
+		}
 	}
 }
 

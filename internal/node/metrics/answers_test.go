@@ -40,6 +40,16 @@ func TestEachAnswerIsCountedAsWhatItsClientWasTold(t *testing.T) {
 	}
 }
 
+func TestAFailureIsNotCountedAsAShortWait(t *testing.T) {
+	answers := NewAnswers(pharmacy.Definition)
+	answers.Count(recorded("failed", 1), time.Millisecond)
+	answers.Count(recorded("dispensed", 1), time.Second)
+	var waits dto.Metric
+	if err := answers.waits.Write(&waits); err != nil || waits.Histogram.GetSampleCount() != 1 {
+		t.Errorf("the waits are %v (%v)", waits.Histogram, err)
+	}
+}
+
 func BenchmarkCount(b *testing.B) {
 	answers, answer := NewAnswers(pharmacy.Definition), recorded("dispensed", 1e12)
 	b.ReportAllocs()

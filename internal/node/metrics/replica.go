@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/node/health"
 )
@@ -81,7 +82,14 @@ func collectReplica(s scrape, v *health.Report) {
 			s.flag("replica_hears_peer", "Whether the replica has heard from that peer lately.", peer.Role != health.Silent, "peer", peer.Name)
 		}
 	}
-	s.gauge("last_position", "The position of the cell's newest {task}. Its slope is the cell's rate.", float64(v.Position))
+	s.gauge("last_position", "The position of the cell's newest {task}.", float64(v.Position))
+	for outcome, count := range map[string]uint64{s.app.Done: v.Ends.Done, engine.Rejected: v.Ends.Rejected, engine.Failed: v.Ends.Failed} {
+		// A replica that is catching up has older counts, which would look like a reset and then a burst.
+		if v.Serving {
+			s.counter("{task}s_ended_total", "The {task}s that have ended in the cell. Each replica counts them all, so take the max.", count, "outcome", outcome)
+		}
+	}
+	s.gauge("last_failure_timestamp_seconds", "When the cell's latest failed {task} ended, or 0 if none has.", float64(v.Ends.FailedMS)/1000)
 	s.gauge("{task}s_in_flight", "The cell's unfinished {task}s, but for the deferred ones.", float64(v.InFlight))
 	s.gauge("{task}s_in_flight_limit", "The unfinished {task}s at which the cell answers 429.", float64(v.MaxInFlight))
 	s.gauge("{task}s_deferred", "The cell's {task}s that wait on disk to make the calls that they owe.", float64(v.Deferred))

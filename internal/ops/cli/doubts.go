@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -32,7 +34,7 @@ func (p *Program) newDoubtsCommand() *cobra.Command {
 			return err
 		}
 		if !*asJSON {
-			return errors.Join(err, printDoubts(cmd.OutOrStdout(), doubts, p.App.Recovery.DoubtColumns))
+			return errors.Join(err, p.printDoubts(cmd.OutOrStdout(), doubts, p.App.Recovery.DoubtColumns))
 		}
 		return errors.Join(err, printIndented(cmd.OutOrStdout(), append([]onceclient.Doubt{}, doubts...)))
 	})
@@ -46,19 +48,34 @@ func hasNothingToPrint(listed int, err error, asJSON bool) bool {
 	return err != nil && (!partial || listed == 0 && !asJSON)
 }
 
-func printDoubts(w io.Writer, doubts []onceclient.Doubt, members []string) error {
+func (p *Program) printDoubts(w io.Writer, doubts []onceclient.Doubt, members []string) error {
 	if len(doubts) == 0 {
 		_, err := fmt.Fprintln(w, "no call is in doubt")
 		return err
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "CALL"+headings(members))
+	fmt.Fprintln(table, "CALL"+headings(members)+"\tIF NEVER PERFORMED")
 	for _, d := range doubts {
 		row := d.Call + columns(d.JSON, members)
 		if d.Reply != nil {
 			row += "\tperformed, and replied " + string(d.Reply)
+		} else {
+			row += "\t" + p.ifVoid(d)
 		}
 		fmt.Fprintln(table, row)
 	}
 	return table.Flush()
+}
+
+// ifVoid says what follows if the call is now resolved as never performed.
+func (p *Program) ifVoid(d onceclient.Doubt) string {
+	switch {
+	case d.IfVoid == engine.TaskFails:
+		return p.App.Say("nothing is sent: the {task} fails, and must be placed anew if it is still needed")
+	case d.IfVoid == engine.EarlierStands:
+		return "nothing is sent: an incident proves that an earlier attempt was performed"
+	case !d.ResendUntil.IsZero():
+		return p.App.Say("it is sent again if it can be by " + d.ResendUntil.Format(time.RFC3339) + ", or else the {task} fails, and must be placed anew if it is still needed")
+	}
+	return "it is sent again"
 }

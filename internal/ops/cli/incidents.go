@@ -24,7 +24,8 @@ settled as never performed. The record never changes, but the rules may count wh
 really done from then on.
 
 With --close, close one call's incidents instead. The cell keeps why, when, and the
-name of your token. Whatever the incident added goes on counting.`,
+name of your token. Whatever the incident added goes on counting. If someone has
+closed them already, it says who, and exits with 1.`,
 		Example: `  {name} incidents run
   {name} incidents run --close {call} --why "the second one has been undone"`,
 		Args: cobra.ExactArgs(1),

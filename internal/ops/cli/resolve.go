@@ -4,11 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
@@ -22,8 +25,11 @@ func (p *Program) newResolveCommand() *cobra.Command {
 		Long: `Settle one call in doubt on a person's word. The {task}'s record keeps why,
 when, and the name of the token, so give each person a token of their own.
 
-A call that was never performed is made again. Say so only if it can no longer
-arrive either: the system has been restarted since the call was listed in doubt.`,
+Say that a call was never performed only if it can no longer arrive either: the
+system has been restarted since the call was listed in doubt. It is then sent
+again, unless it is too late. In that case the {task} fails, and must be placed
+anew if it is still needed. Resolve first says which it will be, and with --dry-run
+it stops there.`,
 		Example: `  {name} resolve run --call {call} --performed --reply '{"ok": true}' --why "it is in their log"
   {name} resolve run --call {call} --never-performed --token-file mine --why "restarted, and not in its log"`,
 		Args: cobra.ExactArgs(1),
@@ -33,6 +39,7 @@ arrive either: the system has been restarted since the call was listed in doubt.
 	flags.StringVar(&finding.Why, "why", "", "how you know (required)")
 	flags.BoolVar(&finding.Performed, "performed", false, "the system performed the call")
 	never := flags.Bool("never-performed", false, "it did not, and never will")
+	dryRun := flags.Bool("dry-run", false, "say what would follow, and record nothing")
 	offerReply(cmd, p.App.Recovery.Details, &finding)
 	cobra.CheckErr(cmd.MarkFlagRequired("call"))
 	cobra.CheckErr(cmd.MarkFlagRequired("why"))
@@ -40,13 +47,49 @@ arrive either: the system has been restarted since the call was listed in doubt.
 		if finding.Performed == *never {
 			return errors.New("give either --performed or --never-performed")
 		}
+		forecast, err := p.forecast(ctx, replicas, finding)
+		switch {
+		case errors.Is(err, onceclient.ErrNotInDoubt) && !*dryRun: // This may be a repeat, which Resolve can tell.
+		case err != nil:
+			return err
+		case *dryRun:
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), forecast)
+			return err
+		default:
+			cmd.PrintErrln(forecast)
+		}
 		resolved, err := operator.Resolve(ctx, p.App, replicas, finding)
 		if err != nil {
 			return err
 		}
+		if resolved.Why != finding.Why {
+			cmd.PrintErrf("%s had already found the same, so your note was not kept.\n", resolved.By)
+		}
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(resolved)
 	})
 	return cmd
+}
+
+// forecast says what will follow from a finding.
+func (p *Program) forecast(ctx context.Context, replicas *onceclient.Client, finding operator.Finding) (string, error) {
+	if err := finding.Check(p.App); err != nil {
+		return "", err
+	}
+	tenant, id, _ := engine.ParseCall(finding.Call)
+	doubts, err := replicas.DoubtsOf(ctx, tenant, id)
+	if err != nil {
+		return "", err
+	}
+	i := slices.IndexFunc(doubts, func(d onceclient.Doubt) bool { return d.Call == finding.Call })
+	switch {
+	case i < 0:
+		return "", onceclient.ErrNotInDoubt
+	case finding.Performed:
+		return p.App.Say("Once the call is settled as performed, the {task} goes on with that reply, and nothing is sent again."), nil
+	case doubts[i].Reply != nil:
+		return "", fmt.Errorf("that call was performed, and replied %s", doubts[i].Reply)
+	}
+	return "Once the call is settled as never performed, " + p.ifVoid(doubts[i]) + ".", nil
 }
 
 // offerReply gives cmd the flags that say what a performed call's reply was: one for each

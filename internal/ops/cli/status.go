@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -100,7 +101,21 @@ func (p *Program) printStatusTable(w io.Writer, reports []survey.Report) error {
 			p.printFence(w, r.Node.Cell, r.Status.Fence)
 		}
 	}
+	p.printOpenIncidents(w, reports)
 	return nil
+}
+
+// printOpenIncidents does not go by a replica that may be behind.
+func (p *Program) printOpenIncidents(w io.Writer, reports []survey.Report) {
+	open := map[string]int{}
+	for _, r := range reports {
+		if r.Status.Incidents > 0 && (r.Status.Serving || r.Status.Halt != "") {
+			open[r.Node.Cell] = max(open[r.Node.Cell], r.Status.Incidents)
+		}
+	}
+	for _, cell := range slices.Sorted(maps.Keys(open)) {
+		fmt.Fprintf(w, p.App.Say("\nOpen incidents in cell %s: %d. Each needs a person: see `{name} incidents`.\n"), cell, open[cell])
+	}
 }
 
 func troubleNote(r survey.Report) string {

@@ -63,7 +63,7 @@ type Submission struct {
 func (p *Program) Submit(ctx context.Context, out io.Writer, replicas *onceclient.Client, s Submission) (onceclient.Record, error) {
 	record, err := onceclient.SubmitAs(ctx, replicas, s.Tenant, s.ID, s.Request, func(r *onceclient.Record) onceclient.State { return r.State })
 	if err == nil {
-		return record, printIndented(out, record)
+		return record, cmp.Or(printIndented(out, record), p.checkFailure(ctx, replicas, s, record))
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf(p.App.Say("no final answer within --patience; see `{name} status` and `{name} doubts`: %w"), err)
@@ -72,4 +72,18 @@ func (p *Program) Submit(ctx context.Context, out io.Writer, replicas *onceclien
 		err = fmt.Errorf(p.App.Say("%w\nThe {task} may have been admitted. To find out safely, repeat it with %s"), err, s.Repeat)
 	}
 	return record, err
+}
+
+// checkFailure keeps a command from saying that a failed task changed nothing, if an incident says otherwise.
+func (p *Program) checkFailure(ctx context.Context, replicas *onceclient.Client, s Submission, record onceclient.Record) error {
+	if record.State != onceclient.Failed {
+		return nil
+	}
+	switch incidents, err := replicas.IncidentsOf(ctx, s.Tenant, s.ID); {
+	case err != nil:
+		return fmt.Errorf(p.App.Say("the {task} is recorded as failed (%s), and its incidents could not be read: %w"), record.Reason, err)
+	case len(incidents) > 0:
+		return errors.New(p.App.Disproved(record.Reason))
+	}
+	return nil
 }

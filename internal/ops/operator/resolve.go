@@ -61,6 +61,12 @@ func sameJSON(a, b json.RawMessage) bool {
 	return errA == nil && errB == nil && slices.Equal(a, b)
 }
 
+// Check returns the error that Resolve would give before it asked any replica.
+func (f Finding) Check(a *app.Definition) error {
+	_, err := f.reply(a)
+	return err
+}
+
 // reply makes up the reply that was lost. It fills in nothing by default.
 func (f Finding) reply(a *app.Definition) ([]byte, error) {
 	name := engine.CallName(f.Call)

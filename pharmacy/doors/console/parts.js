@@ -1,6 +1,6 @@
 // What the console says about orders. The library's app.js explains each part.
 import { never } from './findings.js';
-import { moment } from './words.js';
+import { moment, plural } from './words.js';
 
 const reply = (fields) => ({ amount }, doubt) => JSON.stringify({ ref: `manual:${doubt.call}`, ...fields(Number(amount)) });
 
@@ -42,6 +42,31 @@ const systems = {
   },
 };
 
+// A repeat says nothing against the first performance, which the record shows.
+const neverLeft = ({ system, kind, taken, believed, truth }) =>
+  system === 'cabinet' && kind !== 'performed_twice' && !taken && believed?.released && (!truth || truth.released === false);
+
+const unreadable = ({ system, truth }) => system === 'cabinet' && truth && typeof truth.released !== 'boolean';
+
+function nowKnown(order, incidents) {
+  const recorded = order?.replies.cabinet?.released ? 1 : 0;
+  const [extra, missing] = [incidents.filter((i) => i.extra_dose).length, incidents.some(neverLeft)];
+  const released = extra + (missing ? 0 : recorded);
+  const explained = (i) => incidents.some((other) => other.call === i.call && other.kind === i.kind && !unreadable(other));
+  if (incidents.some((i) => unreadable(i) && !explained(i))) {
+    const sure = released > 0 ? `At least ${plural(released, 'dose')} left the cabinet.` : 'A dose may have left the cabinet.';
+    return { badge: 'Doses uncertain', text: `${sure} It performed a call whose reply cannot be read. Check its log before you order this again.` };
+  }
+  if (released > recorded) {
+    return {
+      badge: `${plural(released, 'dose')} released`,
+      text: `${plural(released, 'dose')} left the cabinet, though the record shows ${recorded ? 'one' : 'none'}. Check with the ward before you order this again.`,
+    };
+  }
+  if (released < recorded) return { badge: 'Never released', text: 'No dose left the cabinet, though the record shows one. The patient may be without it.' };
+  return missing ? { badge: '1 dose released', text: 'One dose left the cabinet, though not by the call that the record shows.' } : null;
+}
+
 export default {
   facts: (o) => ({ Patient: o.patient, Drug: o.drug, Quantity: o.quantity, Cabinet: o.cabinet, Hospital: o.hospital }),
   unsuccessful: () => 'No dose was released for this order, and none will be.',
@@ -55,14 +80,15 @@ export default {
   needsNobody: 'This needs nobody: it is answered late or its order fails, having released nothing.',
   doubtFacts: (doubt) => ({ Ordered: moment(doubt.ordered_at) }),
   soFar: (doubt) => (doubt.system === 'cabinet' ? '' : 'The dose was released. '),
+  afterFailure: 'If the dose is still needed, it must be ordered again.',
   question: (doubt) => systems[doubt.system].question,
   findings: (doubt) => systems[doubt.system].findings,
 
   amended: 'Extra dose',
   afterClosing: 'any extra dose goes on counting',
-  consequence({ extra_dose: extraDose, taken, believed, truth }) {
-    if (extraDose) return 'A dose left the cabinet that the record does not show. It now counts toward the patient\'s limit. Tell the ward.';
-    const missing = !taken && believed?.released && !truth?.released;
-    return missing ? 'The record shows a dose that never left the cabinet. The patient may be without it.' : '';
+  nowKnown,
+  consequence(incident) {
+    if (incident.extra_dose) return 'A dose left the cabinet that the record does not show. It now counts toward the patient\'s limit. Tell the ward.';
+    return neverLeft(incident) ? 'The record shows a dose that never left the cabinet. The patient may be without it.' : '';
   },
 };

@@ -9,7 +9,7 @@ import { callName, sentence } from './words.js';
 const common = [names.tenant, names.id, 'cell', 'admission', 'position'];
 const libraryFields = {
   record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'resolutions'],
-  doubt: [...common, 'call', 'system', 'lane', 'behind', 'reply', 'needs_nobody', 'listed_us'],
+  doubt: [...common, 'call', 'system', 'lane', 'behind', 'reply', 'needs_nobody', 'if_void', 'resend_until', 'listed_us'],
   incident: [...common, names.amended, 'id', 'kind', 'call', 'system', 'at', 'believed', 'truth', 'fault', 'taken', 'resolved', 'shim', 'reporter', 'closed'],
 };
 
@@ -33,6 +33,8 @@ export const app = {
   // More labelled facts of a doubt, and what is already certain about its task.
   doubtFacts: () => ({}),
   soFar: () => '',
+  // What a person must do once a task has failed.
+  afterFailure: `If it is still wanted, a new ${names.task} must be placed.`,
   question: (doubt) => `Was the call ${callName(doubt.call)} performed?`,
   findings: (doubt) => [performed(doubt.system), never(doubt.system, 'it is performed twice')],
 
@@ -40,7 +42,10 @@ export const app = {
   amended: 'History amended',
   afterClosing: 'any amendment goes on counting',
   // What an incident means, if the application can say more than the library.
-  consequence: () => '',
+  consequence: (/** @type {object} */ _incident) => '',
+  // What a task's incidents prove, if that differs from its record: a few words for its badge, and a
+  // sentence or two. The record is undefined if there is none.
+  nowKnown: (/** @type {object | undefined} */ _record, /** @type {object[]} */ _incidents) => null,
 
   ...own,
 };

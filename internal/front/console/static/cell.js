@@ -1,7 +1,8 @@
 // The cell as this replica sees it.
+import { troubles } from './attention.js';
 import { badge, h, heading, redraw } from './dom.js';
 import { names } from './names.js';
-import { duration, number, plural, sentence } from './words.js';
+import { duration, moment, number, plural, sentence } from './words.js';
 
 const rateReadings = 4;
 const tasks = `${sentence(names.task)}s`;
@@ -15,35 +16,40 @@ export function cellPage({ signal, cell }) {
     redraw(source, `As replica ${now.name} ${cell.live ? 'sees it now' : 'last saw it'}.`);
     body.classList.toggle('stale', !cell.live);
     redraw(body, figures(now, cell), h('h2', null, 'Replicas'), zones(now), h('h2', null, 'Outside systems'), systems(now, cell.live),
-      h('p', null, h('small', null, `Waits are those of the cell's last ${plural(now.wait.count, names.task)}, from admission to the last reply.`)));
+      h('p', null, h('small', null, `${sentence(names.aTask)} is served once it is ${names.done} or rejected. Waits are those of the latest that were served, from admission to the last reply.`)));
   };
   cell.addEventListener('change', draw, { signal });
   draw();
   return h('div', null, h('div', { class: 'title' }, title, source), body);
 }
 
-// A replica that is catching up passes positions faster than tasks arrive.
-function rates(readings) {
+// A replica that is catching up ends tasks faster than its cell does.
+function rates(readings, count) {
   const since = readings.slice(readings.findLastIndex((r) => !r.serving) + 1);
   return since.slice(1).map((reading, i) => {
     const earlier = since[Math.max(0, i + 1 - rateReadings)];
-    return 1000 * (reading.position - earlier.position) / Math.max(1, reading.at_ms - earlier.at_ms);
+    return 1000 * (count(reading.ends) - count(earlier.ends)) / Math.max(1, reading.at_ms - earlier.at_ms);
   });
 }
 
 function figures(now, { readings, live }) {
-  const history = live ? rates(readings) : [];
-  const figure = (label, value, detail, tone = '') =>
-    h('div', { class: `card figure ${tone}` }, h('span', null, label), h('strong', null, live ? value : '–'), h('small', null, live ? detail : 'Not known'));
+  const [served, failed] = [(ends) => ends.done + ends.rejected, (ends) => ends.failed].map((count) => (live ? rates(readings, count) : []));
+  const latest = (history) => (history.length ? perSecond(history.at(-1)) : '–');
+  const figure = (label, value, detail, tone) =>
+    h('div', { class: `card figure ${(live && tone) || ''}` }, h('span', null, label), h('strong', null, live ? value : '–'), h('small', null, live ? detail : 'Not known'));
+  const calm = troubles(now).length === 0 ? 'Nothing needs a person' : 'But see the warning above';
   return h('div', { class: 'figures' },
-    figure(`${tasks} a second`, history.length ? number(history.at(-1)) : '–', trend(history)),
+    figure('Served a second', latest(served), trend(served)),
+    figure('Failed a second', latest(failed), now.ends.failed ? `The last on ${moment(now.ends.failed_ms)}` : 'None counted yet', now.ends.failed_lately && 'bad'),
     figure('Median wait', now.wait.count ? duration(now.wait.p50_us) : '–',
-      now.wait.count ? `99% within ${duration(now.wait.p99_us)}` : `No ${names.task} has ended lately`),
+      now.wait.count ? `99% within ${duration(now.wait.p99_us)}` : 'None served lately'),
     figure(`${tasks} in flight`, number(now.in_flight),
-      `The limit is ${number(now.max_in_flight)}${now.deferred ? `. Deferred: ${number(now.deferred)} more` : ''}`, live && now.deferred ? 'warn' : ''),
-    figure(`${tasks} in doubt`, number(now.in_doubt),
-      now.in_doubt ? h('a', { id: 'review', href: '#doubts' }, 'Review them') : 'Nothing needs a person', live && now.in_doubt ? 'warn' : ''));
+      `The limit is ${number(now.max_in_flight)}${now.deferred ? `. Deferred: ${number(now.deferred)} more` : ''}`, now.deferred && 'warn'),
+    figure(`${tasks} in doubt`, number(now.in_doubt), now.in_doubt ? h('a', { id: 'review', href: '#doubts' }, 'Review them') : calm, now.in_doubt && 'warn'));
 }
+
+// A slow rate is not rounded to nothing.
+const perSecond = (rate) => (rate > 0 && rate < 1 ? rate.toFixed(1) : number(rate));
 
 function trend(history) {
   const [width, height, most] = [120, 20, Math.max(1, ...history)];

@@ -1,22 +1,13 @@
 // The incidents: proof that an outside system did other than a task's record says.
 import { app } from './app.js';
-import { badge, facts, field, h, heading, onSubmit, redraw } from './dom.js';
+import { facts, field, h, heading, onSubmit, redraw } from './dom.js';
 import { names } from './names.js';
+import { consequence, story, title } from './proof.js';
 import { ask, poll } from './session.js';
 import { taskLink } from './task.js';
 import { moment, number, plural, sentence } from './words.js';
 
 const shown = 50;
-
-const titles = {
-  voided_but_performed: 'performed a call that was said never to have happened',
-  performed_but_void: 'never performed a call that was said to be done',
-  different_reply: 'gave another reply than the one that was recorded',
-  unexplained: 'performed a call that no record explains',
-  performed_twice: 'performed one call more than once',
-};
-
-const title = ({ fault, system, kind }) => (fault ? 'The rules went wrong after a call was made' : `${sentence(system)} ${titles[kind] ?? kind}`);
 
 export function incidentsPage({ signal, cell }) {
   const list = h('div', { id: 'incidents' }, h('p', { class: 'lead' }, 'Asking the cell…'));
@@ -39,33 +30,16 @@ function queue({ status, body }, user) {
 }
 
 function card(incident, user) {
-  const { resolved } = incident;
   return h('article', { class: 'card doubt incident' },
     h('div', { class: 'title' },
-      h('h2', null, `${title(incident)} `, incident[names.amended] && badge('bad', app.amended)),
+      h('h2', null, title(incident)),
       h('button', { id: `close-${incident.id}`, 'aria-label': `Close the incident of ${names.task} ${incident[names.id]}`, onclick: () => close(incident, user) }, 'Close…')),
     facts({
       ...app.facts(incident, 'incident'),
       [sentence(names.task)]: taskLink(incident[names.tenant], incident[names.id], incident.id), Found: moment(incident.at),
     }),
     h('p', { class: 'behind' }, h('b', null, consequence(incident))),
-    !incident.fault && h('p', { class: 'behind' },
-      resolved ? `${resolved.by} recorded ` : 'The cell had ', account(incident.believed), resolved && `, because "${resolved.why}"`,
-      `. ${incident.shim ? `The system said, through ${incident.shim}, ` : `The log that ${incident.reporter} read shows `}`, account(incident.truth), '.'));
-}
-
-function account(reply) {
-  if (!reply) return 'that it never happened';
-  const said = typeof reply === 'object' ? Object.entries(reply).filter(([name]) => name !== 'ref') : [['reply', reply]];
-  return said.length === 0 ? 'that it was performed' : h('code', null, said.map(([name, value]) => `${name}: ${JSON.stringify(value)}`).join(', '));
-}
-
-function consequence(incident) {
-  const own = app.consequence(incident);
-  if (own) return own;
-  if (incident.fault) return `${sentence(incident.fault)}. Nothing more goes out for this ${names.task} until a person has seen to it.`;
-  if (incident.taken) return `The ${names.task} went by the true reply, and the call was not made again.`;
-  return `The system's own books differ from the ${names.task}'s record.`;
+    story(incident));
 }
 
 function close(incident, user) {
@@ -73,8 +47,9 @@ function close(incident, user) {
   const trouble = h('div', { role: 'alert' });
   async function send({ why }) {
     const { status, body } = await ask('/v1/incidents/closures', { post: JSON.stringify({ call: incident.call, why }) });
-    if (status === 204) dialog.close();
-    else trouble.replaceChildren(h('p', { class: 'note bad' }, `It may still be open: ${body.detail}. Trying again is safe.`));
+    if (status === 204) return dialog.close();
+    const words = body.cause === 'already_closed' ? `${body.detail[0].toUpperCase()}${body.detail.slice(1)}.` : `It may still be open: ${body.detail}. Trying again is safe.`;
+    trouble.replaceChildren(h('p', { class: 'note bad' }, words));
   }
   dialog.append(
     h('h2', { id: 'question' }, `Close the incident of ${names.task} ${incident[names.id]}?`),

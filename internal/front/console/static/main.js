@@ -1,5 +1,6 @@
 // Signs in, chooses the page, and keeps watch on the replica for all of them.
 import { app } from './app.js';
+import { troubles } from './attention.js';
 import { cellPage } from './cell.js';
 import { field, h, heading, onSubmit, redraw } from './dom.js';
 import { doubtsPage } from './doubts.js';
@@ -68,7 +69,7 @@ async function watch(signal) {
   $('#doubt-count').textContent = cell.live ? number(body.in_doubt) : '?';
   $('#incident-count').hidden = !body.incidents;
   $('#incident-count').textContent = number(body.incidents ?? 0);
-  redraw($('#banner'), !cell.live && warning(status === 200));
+  redraw($('#banner'), cell.live ? troubles(body).length > 0 && h('p', null, troubles(body)) : warning(status === 200));
   cell.dispatchEvent(new Event('change'));
 }
 

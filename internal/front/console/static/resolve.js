@@ -1,9 +1,12 @@
 // The dialog in which a person says what became of a call, and then confirms it.
 import { app } from './app.js';
-import { facts, field, h, onSubmit } from './dom.js';
+import { facts, field, h, onSubmit, redraw } from './dom.js';
+import { forecast } from './forecast.js';
 import { names } from './names.js';
-import { ask } from './session.js';
+import { ask, poll } from './session.js';
 import { taskHash } from './task.js';
+
+const taskPath = (doubt) => `/v1/${names.tenant}s/${doubt[names.tenant]}/${names.task}s/${doubt[names.id]}`;
 
 export function resolve(doubt, user) {
   const dialog = h('dialog', { 'aria-labelledby': 'question', onclose: () => dialog.remove() });
@@ -64,7 +67,7 @@ function confirmation(doubt, user, finding, answers, back) {
   const resolution = `{"call":${JSON.stringify(doubt.call)},"why":${JSON.stringify(why)},${verdict}}`;
   async function send({ target: button }) {
     button.disabled = true;
-    const { status, body } = await ask(`/v1/${names.tenant}s/${tenant}/${names.task}s/${id}/resolutions`, { post: resolution });
+    const { status, body } = await ask(`${taskPath(doubt)}/resolutions`, { post: resolution });
     if (status === 204) {
       location.hash = taskHash(tenant, id);
       return;
@@ -72,16 +75,35 @@ function confirmation(doubt, user, finding, answers, back) {
     button.disabled = status === 409;
     trouble.replaceChildren(h('p', { class: 'note bad' }, refusal(status, body), ' ', h('a', { href: taskHash(tenant, id) }, `See the ${names.task}`)));
   }
+  const effect = h('p', { class: `note ${finding.reply ? '' : 'warn'}`, role: 'status' }, finding.effect);
+  const confirm = h('button', { id: 'confirm', class: 'primary', onclick: send }, 'Record this finding');
+  if (!finding.reply) keepForecast(doubt, finding, effect, confirm);
   return h('div', null,
     h('h3', null, 'Confirm. This cannot be undone.'),
     facts({
       Finding: finding.label, ...(finding.amount && { [finding.amount.label]: answers.amount }), ...(finding.json && { Reply: h('code', null, answers.json) }),
     }),
     facts({ 'How you know': why, 'Recorded under': user }),
-    h('p', { class: `note ${finding.reply ? '' : 'warn'}` }, finding.effect),
+    effect,
     trouble,
-    h('div', { class: 'actions' }, h('button', { onclick: back }, 'Go back'),
-      h('button', { id: 'confirm', class: 'primary', onclick: send }, finding.reply ? 'Record this finding' : 'Send the call again')));
+    h('div', { class: 'actions' }, h('button', { onclick: back }, 'Go back'), confirm));
+}
+
+// The deadline may pass while a person fills in the dialog, or reads it. This asks until the words have left the page.
+function keepForecast(doubt, finding, effect, confirm) {
+  const show = (latest) => {
+    const { words, action } = forecast(latest, finding.effect);
+    redraw(effect, words);
+    redraw(confirm, action);
+  };
+  show(doubt);
+  const gone = new AbortController();
+  poll(gone.signal, async () => {
+    const { status, body } = await ask(`${taskPath(doubt)}/doubts`);
+    const latest = status === 200 && body.find((d) => d.call === doubt.call);
+    if (!effect.isConnected) gone.abort();
+    else if (latest) show(latest);
+  });
 }
 
 function refusal(status, body) {

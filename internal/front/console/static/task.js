@@ -2,6 +2,7 @@
 import { app } from './app.js';
 import { badge, facts, field, h, heading, onSubmit, redraw } from './dom.js';
 import { names } from './names.js';
+import { consequence, story, title } from './proof.js';
 import { ask, poll } from './session.js';
 import { duration, moment, number, plural, sentence } from './words.js';
 
@@ -18,15 +19,49 @@ const states = {
 export function taskPage({ signal, path }) {
   if (path.length !== 2) return searchForm();
   const [state, body] = [h('span', { id: 'state', role: 'status' }), h('div')];
-  const final = new AbortController();
-  poll(AbortSignal.any([signal, final.signal]), async () => {
-    const { status, body: answer } = await ask(`data/${names.task}s/${path.map(encodeURIComponent).join('/')}`);
-    const task = answer.record;
-    redraw(state, status === 200 && badge(...states[task.state]));
-    redraw(body, status === 200 ? details(task, answer) : h('p', { class: 'note warn' }, absence(status, answer)));
-    if (status === 200 && task.state !== 'pending' && task.state !== 'in_doubt') final.abort();
+  const [tenant, id] = path.map(encodeURIComponent);
+  let asked;
+  // A final record never changes, but an incident can come at any time.
+  poll(signal, async () => {
+    if (!isFinal(asked)) asked = await ask(`data/${names.task}s/${tenant}/${id}`);
+    const { status, body: answer } = asked;
+    if (status !== 200 && status !== 404) {
+      redraw(state);
+      return redraw(body, h('p', { class: 'note warn' }, absence(status, answer)));
+    }
+    const listed = await ask(`/v1/${names.tenant}s/${tenant}/${names.task}s/${id}/incidents`);
+    const [task, incidents] = [answer.record, listed.status === 200 ? listed.body : null];
+    const known = incidents?.length > 0 && app.nowKnown(task, incidents);
+    redraw(state, standing(task, incidents, known));
+    redraw(body, proofs(incidents, known),
+      task ? details(task, answer, incidents) : h('p', { class: 'note warn' }, incidents?.length === 0 ? absence(status, answer) : 'It has no record.'));
   });
   return h('div', null, h('div', { class: 'title start' }, heading(`${sentence(names.task)} ${path[1]}`), state), body);
+}
+
+const isFinal = (asked) => asked?.status === 200 && !['pending', 'in_doubt'].includes(asked.body.record.state);
+
+// Here and below, incidents is null if the replica can't say whether there are any.
+function standing(task, incidents, known) {
+  if (incidents?.length === 0) return task && badge(...states[task.state]);
+  return [
+    incidents && badge('bad', known ? known.badge : 'Has an incident'), ' ',
+    task && h('small', null, `Recorded as ${states[task.state][1].toLowerCase()}`),
+  ];
+}
+
+function proofs(incidents, known) {
+  if (!incidents) return h('p', { class: 'note warn' }, `This replica cannot say just now whether an incident has proved this ${names.task}'s record wrong.`);
+  if (incidents.length === 0) return null;
+  return [
+    h('p', { class: 'note bad' }, h('b', null, known ? known.text : `Read this ${names.task}'s incidents before you go by its record.`)),
+    incidents.map((incident) => h('article', { class: 'card doubt incident' },
+      h('div', { class: 'title' }, h('h2', null, title(incident)),
+        incident.closed ? badge('busy', 'Closed') : h('a', { id: `open-${incident.id}`, href: '#incidents' }, badge('bad', 'Open'))),
+      h('p', { class: 'behind' }, `Found on ${moment(incident.at)}. `, !known && consequence(incident)),
+      story(incident))),
+    h('h2', null, 'What was recorded'),
+  ];
 }
 
 function searchForm() {
@@ -45,9 +80,11 @@ function absence(status, { detail }) {
   return `${sentence(detail)}.`;
 }
 
-function details(task, { steps, waits }) {
+function details(task, { steps, waits }, incidents) {
+  const unchallenged = incidents?.length === 0;
   return [
-    task.reason && h('p', { class: 'note' }, h('b', null, `${sentence(task.reason)}.`), ' ', app.unsuccessful(task)),
+    task.reason && h('p', { class: 'note' }, h('b', null, `${sentence(`${task.state}: ${task.reason}`)}.`), ' ',
+      unchallenged && [app.unsuccessful(task), task.state === 'failed' && ` ${app.afterFailure}`]),
     task.deferred && h('p', { class: 'note' }, h('b', null, `${sentence(task.deferred)}.`), ' This needs nobody: it finishes once the system is back.'),
     task.fault && h('p', { class: 'note bad' }, `${sentence(task.fault)}.`),
     task.state === 'in_doubt' && h('p', { class: 'note warn' }, 'A reply was lost. ', h('a', { id: 'review', href: '#doubts' }, 'Review the calls in doubt')),
@@ -56,7 +93,7 @@ function details(task, { steps, waits }) {
       Admitted: moment(task.admitted_at), Position: `${task.position ? number(task.position) : 'None yet'} in cell ${task.cell}`,
     })),
     h('h2', null, 'Calls and replies'),
-    h('ol', { class: 'card timeline' }, steps.map((step) => call(step, steps, task))),
+    h('ol', { class: 'card timeline' }, steps.map((step) => call(step, steps, task, unchallenged))),
     waits && [h('h2', null, 'Where it waited'), h('ol', { class: 'card timeline' }, waits.map((wait) => waited(wait, task)))],
     task.resolutions && [h('h2', null, 'Resolved by hand'), task.resolutions.map(resolution)],
   ];
@@ -78,13 +115,13 @@ function waited(wait, task) {
 
 const wasSent = (step) => step.stage !== 'planned' && step.stage !== 'waiting';
 
-function call(step, steps, task) {
+function call(step, steps, task, unchallenged) {
   const reply = task.replies[step.call];
   return h('li', null,
     h('b', null, sentence(step.call.replace('.', ' '))),
     h('div', null,
       bar(step, steps),
-      h('div', null, progress(step, task), step.voids > 0 && ` ${plural(step.voids, 'earlier attempt')} never happened.`),
+      h('div', null, progress(step, task), step.voids > 0 && ` ${plural(step.voids, 'earlier attempt')} ${unchallenged ? 'never happened' : 'went down as never performed'}.`),
       reply && h('code', null, Object.entries(reply).map(([name, value]) => `${name}: ${JSON.stringify(value)}`).join(', '))));
 }
 

@@ -1,0 +1,75 @@
+package console
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/node/health"
+)
+
+func TestAnOrdersPageSaysWhatItsIncidentsProve(t *testing.T) {
+	const (
+		failed    = `{"record": {"state": "failed", "reason": "deadline", "replies": {}}, "steps": []}`
+		dispensed = `{"record": {"state": "dispensed", "replies": {"cabinet": {"released": true}}}, "steps": []}`
+		forgotten = `{"status": 404, "detail": "there is no such order"}`
+
+		cabinet  = `{"system": "cabinet", `
+		extra    = cabinet + `"kind": "voided_but_performed", "truth": {"released": true}, "extra_dose": true}`
+		missing  = cabinet + `"kind": "performed_but_void", "believed": {"released": true}}`
+		closed   = cabinet + `"kind": "performed_but_void", "believed": {"released": true}, "closed": {"by": "asha", "why": "<b>by_hand</b>"}}`
+		repeat   = cabinet + `"kind": "performed_twice", "believed": {"released": true}, "truth": {"released": false}}`
+		garbled  = cabinet + `"kind": "voided_but_performed", "truth": "unreadable"}`
+		charged  = `{"system": "billing", "kind": "performed_twice", "believed": {}, "truth": {}}`
+		noneLeft = "No dose was released"
+	)
+	for name, c := range map[string]struct{ order, incidents, want, never string }{
+		"no incident":          {failed, `[]`, "none will be. If the dose is still needed, it must be ordered again", "incident"},
+		"a dose left":          {failed, `[` + extra + `]`, "1 dose left the cabinet, though the record shows none", noneLeft},
+		"a second dose left":   {dispensed, `[` + extra + `]`, "2 doses left the cabinet", "Dispensed"},
+		"no dose left":         {dispensed, `[` + missing + `]`, "No dose left the cabinet", "Dispensed"},
+		"it is closed":         {dispensed, `[` + closed + `]`, `"<b>by_hand</b>"`, "Dispensed"},
+		"two mistakes cancel":  {dispensed, `[` + extra + `,` + missing + `]`, "One dose left", "may be without it"},
+		"a repeat was refused": {dispensed, `[` + repeat + `]`, "Has an incident", "may be without it"},
+		"a reply is garbled":   {failed, `[` + garbled + `]`, "A dose may have left", noneLeft},
+		"it is read later":     {failed, `[` + garbled + `,` + extra + `]`, "1 dose left", "may have left"},
+		"a second charge":      {dispensed, `[` + charged + `]`, "Billing performed one call more than once", "cabinet"},
+		"it has no record":     {forgotten, `[` + extra + `]`, "1 dose left", "no such order"},
+		"they can't be read":   {failed, `{"status": 503}`, "cannot say just now whether an incident", noneLeft},
+	} {
+		page := pageFor(t, "#order/h1/o1", "main", map[string]any{
+			"data/orders/h1/o1": json.RawMessage(c.order), "/v1/hospitals/h1/orders/o1/incidents": json.RawMessage(c.incidents),
+		})
+		if !strings.Contains(page, c.want) || strings.Contains(page, c.never) {
+			t.Errorf("%s: want %q and not %q in: %s", name, c.want, c.never, page)
+		}
+	}
+}
+
+func TestACellThatServesStillShowsItsTroubleOnEveryPage(t *testing.T) {
+	const calm = "Nothing needs a person"
+	for want, report := range map[string]health.Report{
+		"":                         {Systems: []health.System{{Name: "cabinet", Open: true}}, Ends: health.Ends{Failed: 1, FailedReason: "blocked"}},
+		"2 open incidents":         {Incidents: 2},
+		"Cabinet is out of reach":  {Systems: []health.System{{Name: "cabinet"}}},
+		"Cabinet is not answering": {Systems: []health.System{{Name: "cabinet", Open: true, Probation: true}}},
+		"Orders have failed":       {Ends: health.Ends{Failed: 1, FailedReason: "blocked", FailedLately: true}},
+	} {
+		report.Serving = true
+		answers := map[string]any{"data/cell": report}
+		banner, page := strings.TrimSpace(pageFor(t, "#incidents", "#banner", answers)), pageFor(t, "#cell", "main", answers)
+		if !strings.Contains(banner, want) || (banner == "") != (want == "") || strings.Contains(page, calm) != (want == "") {
+			t.Errorf("for %q the banner is %q, and the page: %s", want, banner, page)
+		}
+	}
+}
+
+func TestTheRateCountsOnlyOrdersThatWereServed(t *testing.T) {
+	page := pageFor(t, "#cell", "main", map[string]any{
+		"data/cell": health.Report{Serving: true},
+		"later":     map[string]any{"data/cell": health.Report{Serving: true, AtMS: 1000, Position: 41, Ends: health.Ends{Done: 3, Rejected: 2, Failed: 36}}},
+	})
+	if !strings.Contains(page, "Served a second5") || !strings.Contains(page, "Failed a second36") {
+		t.Errorf("it says: %s", page)
+	}
+}
