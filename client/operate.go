@@ -171,3 +171,8 @@ func (c *Client) Status(ctx context.Context, replicaURL string) (Status, error) 
 func (c *Client) Vouch(ctx context.Context, replicaURL string) error {
 	return translate(c.generic.Vouch(ctx, replicaURL))
 }
+
+// VouchMoved is Vouch for a disk that was last used on another machine. It attests that the machine has been off since then.
+func (c *Client) VouchMoved(ctx context.Context, replicaURL string) error {
+	return translate(c.generic.VouchMoved(ctx, replicaURL))
+}

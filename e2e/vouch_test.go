@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
@@ -47,6 +52,40 @@ func TestACellRestartsWithTwoMachinesMissingOnceVouchedFor(t *testing.T) {
 			c.proveWhole(replicas[0])
 		})
 	}
+}
+
+// noteAnotherMachine makes a stopped replica's disk say that it was last used elsewhere.
+func (c *cell) noteAnotherMachine(name string) {
+	c.t.Helper()
+	disk, saved, err := store.Open(replicad.StoreOptions(c.deployment, c.member(name), func(err error) { c.t.Error(err) }))
+	must(c.t, err)
+	if saved.Head.Machine != replicad.ThisMachine() {
+		c.t.Fatalf("the disk of %s does not name this machine", name)
+	}
+	saved.Head.Machine += 2
+	must(c.t, errors.Join(disk.WriteLog(&replica.LogWrite{Head: saved.Head}), disk.Close()))
+}
+
+func TestADiskFromAnotherMachineIsVouchedForOnlyWithTheWordThatItIsOff(t *testing.T) {
+	c := startCell(t)
+	traffic := c.play()
+	c.cutPower()
+	c.noteAnotherMachine("a1")
+	c.noteAnotherMachine("a2")
+	c.restart("a2", "a3")
+	c.vouch("a3")
+	for _, name := range []string{"a1", "a2"} {
+		if output, err := c.outputOf("vouch", name); err == nil || !strings.Contains(output, "--old-machine-is-off") {
+			t.Fatalf("vouching for %s gave %q (%v)", name, output, err)
+		}
+	}
+	c.vouch("a1", "a2", "--old-machine-is-off")
+	c.restart("a1")
+	c.awaitServing()
+	traffic.awaitAcknowledged()
+	c.restart("a4", "a5")
+	traffic.finish()
+	c.proveWhole("a1")
 }
 
 func TestAReplicaThatStartsWhileVouchHasItsDiskWaitsForIt(t *testing.T) {

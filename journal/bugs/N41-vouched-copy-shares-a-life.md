@@ -21,11 +21,11 @@ A third engineer played the case of two that were away since the vouch, and sees
 cut off, and then they must serve. A shim has seen the lost history, so the cell is fenced and no second dose leaves:
 `TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSecondDose`.
 
-**Still open:** in that case the cell does forget an acknowledged order, and waits for a person to replay the logs. Every vouch was true and only one disk went back, so it is within the
+**What that left open:** in that case the cell does forget an acknowledged order, and waits for a person to replay the logs. Every vouch was true and only one disk went back, so it is within the
 faults that the cell is meant to survive. A fourth engineer played it again, and agrees that no rule can tell it from a partition: to refuse it, either a vouch would have to wait for
-three peers, which is what it exists to avoid, or three trusted replicas could not serve. `copied_machine_comes_back_test.go` shows it.
+three peers, which is what it exists to avoid, or three trusted replicas could not serve.
 
-**Why no fix is possible.** Call the copy's machine 3', and its two peers 1 and 2. Machine 3 comes back to 4 and 5. If the shims are cut off or have lost their disks, which is always allowed:
+**Why no protocol can fix it.** Call the copy's machine 3', and its two peers 1 and 2. Machine 3 comes back to 4 and 5. If the shims are cut off or have lost their disks, which is always allowed:
 
 - 1, 2 and 3' hold and hear what they would if 3's disk had been moved, and 3, 4 and 5 were gone for good. That is what a vouch is for, so they must serve.
 - 3, 4 and 5 hold and hear what they would if 3 had only crashed, and 1 and 2 were gone for good. They are three trusted replicas, so they must serve.
@@ -46,3 +46,25 @@ answered 503 until the other three were started on empty disks, as the runbook n
 A sixth engineer finds the proof sound: each side is exactly a case that must serve. The runbook's step also worked in the simulator with the shims' disks kept. But it released a second dose if
 3, 4 and 5 had served meanwhile: [N158](N158-newer-disks-lack-what-was-served.md). The standstill above is one outcome among several. If the three have run for longer, 1 and 2 stop as witnesses do.
 Since [N157](N157-fenced-side-wins-by-time.md), the first machine may stop after 10 s.
+
+## The second fix, which narrows a promise
+
+The proof above shows that one promise must yield. We chose the vouch: "this disk is current" is no longer enough for a disk that has changed machines. The operator must also attest that the old machine has been off.
+That is the first row of the table, with a flag in place of the three peers, so a moved volume can still be vouched for. **This narrows a promise.** A case that counted as within the faults, with every vouch true, is now a refusal or a false attestation.
+
+If the word is true, the case is closed. A machine that has been off has no marker, so it returns as a suspect, and needs three trusted peers or all four. One of those knows the vouched life.
+
+The log's head notes the machine on which the disk was last *trusted*, since that is where a marker may be. Our first thought was a file that the store writes when it opens. But the usual order is to start the replica and
+then vouch for it, so that file would name the new machine already. A disk of an earlier build names none, and is noted at its first trusted write.
+
+| What names a machine | |
+| --- | --- |
+| The boot's id | It would find every clone. But a reboot is the very case that `vouch` is for, so the flag would be needed always, and be typed without thought. |
+| Network addresses | They differ between a service's namespace and a shell's, on one machine. |
+| The firmware's UUID | Only root may read it. |
+| **`/etc/machine-id` and the host name** | Either one finds most clones. A renamed host or a new container needs the flag, which errs on the safe side. |
+
+**What is left.** A clone that keeps both passes for the old machine, and a false word can't be checked. The two older tests of the copied machine now play just that.
+
+**Test.** The reproduction expected the copy to be vouched for while the old machine kept its marker. `TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff` replaces it. It plays the same faults
+twice: once the vouch is refused, and once the old machine was off. Both times the cell must go on with no person's help, and release the dose once.

@@ -102,3 +102,8 @@ func (c *Client) Resolve(ctx context.Context, tenant, id string, resolution Reso
 func (c *Client) Vouch(ctx context.Context, replicaURL string) error {
 	return c.DoAt(ctx, replicaURL, http.MethodPost, "/v1/vouch", nil, nil)
 }
+
+// VouchMoved is Vouch for a disk that was last used on another machine. It attests that the machine has been off since then.
+func (c *Client) VouchMoved(ctx context.Context, replicaURL string) error {
+	return c.DoAt(ctx, replicaURL, http.MethodPost, "/v1/vouch?old_machine_is_off=true", nil, nil)
+}

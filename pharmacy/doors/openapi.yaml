@@ -510,13 +510,15 @@ paths:
       operationId: vouch
       summary: Attest that this replica's disk is current
       description: "Role: admin, of every hospital. The cell records it as an act, once it has a majority."
+      parameters:
+        - {name: old_machine_is_off, in: query, description: "Attest too that the machine which last used the disk has been off since then.", schema: {type: boolean}}
       responses:
         "204": {description: The replica has been told.}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409":
-          description: The disk was set aside, or is blank or rolled back, and the replica has not caught up yet.
+          description: The disk was set aside, or is blank or rolled back, and the replica has not caught up yet. Or it was last used on another machine.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "503": {$ref: "#/components/responses/Again"}
 

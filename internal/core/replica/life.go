@@ -164,7 +164,7 @@ func (r *Replica) turnSuspect() {
 	r.node.Withdraw()
 	r.drainRaft()
 	r.cancelAll()
-	r.trust = trust{round: 1, loss: r.trust.loss, unmarked: r.trust.unmarked}
+	r.trust = trust{round: 1, loss: r.trust.loss, unmarked: r.trust.unmarked, trustedOn: r.trustedOn()}
 	r.Incarnation, r.joined, r.learner.synced = r.random.Uint64(), false, [Size + 1]entryID{}
 
 	// What has yet to leave was promised by the earlier life, and would pass for the next one's.

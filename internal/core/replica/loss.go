@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -51,13 +52,41 @@ func (s Saved) matchesMarker() bool {
 	return onDisk.Incarnation == marker.Incarnation && onDisk.Syncs >= marker.Syncs || marker.EqualVT(s.Head.Inherited)
 }
 
-// Vouch is the operator's word that this replica's disk is current.
-func (r *Replica) Vouch() error {
-	if r.trust.loss != "" {
-		return &LostDiskError{r.trust.loss}
-	}
-	if r.trust.trusted {
+// ErrOtherMachine refuses an operator's word for a disk that may be a copy. Its first machine may still have
+// a marker, and could then make a majority with two replicas that have not heard of the vouch. A machine that
+// has been off has none, and comes back as a suspect.
+var ErrOtherMachine = errors.New("its disk was last used on another machine, or under another host name: " +
+	"make sure that the old machine has been switched off or rebooted, and vouch again with --old-machine-is-off")
+
+// A Word is what an operator attests, beyond that a disk is current.
+type Word struct {
+	// OldMachineIsOff says that the machine which last used the disk has been off since then.
+	OldMachineIsOff bool
+}
+
+// Check returns why the word will not do on that machine, for a disk with that loss which was last trusted on the other.
+func (w Word) Check(loss string, trustedOn, machine uint64) error {
+	switch {
+	case loss != "":
+		return &LostDiskError{loss}
+	case w.OldMachineIsOff, trustedOn == 0, trustedOn == machine:
 		return nil
+	}
+	return ErrOtherMachine
+}
+
+// trustedOn stays as it was until the replica is trusted, so that no start on a new machine hides the old one.
+func (r *Replica) trustedOn() uint64 {
+	if r.trust.trusted {
+		return r.Machine
+	}
+	return r.trust.trustedOn
+}
+
+// Vouch is the operator's word that this replica's disk is current.
+func (r *Replica) Vouch(word Word) error {
+	if err := word.Check(r.trust.loss, r.trustedOn(), r.Machine); err != nil || r.trust.trusted {
+		return err
 	}
 	if !r.termIsConfirmed() {
 		r.leapTerms()

@@ -27,7 +27,7 @@ func TestAVoteGoesOnlyToTheIncarnationThatAskedForIt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := voter.Vouch(); err != nil {
+		if err := voter.Vouch(replica.Word{}); err != nil {
 			t.Fatal(err)
 		}
 		voter.Flush()

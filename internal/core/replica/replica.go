@@ -52,6 +52,8 @@ type Config struct {
 	Preferred uint64
 	// Incarnation must be random, and new at every start.
 	Incarnation uint64
+	// Machine names the machine, through all of its boots.
+	Machine uint64
 	// Boot names the machine's monotonic clock, and Uptime is its reading when the replica
 	// starts. If Boot is zero, the clock is taken to begin and end with this incarnation.
 	Boot   uint64

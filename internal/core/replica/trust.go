@@ -27,6 +27,8 @@ type trust struct {
 	loss string
 	// unmarked says that it started with no marker, and has not been trusted since.
 	unmarked bool
+	// trustedOn is the machine on which a suspect's disk was last trusted, or zero.
+	trustedOn uint64
 	// claim must stand before it proposes anything: see life.go.
 	claim claim
 
@@ -55,7 +57,7 @@ func newTrust(saved Saved) trust {
 	if saved.matchesMarker() {
 		return trust{trusted: true, inherited: saved.Marker}
 	}
-	return trust{round: 1, loss: saved.Loss(), unmarked: saved.Marker == nil}
+	return trust{round: 1, loss: saved.Loss(), unmarked: saved.Marker == nil, trustedOn: saved.Head.GetMachine()}
 }
 
 func (r *Replica) becomeTrusted() {

@@ -2525,7 +2525,9 @@ type LogHead struct {
 	// A bit for the id of each peer that has outvoted it, so that a restart does not clear its name.
 	OutvotedBy uint32 `protobuf:"varint,9,opt,name=outvoted_by,json=outvotedBy,proto3" json:"outvoted_by,omitempty"`
 	// The replica holds a charter that is not yet spent. See replica/charter.go.
-	Chartered     bool `protobuf:"varint,300,opt,name=chartered,proto3" json:"chartered,omitempty"`
+	Chartered bool `protobuf:"varint,300,opt,name=chartered,proto3" json:"chartered,omitempty"`
+	// The machine on which the disk was last trusted, or zero. See replica/loss.go.
+	Machine       uint64 `protobuf:"fixed64,301,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2635,6 +2637,13 @@ func (x *LogHead) GetChartered() bool {
 		return x.Chartered
 	}
 	return false
+}
+
+func (x *LogHead) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
 }
 
 // LogFrame is one write of the log, as it lies on the disk.
@@ -3141,7 +3150,7 @@ const file_state_proto_rawDesc = "" +
 	"\astopped\x18= \x01(\bR\astopped\x12\x14\n" +
 	"\x05heard\x18\r \x01(\fR\x05heard\x12\x14\n" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x18\n" +
-	"\abatches\x18\x10 \x01(\rR\abatches\"\xce\x02\n" +
+	"\abatches\x18\x10 \x01(\rR\abatches\"\xe9\x02\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -3156,7 +3165,8 @@ const file_state_proto_rawDesc = "" +
 	"\x05lives\x18\b \x03(\x06R\x05lives\x12\x1f\n" +
 	"\voutvoted_by\x18\t \x01(\rR\n" +
 	"outvotedBy\x12\x1d\n" +
-	"\tchartered\x18\xac\x02 \x01(\bR\tchartered\"\xc2\x01\n" +
+	"\tchartered\x18\xac\x02 \x01(\bR\tchartered\x12\x19\n" +
+	"\amachine\x18\xad\x02 \x01(\x06R\amachine\"\xc2\x01\n" +
 	"\bLogFrame\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12$\n" +
 	"\x04head\x18\x02 \x01(\v2\x10.unidose.LogHeadR\x04head\x121\n" +

@@ -1159,6 +1159,9 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 	if this.Chartered != that.Chartered {
 		return false
 	}
+	if this.Machine != that.Machine {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3438,6 +3441,14 @@ func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Machine != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Machine))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.Chartered {
 		i--
 		if m.Chartered {
@@ -4659,6 +4670,9 @@ func (m *LogHead) SizeVT() (n int) {
 	}
 	if m.Chartered {
 		n += 3
+	}
+	if m.Machine != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10860,6 +10874,16 @@ func (m *LogHead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Chartered = bool(v != 0)
+		case 301:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
+			}
+			m.Machine = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17550,6 +17574,16 @@ func (m *LogHead) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Chartered = bool(v != 0)
+		case 301:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
+			}
+			m.Machine = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/exactjson"
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/front/httpdoor"
@@ -27,7 +28,7 @@ type Node interface {
 	Leaving() <-chan struct{}
 	Status() health.Status
 	Stalls() *stall.Log
-	Vouch(by string) error
+	Vouch(by string, word replica.Word) error
 	Holdings() *wire.Holdings
 	Identity() *keys.Identity
 	// NowMS returns the cell's time, or zero while the replica is not serving.
@@ -81,7 +82,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		"/v1/status":                   {http.MethodGet: on(a.getStatus)},
 		"/v1/tokens":                   {http.MethodGet: on(a.listTokens)},
 		"/v1/trail":                    {http.MethodGet: on(a.getTrail, text(a.words.Tenant), text(a.words.Subject), after, copies)},
-		"/v1/vouch":                    {http.MethodPost: on(a.vouch)},
+		"/v1/vouch":                    {http.MethodPost: on(a.vouch, flag("old_machine_is_off"))},
 		"/":                            nil,
 	} {
 		routes[definition.Say(pattern)] = methods

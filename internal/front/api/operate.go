@@ -36,19 +36,20 @@ func (a *api) resolve(w http.ResponseWriter, r *http.Request, grant access.Grant
 	return nil
 }
 
-func (a *api) vouch(w http.ResponseWriter, _ *http.Request, grant access.Grant) error {
+func (a *api) vouch(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	if !grant.Operates() {
 		return service.ErrForbidden
 	}
-	err := a.node.Vouch(grant.Name)
-	if lost, ok := errors.AsType[*replica.LostDiskError](err); ok {
-		return &problem{Status: http.StatusConflict, Detail: lost.Error()}
+	word := replica.Word{OldMachineIsOff: r.URL.Query().Get("old_machine_is_off") == "true"}
+	err := a.node.Vouch(grant.Name, word)
+	if _, lost := errors.AsType[*replica.LostDiskError](err); lost || errors.Is(err, replica.ErrOtherMachine) {
+		return &problem{Status: http.StatusConflict, Detail: err.Error()}
 	} else if errors.Is(err, access.ErrUnauthorized) {
 		return err
 	} else if err != nil {
 		return service.ErrUnavailable
 	}
-	slog.Warn("an operator vouched for this replica's disk", "by", grant.Name)
+	slog.Warn("an operator vouched for this replica's disk", "by", grant.Name, "old_machine_is_off", word.OldMachineIsOff)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -5,6 +5,8 @@ import "time"
 // A machine has one counter, from which both of its clocks are read. If that jumps, or runs
 // fast or slow, they go wrong together. Only the wall clock can be set right again.
 type machine struct {
+	// name is zero for the replica's first machine.
+	name uint64
 	// boots names the present boot, which began when the counter stood at bootedAt.
 	boots    uint64
 	bootedAt time.Duration

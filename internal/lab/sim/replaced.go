@@ -11,6 +11,17 @@ type oldMachine struct {
 	disk   *disk
 	marker *wire.Marker
 	acted  *wire.Digest
+	name   uint64
+}
+
+// moveToNewMachine leaves the replica stopped, with a copy of its disk. It returns the old machine, which has not rebooted.
+func (r *replicaNode) moveToNewMachine() oldMachine {
+	r.crash()
+	old := oldMachine{r.disk.clone(), r.marker, r.acted, r.machine.name}
+	r.w.logf("%s gets a new machine", r)
+	r.resetUptime()
+	r.marker, r.machine.name = nil, r.machine.boots
+	return old
 }
 
 // mayLoseDisk reports whether the cell has yet to lose as many as it may.
@@ -20,11 +31,8 @@ func (r *replicaNode) mayLoseDisk() bool {
 
 // replace starts the name on a new machine, and returns the old one, which has not rebooted.
 func (r *replicaNode) replace() oldMachine {
-	r.crash()
-	old := oldMachine{r.disk, r.marker, r.acted}
-	r.w.logf("%s gets a new machine", r)
-	r.disk, r.marker, r.diskLost, r.passedAsCurrent = blankDisk(), nil, true, false
-	r.resetUptime()
+	old := r.moveToNewMachine()
+	r.disk, r.diskLost, r.passedAsCurrent = blankDisk(), true, false
 	r.start()
 	return old
 }
@@ -35,6 +43,7 @@ func (r *replicaNode) bringBack(old oldMachine) {
 	r.w.logf("%s gets its old machine back, with head {%v}", r, old.disk.head)
 	r.w.reached["replaced machine came back"]++
 	r.disk, r.marker, r.acted, r.diskLost, r.replaced = old.disk, old.marker, old.acted, true, true
+	r.machine.name = old.name
 	r.resetUptime()
 	r.start()
 }

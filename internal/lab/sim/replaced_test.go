@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -32,7 +33,7 @@ func TestAMachineWhoseDiskWasCopiedAndVouchedForCountsForNothingWhenItComesBack(
 			play(t, defaultSetup(), func(s scene) {
 				s.replaceAndBringBack(1, func(r *replicaNode) oldMachine {
 					r.crash()
-					old := oldMachine{r.disk.clone(), r.marker, r.acted}
+					old := oldMachine{r.disk.clone(), r.marker, r.acted, r.machine.name}
 					r.losePower()
 					startVouched(r)
 					return old
@@ -111,7 +112,7 @@ func TestAReplacedMachineThatHasRebootedCannotBeVouchedFor(t *testing.T) {
 		old.marker = nil
 		r.bringBack(old)
 		s.wait(time.Second)
-		s.expect(r.core.Vouch() != nil, "it took the operator's word")
+		s.expect(r.core.Vouch(replica.Word{}) != nil, "it took the operator's word")
 	})
 }
 
@@ -128,9 +129,56 @@ func TestPowerCutsInTheMidstOfAClaimLeaveADiskThatCanBeVouchedFor(t *testing.T) 
 	})
 }
 
+func TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff(t *testing.T) {
+	t.Parallel()
+	for name, switchedOff := range map[string]bool{"it was only cut off": false, "it was switched off": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				knowing, r, ignorant := s.cell.replicas[:2], s.cell.replicas[2], s.cell.replicas[3:]
+				ignorant[0].crash()
+				ignorant[1].crash()
+				old := r.moveToNewMachine()
+				vouch := func(word replica.Word) (err error) {
+					r.do(func() { err = r.core.Vouch(word) })
+					return err
+				}
+				for range 2 { // No start on the new machine hides the old one.
+					r.losePower()
+					r.start()
+					s.wait(time.Second)
+					s.expect(errors.Is(vouch(replica.Word{}), replica.ErrOtherMachine), "it took the operator's word")
+				}
+				s.expectNoService()
+				o := s.order(plainDrug)
+				if switchedOff {
+					old.marker = nil
+					s.expect(vouch(replica.Word{OldMachineIsOff: true}) == nil, "it refused the operator's word")
+					s.place(o)
+					s.awaitDispensed(o)
+					s.expect(r.disk.head.Machine == r.core.Machine, "the disk still names the old machine")
+				}
+
+				knowing[0].crash()
+				knowing[1].crash()
+				r.bringBack(old)
+				ignorant[0].start()
+				ignorant[1].start()
+				s.wait(5 * time.Second)
+				knowing[0].start()
+				knowing[1].start()
+				s.awaitDispensed(s.placed(plainDrug))
+				s.place(o)
+				s.awaitDispensed(o)
+				s.expectStillDispensed(o)
+				s.expectReleases(o, 1)
+			})
+		})
+	}
+}
+
 // forgetByACopiedMachine has the first two replicas and a vouched copy of the third dispense an order, and run for that
 // long. The third's own machine then meets the last two. They see just what they would if the first two were merely
-// cut off. Only a shim knows better.
+// cut off. Only a shim knows better. The copy's machine is a clone, so the vouch can't be refused.
 func forgetByACopiedMachine(t *testing.T, running time.Duration) (scene, *order) {
 	t.Parallel()
 	s := atRest(t, defaultSetup())
@@ -138,7 +186,7 @@ func forgetByACopiedMachine(t *testing.T, running time.Duration) (scene, *order)
 	for _, away := range s.cell.replicas[2:] {
 		away.crash()
 	}
-	old := oldMachine{r.disk.clone(), r.marker, r.acted}
+	old := oldMachine{r.disk.clone(), r.marker, r.acted, r.machine.name}
 	r.losePower()
 	r.start()
 	r.vouch()

@@ -184,7 +184,7 @@ func (r *restoration) strike() (seen uint64) {
 			node.start()
 		}
 		if !node.outlived && r.vouched {
-			node.do(func() { _ = node.core.Vouch() }) // A refusal shows as a cell that is never fenced.
+			node.do(func() { _ = node.core.Vouch(replica.Word{}) }) // A refusal shows as a cell that is never fenced.
 		}
 	}
 	return seen

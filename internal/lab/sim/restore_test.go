@@ -33,7 +33,7 @@ func (s scene) restoreAfterAnOrder(restored []*replicaNode) *order {
 func startAndVouchFor(restored []*replicaNode) {
 	for _, r := range restored {
 		r.start()
-		r.do(func() { _ = r.core.Vouch() })
+		r.do(func() { _ = r.core.Vouch(replica.Word{}) })
 	}
 }
 
@@ -142,7 +142,7 @@ func TestACellThatHasForgottenASingleEntryIsFenced(t *testing.T) {
 var waysToVouch = map[string]func(*replicaNode){
 	"while they run": func(r *replicaNode) {
 		r.start()
-		r.do(func() { _ = r.core.Vouch() })
+		r.do(func() { _ = r.core.Vouch(replica.Word{}) })
 	},
 	"before they start": func(r *replicaNode) {
 		r.marker = &wire.Marker{Incarnation: r.disk.head.Marker.Incarnation, Syncs: r.disk.head.Marker.Syncs, Vouched: true}

@@ -133,7 +133,7 @@ func (r *replicaNode) vouch() {
 	r.do(func() {
 		switch {
 		case r.core.Status().Trusted, r.diskLost && !r.disk.beganBlank:
-		case r.core.Vouch() != nil:
+		case r.core.Vouch(replica.Word{}) != nil:
 			r.w.reached["vouch refused"]++
 		case r.diskLost:
 			r.w.fail("%s took an operator's word for a disk that has not caught up", r)

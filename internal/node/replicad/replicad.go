@@ -175,7 +175,7 @@ func (n *Node) openCore() error {
 	n.stopwatch = startStopwatch()
 	n.core, err = replica.New(replica.Config{
 		ID: n.id, Cell: n.cell.Name, Rules: d.App.Rules, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
-		Boot: boot, Uptime: uptime, Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
+		Machine: ThisMachine(), Boot: boot, Uptime: uptime, Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		Preferred: d.PreferredLeader(n.cell.Name), KeepLogBytes: d.KeepLogBytes, FirstWindows: firstWindows(d, n.cell.Name), Logger: raftLogger(),
 	}, saved)
 	if err != nil {

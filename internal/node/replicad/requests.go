@@ -100,11 +100,11 @@ func (n *Node) blameHalt(answer replica.Answer) replica.Answer {
 
 // Vouch passes on the operator's word that this replica's disk is current. by names
 // the operator's token, which gets access.ErrUnauthorized if it has ended.
-func (n *Node) Vouch(by string) error {
+func (n *Node) Vouch(by string, word replica.Word) error {
 	err := errStopped
 	n.loop.Call(func() {
 		if err = access.ErrUnauthorized; !n.core.Bars(by) {
-			err = n.core.Vouch()
+			err = n.core.Vouch(word)
 		}
 	})
 	if err != nil {

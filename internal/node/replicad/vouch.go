@@ -28,6 +28,13 @@ const (
 	vouchGap   = 500 * time.Millisecond
 )
 
+// ThisMachine names the machine by its id and its host name, since either may be missing or be a clone's.
+func ThisMachine() uint64 {
+	id, _ := os.ReadFile("/etc/machine-id") // Not every system has one.
+	host, _ := os.Hostname()
+	return xxhash.Sum64String(string(id)+"\x00"+host) | 1
+}
+
 // noteVouch makes one act of all the vouches that have the same giver and occasion.
 func (n *Node) noteVouch(by, occasion, why string) error {
 	member := n.member(n.id)

@@ -72,14 +72,17 @@ func (m *marker) write(marker *wire.Marker) (err error) {
 
 // Vouch leaves the operator's word in a marker, for a replica that is not
 // running. It vouches for the disk as it is now, and for no copy of another age.
-func Vouch(options Options) error {
+func Vouch(options Options, machine uint64, word replica.Word) error {
 	s, saved, err := Open(options)
 	if err != nil {
 		return err
 	}
-	switch {
-	case saved.Loss() != "":
-		err = &replica.LostDiskError{Loss: saved.Loss()}
+	trustedOn := saved.Head.GetMachine()
+	if saved.Marker != nil {
+		trustedOn = machine // It has a marker here, if only from an earlier vouch.
+	}
+	switch err = word.Check(saved.Loss(), trustedOn, machine); {
+	case err != nil:
 	case s.marker.boot == nil:
 		err = errors.New("no marker can be kept here; start the replica, and vouch for it while it runs")
 	case saved.Marker == nil: // Otherwise the disk is proved current already.

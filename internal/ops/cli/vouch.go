@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
@@ -22,11 +23,20 @@ since they last ran. Vouching for an old disk can lose acknowledged {task}s.
 A replica refuses if it knows better: its disk was set aside as damaged, was blank,
 or is older than its marker, and it has not caught up since.
 
+A disk that was last used on another machine needs --old-machine-is-off. By that you
+attest that the machine has been switched off or rebooted since. If it has only been cut
+off, or its replica stopped, it could come back and undo what the cell did meanwhile.
+
 A running replica is told at once. For a stopped one, run this on its machine, as the
 user that owns its data folder.`,
 		Example: "  {name} vouch run a1 a2 a3",
 		Args:    cobra.MinimumNArgs(2),
 	}
+	// --old-machine-is-off lets a moved disk count at once. It is off because nothing can check it, and if it is
+	// false a task can be performed twice. Give it once you have seen to that machine's power. See
+	// journal/bugs/N41-vouched-copy-shares-a-life.md.
+	var word replica.Word
+	cmd.Flags().BoolVar(&word.OldMachineIsOff, "old-machine-is-off", false, "attest that the machine which last used each disk has been off since then")
 	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		names := cmd.Flags().Args()[1:]
 		for _, name := range names {
@@ -37,7 +47,7 @@ user that owns its data folder.`,
 		running, errs := make([]bool, len(names)), make([]error, len(names))
 		var vouching sync.WaitGroup
 		for i, name := range names {
-			vouching.Go(func() { running[i], errs[i] = operator.Vouch(ctx, deployment, replicas, name) })
+			vouching.Go(func() { running[i], errs[i] = operator.Vouch(ctx, deployment, replicas, name, word) })
 		}
 		vouching.Wait()
 		for i, name := range names {

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/setup/config"
@@ -23,20 +24,24 @@ const vouchRetryGap = 100 * time.Millisecond
 // Vouch attests that the named replica's disk is current: to the replica if it
 // runs, or else by a marker if its data folder is on this machine. While the
 // replica may be starting or out of reach, it keeps trying until ctx ends.
-func Vouch(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, name string) (running bool, err error) {
+func Vouch(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, name string, word replica.Word) (running bool, err error) {
 	cell, id, err := deployment.Replica(name)
 	if err != nil {
 		return false, err
 	}
 	member := cell.Replicas[id-1]
+	tell := replicas.Vouch
+	if word.OldMachineIsOff {
+		tell = replicas.VouchMoved
+	}
 	for {
-		err := replicas.Vouch(ctx, member.URL())
+		err := tell(ctx, member.URL())
 		if problem, ok := errors.AsType[*onceclient.Problem](err); err == nil || ok && problem.Status < http.StatusInternalServerError {
 			return true, err
 		}
 		// Only a refusal shows that it is stopped, and not running somewhere else.
 		if errors.Is(err, syscall.ECONNREFUSED) {
-			if err = vouchForDisk(deployment, member); !errors.Is(err, syscall.EWOULDBLOCK) { // or else it has just started
+			if err = vouchForDisk(deployment, member, word); !errors.Is(err, syscall.EWOULDBLOCK) { // or else it has just started
 				return false, err
 			}
 		}
@@ -46,7 +51,7 @@ func Vouch(ctx context.Context, deployment *config.Deployment, replicas *oncecli
 	}
 }
 
-func vouchForDisk(deployment *config.Deployment, member config.Replica) error {
+func vouchForDisk(deployment *config.Deployment, member config.Replica, word replica.Word) error {
 	if files, _ := os.ReadDir(member.Data); len(files) == 0 {
 		return fmt.Errorf("it is not running, and %s holds no disk on this machine", member.Data)
 	}
@@ -61,7 +66,7 @@ func vouchForDisk(deployment *config.Deployment, member config.Replica) error {
 		default:
 		}
 	}
-	go func() { finish(store.Vouch(replicad.StoreOptions(deployment, member, finish))) }()
+	go func() { finish(store.Vouch(replicad.StoreOptions(deployment, member, finish), replicad.ThisMachine(), word)) }()
 	return <-result
 }
 
