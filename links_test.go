@@ -21,6 +21,8 @@ var (
 	relativeLink = regexp.MustCompile(`(?:\]\(|<img src=")([^\s:)"]+)[)"]`)
 	// Code, messages and alert rules name a page by its path from the root.
 	mentionedPage = regexp.MustCompile(`(?:^|[^\w/])((?:docs|journal)/[\w/-]+\.md(?:#[\w-]+)?)`)
+	// Messages name a section of the runbook by its heading.
+	mentionedSection = regexp.MustCompile(`"([A-Z][^"\n]+)" in the runbook`)
 )
 
 func TestEveryLinkAndMentionOfAPageResolves(t *testing.T) {
@@ -30,12 +32,15 @@ func TestEveryLinkAndMentionOfAPageResolves(t *testing.T) {
 }
 
 func TestEachKindOfBrokenLinkIsCaught(t *testing.T) {
-	const docs = "docs" // Spelled apart, so that this file mentions no page.
+	const docs, inRunbook = "docs", " in the runbook" // Spelled apart, so that this file mentions no page.
 	got := brokenLinks(t, fstest.MapFS{
 		docs + "/a.md": {Data: []byte("## Slow, or `gone`\n[ok](#slow-or-gone) [web](https://example.com/x) `f[T](x)` [page](b.md) [part](#fast)")},
 		"alerts.yml":   {Data: []byte("runbook: " + docs + "/a.md#slow-or-gone\nrunbook: " + docs + "/a.md#fast")},
+
+		docs + "/operating/c.md": {Data: []byte("## A flood")},
+		"main.go":                {Data: []byte(`see "A flood"` + inRunbook + `, or "A fire"` + inRunbook)},
 	})
-	want := []string{"alerts.yml: no " + docs + "/a.md#fast", docs + "/a.md: no b.md", docs + "/a.md: no #fast"}
+	want := []string{"alerts.yml: no " + docs + "/a.md#fast", docs + "/a.md: no b.md", docs + "/a.md: no #fast", "main.go: no section A fire"}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
@@ -43,7 +48,11 @@ func TestEachKindOfBrokenLinkIsCaught(t *testing.T) {
 
 func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
 	t.Helper()
-	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
+	runbook, err := fs.Glob(tree, "docs/operating/*.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
@@ -72,6 +81,11 @@ func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
 				broken = append(broken, fmt.Sprintf("%s: no %s", name, link[1]))
 			}
 		}
+		for _, section := range mentionedSection.FindAllStringSubmatch(string(text), -1) {
+			if !slices.ContainsFunc(runbook, func(page string) bool { return resolves(tree, page, anchorOf(section[1])) }) {
+				broken = append(broken, fmt.Sprintf("%s: no section %s", name, section[1]))
+			}
+		}
 		return err
 	})
 	if err != nil {
@@ -80,7 +94,11 @@ func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
 	return broken
 }
 
-// resolves makes anchors from headings as GitHub does.
+// anchorOf makes a heading's anchor as GitHub does.
+func anchorOf(heading string) string {
+	return strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(heading), ""), " ", "-")
+}
+
 func resolves(tree fs.FS, file, anchor string) bool {
 	if anchor == "" {
 		_, err := fs.Stat(tree, file)
@@ -91,7 +109,5 @@ func resolves(tree fs.FS, file, anchor string) bool {
 		return false
 	}
 	headings := heading.FindAllStringSubmatch(string(fencedCode.ReplaceAll(text, nil)), -1)
-	return slices.ContainsFunc(headings, func(h []string) bool {
-		return strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-") == anchor
-	})
+	return slices.ContainsFunc(headings, func(h []string) bool { return anchorOf(h[1]) == anchor })
 }
