@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/node/transport"
@@ -32,7 +33,7 @@ const (
 	upgradeLinger = 2 * time.Second
 
 	wayBack = "The disk is as it was. Start the replicas that say this on the previous build, wait until the cell serves, " +
-		"stop them with SIGTERM, and then start this build"
+		"stop the whole cell with SIGTERM, and then start this build"
 )
 
 // Upgrade comes before Start, and returns at once unless the replica's disk is of an earlier format.
@@ -46,7 +47,11 @@ func Upgrade(ctx context.Context, deployment *config.Deployment, name string, id
 	ctx, finish := context.WithCancelCause(ctx)
 	done := errors.New("upgraded")
 	go func() {
-		options := StoreOptions(deployment, cell.Replicas[id-1], finish)
+		options := StoreOptions(deployment, cell.Replicas[id-1], func(err error) {
+			if !errors.Is(err, replica.ErrDamaged) { // The read that met damage fails too, and the disk is set aside.
+				finish(err)
+			}
+		})
 		err := store.Upgrade(options, cell.Name, func(disk engine.Disk, checkpoint *wire.Checkpoint) error {
 			_, err := engine.Restore(cell.Name, deployment.App.Rules, disk, checkpoint.GetEngine())
 			if errors.Is(err, engine.ErrDecidedDifferently) {
@@ -88,7 +93,8 @@ func awaitUpgradedPeers(ctx context.Context, cell *config.Cell, id uint64, ident
 
 	for saidAt := (time.Time{}); ctx.Err() == nil; sleep.For(ctx, upgradeQuestionGap) {
 		if time.Since(saidAt) > time.Minute {
-			slog.Warn(unclean.Error() + ", so this replica waits for three upgraded peers. If the whole cell was killed there will be none. " + wayBack)
+			slog.Warn(unclean.Error() + ", so this replica waits for three upgraded peers. " +
+				"There will be none if the cell was killed, or still runs the previous build. " + wayBack)
 			saidAt = time.Now()
 		}
 		switch covered, hopeless := judgeUpgrade(askUpgraded(ctx, cell, id, identity), unclean.LastIndex); {

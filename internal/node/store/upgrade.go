@@ -47,9 +47,7 @@ func Upgrade(options Options, cell string, check func(engine.Disk, *wire.Checkpo
 	return upgrade(options, func(old, next *Store, format int) error {
 		began := time.Now()
 		head, checkpoint, err := old.copyCheckpoint(next, format)
-		if errors.Is(err, replica.ErrDamaged) {
-			return errors.Join(err, old.Condemn(err))
-		} else if err != nil || head == nil {
+		if err != nil || head == nil {
 			return err
 		}
 		slog.Info("converting the disk", "from_format", format, "to_format", migrate.Format, "entry", checkpoint.GetIndex())
@@ -105,8 +103,8 @@ func upgrade(options Options, fill func(old, next *Store, format int) error) err
 		err = fill(old, next, format)
 	}
 	if err = errors.Join(err, next.closeFiles(), durable.SyncFolder(next.Dir), durable.SyncFolder(old.Dir)); err != nil {
-		if old.exists(damagedFile) {
-			err = nil // Open sets it aside.
+		if errors.Is(err, replica.ErrDamaged) {
+			err = old.Condemn(err) // Open then sets it aside.
 		}
 		return errors.Join(err, os.RemoveAll(next.Dir))
 	}

@@ -43,6 +43,7 @@ func (t *upgradeTable) Set(key string, value []byte) error {
 	return t.batch.Set([]byte(key), value, nil)
 }
 
+// Scan counts the keys first, so that its progress has an end.
 func (t *upgradeTable) Scan(prefix string, visit func(key string, value []byte) error) error {
 	if err := t.commit(pebble.NoSync); err != nil {
 		return err
@@ -65,5 +66,5 @@ func (t *upgradeTable) Scan(prefix string, visit func(key string, value []byte) 
 		}
 		err = visit(string(iter.Key()), iter.Value())
 	}
-	return errors.Join(err, iter.Close())
+	return errors.Join(err, blame(iter.Close()))
 }
