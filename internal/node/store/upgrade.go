@@ -73,6 +73,12 @@ func Upgrade(options Options, cell string, check func(engine.Disk, *wire.Checkpo
 	})
 }
 
+// NeedsUpgrade reports whether the disk is of an earlier format.
+func NeedsUpgrade(options Options) bool {
+	format, _ := (&Store{Options: options}).readLabel() // Open says what is wrong with a label.
+	return migrate.Knows(format)
+}
+
 // Abandon empties a disk of an earlier format. The caller must know that its cell has all that is on it.
 func Abandon(options Options) error {
 	return upgrade(options, func(old, _ *Store, _ int) error { return os.RemoveAll(old.path(lastingFile)) })
@@ -81,7 +87,7 @@ func Abandon(options Options) error {
 // upgrade has fill make the next log and state, which begin as empty folders.
 func upgrade(options Options, fill func(old, next *Store, format int) error) error {
 	old := &Store{Options: options}
-	if format, _ := old.readLabel(); !migrate.Knows(format) || old.exists(damagedFile) || old.exists(divergedFile) {
+	if !NeedsUpgrade(options) || old.exists(damagedFile) || old.exists(divergedFile) {
 		return nil
 	}
 	lock, err := durable.Lock(options.Dir)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -52,6 +53,11 @@ func up(ctx context.Context, d *config.Deployment, only func(config.Node) bool, 
 	defer func() { err = errors.Join(err, c.Close()) }()
 	if len(c.Nodes()) == 0 {
 		return errors.New("no node has that host or cell")
+	}
+	for _, node := range c.Nodes() {
+		if store.NeedsUpgrade(store.Options{Dir: node.Data, Deployment: d.ID, Name: node.Name}) {
+			out.Printf("%s upgrades its disk first, and shows its progress in %s", node.Name, c.LogFile(node.Name))
+		}
 	}
 	if err := c.StartAll(); err != nil {
 		return err

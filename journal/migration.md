@@ -1,0 +1,84 @@
+# Migration
+
+## The problem
+
+One number, `wire.Version`, covered the peers' protocol, a replica's disk and a shim's journal, and a build refused any other. The way from format 7 (4d6f7d2)
+to format 11 (15bb5326) was to replay the action logs onto empty disks. That lost every rejected order, the trail, the acts and the moves.
+From now on both formats must open whole in every build.
+
+## What is converted
+
+Only the checkpoint and the table under it. A log entry is a command, and only the build that wrote it can be trusted to replay it
+([builds](builds.md)). A clean stop ends three or more logs with one checkpoint, so each replica converts its own, and no entry is left.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the old engines, and replay with them | It would open a killed cell too. But each release would add a whole engine for good. |
+| Run the copy in `builds/` to finish the log | Format 7 keeps none, and it needs a majority of the old build anyway. The refusal tells a person to do just that. |
+| One replica converts, and the others take its snapshot | There would be one copy for a while, and it needs a choice of that replica. |
+| **Each converts its own, deterministically** | Chosen. The first comparison of checkpoints checks that they agree. |
+
+A step reads and writes by field number, and has its own copy of each key. The prototype called the engine's `shelf` and decoded with today's
+generated types and `DiscardUnknown`. That was 81 lines, but would have changed its meaning with the next change of either.
+
+From 7 to 11: a chart becomes a key for each drug, and its entries get ranks. `Timekeeping` loses its timebase. `Lineage` gets unknown hashes. A call that is out
+gets a time of binding. A moved hospital gets its stay and its last departure. The marker grows a byte. Earlier departures are not known.
+Field 50 of a task was `stranded`, and is `suspended`. Records are not rewritten, so the replay now heeds that field only in a task in flight.
+Otherwise a later restore would have run such a record's order again. That was found by reading, and has no test.
+
+## A crash
+
+| Option | Verdict |
+| --- | --- |
+| In place, in one batch | The prototype's way. Memory grows with the disk, and the label is a second write. |
+| In place, in batches with a cursor | Every step must be resumable, and a refusal half way leaves a disk that neither build opens. |
+| **In a copy made of hard links, which the label commits** | Chosen. A step needs no care for crashes, and today's rules restore the result before it counts. A later store can be filled the same way. |
+
+## The replica that missed the stop
+
+The first guess was that a clean stop leaves five equal checkpoints. These are the stops that were tried on real processes, from both formats:
+
+| The stop | Disks that convert |
+| --- | --- |
+| SIGTERM to every node at once, idle or under load | 5 |
+| Ctrl-C of `up`, idle or under load | 5 |
+| SIGTERM to one after another, idle or under load, and with the markers gone | 3 |
+| Two replicas killed, and then SIGTERM to the rest | 3 |
+| SIGKILL of all | 0, and 5 after the previous build had run and been stopped |
+
+So the most natural way to stop five machines leaves two disks with entries past their checkpoints. From the inside, such a disk looks exactly like one of a killed
+cell, whose last entries are on no other kind of disk.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse, and have a person empty it | Two folders to delete at most upgrades, and a person who deletes the third loses orders. |
+| Convert its checkpoint, and drop the rest | Five such disks lose acknowledged orders. |
+| Run it as a voter that can't apply | It writes to the log, so the previous build can't have it back. Raft may also match its log and send no snapshot. |
+| **Touch nothing, and ask the peers** | Chosen. It is emptied once three peers have sound disks of the new format, and one has applied as far as its log goes. |
+
+Three peers means that at most two disks are emptied, which the fault model allows. The test of the index covers three peers that were put back to an earlier clean stop.
+Three replicas that can't convert tell each other so and end, since a refusal that only waits looks like a hang.
+
+A disk with no entry past a checkpoint of an open span could be converted safely, and is not. In a killed cell some have that by chance, and the way back would then differ for each.
+
+## A move under way
+
+The plan was to refuse it. But cells convert apart. If the source has handed over and the destination has not heard, the source converts and the destination
+refuses. It could then never get its receipt, since the two no longer speak one protocol. All of a move's state is in the checkpoints, so it is carried instead.
+From both formats, a mover was killed during its copy of 2,400 slots. After the upgrade `move` went on from there and then moved the hospital back, under load, with a clean audit.
+A stop at a move's later stages was not tried. A fence is refused, since `unfence` can go on without the other cells.
+
+## The shim's journal
+
+Its contents did not change from 7 to 11. A shim keeps the number that it found. It starts at the same time as a replica that refuses, and must be able to go back with it.
+
+## The archives
+
+`testdata/formats` has two cells of each format, at 0.5 and 0.6 MB. A window of 50 years was meant to keep their doses from expiring, but the old builds allow
+only one year. So the test sets the replicas' wall clocks to a minute after the stop, and issues new certificates from the old authority.
+
+## What was seen
+
+Each old build took 3,000 orders a second for 45 s, and was stopped under that load. The upgraded cell then took 3,000 a second for 20 s, and its leader was killed
+meanwhile. Both audits were clean, over 194,000 orders each, and no order failed. With format 7, all five replicas were also killed three times as they converted.
+A conversion took 1.0 s from format 7 and 0.7 s from format 11, on a machine that was overloaded with other work. No larger disk was tried, and no power cut.
