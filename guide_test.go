@@ -16,6 +16,9 @@ var guideFile = regexp.MustCompile("(?s)Put this in `(\\w+\\.go)`.*?```go\n(.*?)
 // Only another module shows whether the library can be imported: it can't name a package
 // under internal, and none of our own go.mod's replace directives apply to it.
 func TestTheGuidesApplicationWorksInAModuleOfItsOwn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds another module, which may download more")
+	}
 	library, err := os.Getwd()
 	if err != nil {
 		t.Fatal(err)

@@ -57,7 +57,7 @@ func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
 			return err
 		}
 		if entry.IsDir() {
-			if slices.Contains([]string{".git", ".venv", "node_modules"}, entry.Name()) {
+			if slices.Contains([]string{".git", ".interop", ".venv", "node_modules"}, entry.Name()) {
 				return fs.SkipDir
 			}
 			return nil

@@ -22,6 +22,9 @@ import (
 )
 
 func shortRun(t *testing.T) Options {
+	if testing.Short() {
+		t.Skip("it runs a whole deployment")
+	}
 	binary := filepath.Join(t.TempDir(), "unidose")
 	if output, err := exec.Command("go", "build", "-o", binary, "larchfield.example/unidose/cmd/unidose").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)

@@ -26,7 +26,7 @@ func defaultSetup() setup { return calmSetup(pharmacysim.Workload) }
 
 var (
 	trace      = flag.Bool("story", false, "print all that happens in each scenario")
-	sceneSeeds = flag.Uint64("scenario-seeds", seedsPerScenario, "how many seeds each scenario is played under")
+	sceneSeeds = flag.Uint64("scenario-seeds", 0, "how many seeds each scenario is played under (default: a few, or one with -short)")
 )
 
 // A scene is a world that a test scripts. All its times are simulated.

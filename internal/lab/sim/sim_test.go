@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"io"
 	"maps"
@@ -12,7 +13,7 @@ import (
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 )
 
-var seeds = flag.Int("seeds", seedsPerCore*runtime.GOMAXPROCS(0), "how many fresh seeds to run")
+var seeds = flag.Int("seeds", 0, "how many fresh seeds to run (default: some for each core, or 50 with -short)")
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(GCPercent)
@@ -22,6 +23,10 @@ func TestMain(m *testing.M) {
 		hunt(*quarry)
 		return
 	}
+	if testing.Short() {
+		*seeds, *sceneSeeds = cmp.Or(*seeds, 50), cmp.Or(*sceneSeeds, 1)
+	}
+	*seeds, *sceneSeeds = cmp.Or(*seeds, seedsPerCore*runtime.GOMAXPROCS(0)), cmp.Or(*sceneSeeds, seedsPerScenario)
 	m.Run()
 }
 

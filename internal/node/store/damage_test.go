@@ -17,6 +17,9 @@ import (
 // is claim a checkpoint and quietly lack a record under it: the replica would take a
 // resend for a new task.
 func TestNoFlippedByteOrLostTailMakesARecordVanishQuietly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it opens over a thousand damaged disks")
+	}
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	t.Run("after a flush", func(t *testing.T) { damageEachFile(t, 4) })
