@@ -63,7 +63,7 @@ var plantedBugs = []plantedBug{
 	{"a new machine goes on with the old one's life", "internal/core/replica/life.go",
 		"+lifeStep+r.random.Uint64N(lifeStep), clock)", ", 0*clock)"},
 	{"a blank disk can be vouched for", "internal/core/replica/loss.go",
-		`if r.trust.loss != "" {`, "if false {"},
+		`case loss != "":`, "case false:"},
 	{"a cell that has started serves before it has heard its shims", "internal/core/replica/witness.go",
 		"entry.RollCall = r.Witnesses", ""},
 	{"a shim takes any next stretch for a sequel", "internal/core/shim/witness.go",
