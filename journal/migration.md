@@ -24,7 +24,7 @@ generated types and `DiscardUnknown`. That was 81 lines, but would have changed 
 From 7 to 11: a chart becomes a key for each drug, and its entries get ranks. `Timekeeping` loses its timebase. `Lineage` gets unknown hashes. A call that is out
 gets a time of binding. A moved hospital gets its stay and its last departure. The marker grows a byte. Earlier departures are not known.
 Field 50 of a task was `stranded`, and is `suspended`. Records are not rewritten, so the replay now heeds that field only in a task in flight.
-Otherwise a later restore would have run such a record's order again. That was found by reading, and has no test.
+Otherwise a later restore would have run such a record's order again.
 
 ## A crash
 
@@ -44,6 +44,7 @@ The first guess was that a clean stop leaves five equal checkpoints. These are t
 | Ctrl-C of `up`, idle or under load | 5 |
 | SIGTERM to one after another, idle or under load, and with the markers gone | 3 |
 | Two replicas killed, and then SIGTERM to the rest | 3 |
+| A clean stop, two disks converted, and then more orders on the previous build's three | 5, and the early two catch up |
 | SIGKILL of all | 0, and 5 after the previous build had run and been stopped |
 
 So the most natural way to stop five machines leaves two disks with entries past their checkpoints. From the inside, such a disk looks exactly like one of a killed
@@ -65,8 +66,8 @@ A disk with no entry past a checkpoint of an open span could be converted safely
 
 The plan was to refuse it. But cells convert apart. If the source has handed over and the destination has not heard, the source converts and the destination
 refuses. It could then never get its receipt, since the two no longer speak one protocol. All of a move's state is in the checkpoints, so it is carried instead.
-From both formats, a mover was killed during its copy of 2,400 slots. After the upgrade `move` went on from there and then moved the hospital back, under load, with a clean audit.
-A stop at a move's later stages was not tried. A fence is refused, since `unfence` can go on without the other cells.
+From both formats, a mover was killed during its copy, while it held the orders, and as it handed over. After the upgrade `move` went on from there and then moved the hospital back, under load, with a clean audit.
+A fence is refused, since `unfence` can go on without the other cells.
 
 ## The shim's journal
 

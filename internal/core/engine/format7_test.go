@@ -1,0 +1,33 @@
+package engine_test
+
+import (
+	"reflect"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Format 7 left a mark in the record of a task that a restore had stranded, under the number that suspended has.
+func TestAReplayDoesNotRunAnEndedTaskOfFormat7Again(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(c.Order("old", "ann", "saline"))
+	for key, value := range c.Disk {
+		if _, isRecord := engine.SlotOf(key); isRecord {
+			c.Disk[key] = append(value[:len(value):len(value)], wire.Marshal(&wire.Task{Suspended: true})...)
+		}
+	}
+	before := c.Lookup("old")
+	testify(c, lostHistory)
+	beginReplay(c, 1)
+	receipt := c.Commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: &wire.Replay{Run: 1}, Traces: []*wire.Trace{{
+		Attempts: []*wire.Evidence{{
+			Call: c.Call("cabinet", "old", 1), Replies: [][]byte{[]byte(et.Released)},
+			Request: []byte(`{"patient":"ann","cabinet":"c1","drug":"saline","quantity":1,"daily_total":1}`),
+		}},
+	}}}}})
+	if after := c.Lookup("old"); receipt.Refusal != engine.Accepted || !reflect.DeepEqual(after, before) {
+		t.Errorf("after a replay that got %+v, the record %+v is %+v", receipt, before, after)
+	}
+}
