@@ -7,5 +7,6 @@ With a deadline of 30 s and a restart to attest to, that is what nearly every su
 
 **Fix.** Each doubt carries the engine's own forecast. There proved to be two more ways to send nothing: a later call of the bin has overtaken this one, or an incident proves an earlier attempt.
 The dialog asks again each second. Before the deadline it gives both outcomes and the time that parts them, so its words hold whenever the button is pressed.
+`reconcile --void-absent` failed orders just as quietly, and now names them.
 
 **Tests.** `TestADoubtForetellsWhatItsVoidDoes` holds each forecast against what then happens. `TestNobodyIsMisledAboutAnOrderThatFailedOnAWrongWord` and the scene `tooLate` have the command and the dialog.

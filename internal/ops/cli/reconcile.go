@@ -26,7 +26,8 @@ or not, raise an incident: see the incidents command. Say how many lines were re
 matched, and warn of answered calls that the log lacks.
 
 With --void-absent, the calls that DOUBTS_FILE names and the log lacks are settled
-as never performed, and are then made again. You attest that the list was taken,
+as never performed. Each is then made again, unless it is too late: then its {task}
+fails, and the call is named on standard error. You attest that the list was taken,
 then the system was restarted, then the log was read. In any other order, a call
 could still arrive and be performed twice. A log that lacks calls which were answered
 before it was read is refused. But one that was cut after the last such call looks
@@ -79,7 +80,7 @@ No call is then voided for being absent, since the log can't be held against tha
 				fmt.Fprintln(cmd.ErrOrStderr(), "warning:", found.Warning())
 			}
 		}
-		tally, unreached := reconciliation.Run(ctx, replicas)
+		tally, unreached := reconciliation.Run(ctx, p.reportingVoids(replicas, cmd.ErrOrStderr()))
 		if _, partial := errors.AsType[*onceclient.UnreachedError](unreached); unreached != nil && !partial {
 			return unreached
 		}
