@@ -83,3 +83,31 @@ func TestANewCellServesThoughTwoDisksWereEmptiedAndItsFoundingIsInterrupted(t *t
 		})
 	}
 }
+
+func TestANewCellWaitsForItsThirdCharter(t *testing.T) {
+	t.Parallel()
+	waited := 0
+	for seed := range uint64(20) {
+		w := newWorld(seed, defaultSetup(), nil)
+		s := scene{w, t, w.cells[0]}
+		replicas := shuffled(w.random, s.cell.replicas)
+		for _, r := range replicas[:2] {
+			r.disk, r.diskLost = blankDisk(), true
+		}
+		s.start()
+		for s.cell.count(func(r *replicaNode) bool { return r.status().Term > 0 }) == 0 {
+			s.wait(ms / 10)
+		}
+		replicas[2].crash()
+		s.wait(2 * time.Second) // The checker fails any fence.
+		if leader := s.cell.leader(); leader != nil && leader.core.Engine().Settings() == nil {
+			waited++
+		}
+		replicas[2].start()
+		s.demandRest()
+		s.awaitDispensed(s.placed(plainDrug))
+	}
+	if waited == 0 {
+		t.Error("no leader was ever short of a charter")
+	}
+}

@@ -55,6 +55,9 @@ var habitats = map[string]func(setup) bool{
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"another machine's disk can be vouched for":               "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
+	"one charter founds a cell":                               "TestBlankDisksAreFencedThoughEveryWitnessIsLost",
+	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",
 	"a probe that waits for the hung system itself makes way": "TestAProbeThatWaitsBehindAnEarlierOrderOfItsBinIsTheOnlyOne",
 	"a silent system is never found to be away":               "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
 	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
