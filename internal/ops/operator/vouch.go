@@ -66,7 +66,9 @@ func vouchForDisk(deployment *config.Deployment, member config.Replica, word rep
 		default:
 		}
 	}
-	go func() { finish(store.Vouch(replicad.StoreOptions(deployment, member, finish), replicad.ThisMachine(), word)) }()
+	go func() {
+		finish(store.Vouch(replicad.StoreOptions(deployment, member, finish), replicad.ThisMachine(), word))
+	}()
 	return <-result
 }
 
