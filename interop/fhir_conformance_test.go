@@ -16,6 +16,8 @@ import (
 
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 func TestHAPIAcceptsEveryKindOfFHIRResourceThatWeEmit(t *testing.T) {
@@ -103,7 +105,10 @@ func TestEachFHIRExampleGetsAnOrderOrAPreciseOutcome(t *testing.T) {
 	if len(files) != 40 {
 		t.Fatalf("found %d examples, want 40", len(files))
 	}
-	s := startCell(t, slackTiming)
+	// Refused for its coding system, an example would hide a dosage that passed.
+	s := startCell(t, slackTiming, func(d *config.Deployment) {
+		d.Sections.(*settings.Tables).Vocabularies = []intake.Tables{{Hospitals: []string{intake.AnyHospital}, DrugSystems: []string{"http://snomed.info/sct", "RXNORM"}}}
+	})
 	url := fhirBase(s.leader(t)) + "/MedicationRequest"
 	fitted := map[string]int{}
 	for _, file := range files {

@@ -42,3 +42,23 @@ Under a new id, each kind that the new rules are about was refused, where the ol
 | Format 7, with a note that tells of the dose twice | AE, with the warning | Fixed: that now stops only a new order. |
 | Format 7, of over 8 KiB | AE, with the warning | The limit is there so that such a text is not read. |
 | Format 11, with no offset, reworded, after `time_zone` was set | `taken` | Its record has a digest, as every new one has. To read it with no zone too would make the price above a lasting one. |
+
+## The review
+
+A second model closed what the sections above leave open ([N361](bugs/N361-final-answer-where-none-can-tell.md)). Its rule: a refusal against a record with no digest is final only if no site and no earlier build could have taken the message, or if a field that was read differs.
+
+| Case | Was | Is | Why |
+| --- | --- | --- | --- |
+| Format 7, and the times agree only if the site's zone is left out | AA | AR | It is the resend if the zone is new, and another dose if it is not. The vocabulary's zone is newer than every such record, so with that one the resend still gets AA. The upgrade step now names it. |
+| Reworded, after `time_zone` was set | `taken` | AR | The same two cases. A reused id gets AR only if every time, its date too, is off by exactly the offset. |
+| An ORC-1, ORC-5, MSH-11 or MSH-16 that the site does not take | AE | AR | The settings' check already knows which controls and statuses no site may list: CA, DC, HD, XO, SC and the like. Those stay final, so a feed's cancellations don't stop its queue. Its RE or OK can, against a record with no digest. |
+| Too long, or a field is missing | AE | AR | Format 7 had no limit, and a site may have moved the field. Nothing is compared, since nothing was read. |
+| FHIR's request-replaces or request-doNotPerform, a test label, a date with a comma | 422 | 503 | Format 7 let some spellings of each pass. 200 would seem to accept what the mark asks for. |
+
+Two answers stay, and neither says what is false:
+
+- A record has a digest, the text differs, and a name in it is not listed. That is not the message which was admitted, and its refusal says that the id may have dispensed. AR here would stop a queue at any changed order in a healthy cell.
+- A zone or a name gets a new meaning, and a second dose then uses the first one's id and reads exactly as its record. That is the documented limit, a dose that repeats every field. AA says truly that this id released this drug for this patient.
+
+16 kinds of order went to a cell of each old build on real processes. After the upgrade each was resent as it was and reworded, before and after a zone was set. No dispensed order got a final refusal, and no second dose left.
+The same run showed a false AA that this design had brought in: [N360](bugs/N360-next-dose-with-another-end.md).

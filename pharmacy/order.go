@@ -159,6 +159,9 @@ func (o order) check() error {
 // HasDigest reports whether the order can be known by its text.
 func (o order) HasDigest() bool { return o.digest != "" }
 
+// IsRebuilt reports whether a restore made the order from the cabinet's log.
+func (o order) IsRebuilt() bool { return o.rebuilt }
+
 // IsResentBy lets a digest only add a match. Texts that differ may still be one order.
 func (o order) IsResentBy(p order) bool {
 	if sameText := o.digest != "" && o.digest == p.digest; sameText || p.isUnread() {

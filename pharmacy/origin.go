@@ -43,13 +43,7 @@ func (o order) sameOrigin(p order) bool {
 	}
 	// An id with no namespace is one of its sender's own.
 	sameAssigner := o.origin.Namespace == p.origin.Namespace && (o.origin.Namespace != "" || o.origin.Sender == p.origin.Sender)
-	return sameAssigner && o.origin.Occurrence == p.origin.Occurrence && o.validity.sameDose(p.validity)
-}
-
-// sameDose goes by the end only if there is no start. Beside a start, the end is also what the
-// rules on lateness make of it, and a record outlives those.
-func (v Validity) sameDose(w Validity) bool {
-	return v.NotBeforeNS == w.NotBeforeNS && (v.NotBeforeNS != 0 || v.NotAfterNS == w.NotAfterNS)
+	return sameAssigner && o.origin.Occurrence == p.origin.Occurrence && o.validity == p.validity
 }
 
 // contradict reports whether both values are given, and differ.

@@ -32,3 +32,5 @@ change what every shim, log and reconciliation goes by, and do nothing for anoth
 **Closed** by a third answer, AR or 503 with the name to list again: see [resends](../resends.md). The reproduction wanted AA, which would be a guess. It is replaced by
 `TestOnlyTheLostNameCanTellWhetherAMessageIsAResend` and its FHIR twin, which want AR, then AA once the name is listed, and AE for a cancellation, another date or a course.
 The tests that wanted AE for an unlisted ward, drug, patient or note now want AR there, never AA, and `taken` once the ward is listed for another cabinet.
+
+**Second review.** A second model found the replaced tests as strict: each names the exact answer, none allows AA where the old one forbade it, and the dose count is still checked. They fail without the fix. It closed the cases that were left: [N361](N361-final-answer-where-none-can-tell.md).

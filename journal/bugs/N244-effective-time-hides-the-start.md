@@ -37,3 +37,5 @@ A second stored end would have kept the comparison whole, at the price of a fiel
 
 The two reproductions are now `TestLatenessCountsFromTheDosesOwnStartHoweverLongItsOrderWasHeldUp` and `TestThePrescribersTimingHidesNothingInThePharmacists`. One case of
 `TestEveryStartAndEndIsCarriedToAdmission` wanted the 24 hours to count from ORC-15, which was the bug.
+
+**Second review.** A second model found that dropping the end from the identity gave a false AA, and put it back: [N360](N360-next-dose-with-another-end.md). It found no other way to hide a course or an overdue dose. The tests fail without the dose's own start, without the pharmacist's timing, and if the prescriber's ONCE always counts. The replaced case still wants an exact period that only both fields can give.

@@ -13,3 +13,5 @@ can be admitted. A vocabulary now has a `time_zone`, which serves both doors.
 The tests' messages that have a timing now give MSH-7 an offset.
 
 **Cost.** A sender with no offsets needs one setting. In a cell whose window is over 24 hours, a FHIR order that is over a day old can still outlast its last day by up to 14 hours, if no zone is set.
+
+**Second review.** A second model saw new orders with no zone refused on real processes, while one with neither start nor end passed. The tests fail without each rule, and refuse all that the two replaced tests did. It closed the cost above: a last day in an unknown zone now ends when it first could, which changes no answer under the default window. `TestALastDayInAnUnknownZoneEndsWhenItFirstCould` fails without that.

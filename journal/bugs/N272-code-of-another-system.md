@@ -11,3 +11,5 @@ We weighed letting `L` and `99xxx` pass. They mean the sender's own codes, which
 **Test.** `TestACodeOfAnUndeclaredSystemIsRefusedInEveryFieldThatNamesAProduct`, and `TestACodeOfAnUndeclaredSystemIsRefused` in FHIR. The tests' usual messages had undeclared systems, and now have none, or ours.
 
 **Cost.** A sender that names its system needs one setting.
+
+**Second review.** A second model tried `L`, RxNorm and a system given only by its OID on real processes. Each new order was refused, a bare code passed, and the old orders got their records. The tests fail without the fix. The fix had broken the interop test of FHIR's 40 examples, and had hidden most of their dosages behind a refusal of their codes. That test now declares their systems, and keeps its checks.

@@ -16,3 +16,5 @@ and a hospital that hands over a certificate for a year means a year.
 **Test.** `TestACertificateIsGoodOnlyBetweenItsDates` and `TestATokenEndsNoLaterThanItsCertificate`.
 
 **Cost.** Two comparisons for each message. A sender whose certificate has already expired stops at the upgrade, which the changelog says.
+
+**Second review.** On real processes a second model tried a certificate that had expired, one not yet valid, one that ends in 9999, and one that expired under an open connection. Only valid ones ordered, and the open connection was closed. The test fails without the check of the end. Nothing was found.

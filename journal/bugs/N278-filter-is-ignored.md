@@ -13,3 +13,5 @@ would start with this bug, as the pharmacy's `doses` did. No document showed a r
 `/healthz`, `/readyz`, `/metrics`, `/openapi.yaml` and FHIR's `metadata` still pass over a query: they filter nothing, and probes and browsers add their own.
 
 **Test.** `TestAnswersAreAsOpenAPIDescribesThem` finds every route in the source, and sends each an unknown parameter. Also `TestAQueryHasOnlyItsRoutesParameters`, `TestARouteTakesOnlyTheParametersThatItNames` and `TestAReadTakesNoFilter`.
+
+**Second review.** On real processes a second model tried 17 queries at the JSON and FHIR doors: unknown names, another case, a semicolon, a name with no value, bytes that are not UTF-8, and a misspelt system. Each got 400, and the documented ones got 200. Nothing was found.

@@ -12,3 +12,6 @@ Tokens that were issued in the lost time come back too, or their senders would g
 **Left.** A revocation that only the lost disks and some third folder knew of can't be repeated from here. The help and the runbook say to use the folder in which they were last changed.
 
 **Test.** `TestWhatWasRevokedInTheLostTimeIsRevokedAgainBeforeTheFenceIsLifted`. Without the fix: `a1: want 401, got 200`.
+
+**Second review.** On real processes a second model issued and revoked tokens from another folder in the lost time, and then restored old disks, and in another run blank ones. After `unfence`, a token that was revoked
+and one that was both issued and revoked got 401 from all five replicas, and a new one placed an order. While the cell was fenced, none could place one. Two cells and revoked keys were not tried. Nothing was found.

@@ -28,8 +28,8 @@ func (t *translation) checkElements() {
 	for i, extension := range t.Extension {
 		if otherVersion.MatchString(extension.Url) {
 			t.Refuse(indexed(root+".extension", i), "carries an element of another version of FHIR, which is not read")
-		} else if changesMeaning.MatchString(extension.Url) {
-			t.Refuse(indexed(root+".extension", i), "forbids this order or replaces another, which an extension may not do")
+		} else if changesMeaning.MatchString(extension.Url) { // A build of format 7 passed over it.
+			t.Doubt(intake.GapWording, intake.Problem{Where: indexed(root+".extension", i), Why: "forbids this order or replaces another, which an extension may not do"})
 		}
 	}
 	var resources []members

@@ -29,10 +29,10 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 		return err
 	}
 	record, err := order.reading.Place(r.Context(), d.service, grant, order.Order, once.PreferredWait(r))
-	switch {
-	case errors.Is(err, resend.ErrCannotTell):
+	switch unsure, cannotTell := errors.AsType[*resend.CannotTell](err); {
+	case cannotTell:
 		o := &outcome{status: http.StatusServiceUnavailable}
-		o.add(r4.IssueTypeTransient, order.reading.FirstGap.Where, order.reading.FirstGap.Why+"; "+err.Error())
+		o.add(r4.IssueTypeTransient, cmp.Or(unsure.Where, root), unsure.Error())
 		return o
 	case order.refusal != nil && errors.Is(err, once.ErrTaken):
 		return withIDInUse(order.refusal)
@@ -40,6 +40,8 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 		return order.refusal
 	case errors.Is(err, once.ErrNotDue):
 		return unprocessable(r4.IssueTypeBusinessRule, order.period.NotBeforeWhere, "says that "+err.Error())
+	case errors.Is(err, once.ErrExpired) && order.endsInNoZone[order.period.NotAfterWhere]:
+		return unprocessable(r4.IssueTypeExpired, order.period.NotAfterWhere, "may have ended, since its end "+noZone)
 	case errors.Is(err, once.ErrExpired):
 		return unprocessable(r4.IssueTypeExpired, order.period.NotAfterWhere, "says that "+err.Error())
 	case err != nil:

@@ -88,7 +88,7 @@ const (
 	furthestWest = 12 * time.Hour
 )
 
-// maxAge is how long after authoredOn an order can be admitted.
+// maxAge is how long after authoredOn an order can be admitted, by default.
 const maxAge = 24 * time.Hour
 
 const noZone = "is only a date, and an authoredOn in UTC does not give the hospital's zone: give it a time and a zone, or set time_zone in the hospital's vocabulary"
@@ -114,6 +114,9 @@ func (t *translation) readPeriod(period *r4.Period, where string, from, until fu
 		if _, last, guessed, ok := t.span(*period.End, where); ok {
 			if guessed && mayEndInTime(last) {
 				t.UnknownZone(where, "has an end that "+noZone)
+			} else if guessed { // A cell may be set to admit older orders.
+				t.EndInAnyZone(where, last.Add(-furthestEast))
+				t.endsInNoZone[where] = true
 			}
 			until(where, last)
 		}

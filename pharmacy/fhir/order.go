@@ -36,20 +36,23 @@ type translation struct {
 	settings settings.FHIR
 	// zone is the hospital's, or nil if it is not set.
 	zone *time.Location
+	// endsInNoZone has the periods whose end passed as a date in an unknown zone.
+	endsInNoZone map[string]bool
 }
 
 // A translated request is an order, and the elements that set its period.
 type translated struct {
 	pharmacy.Order
-	period  intake.Period
-	reading resend.Reading
+	period       intake.Period
+	reading      resend.Reading
+	endsInNoZone map[string]bool
 	// refusal, unless nil, is the answer if the order turns out not to be a resend.
 	refusal error
 }
 
 // translate reads no clock, so a resend means the same.
 func translate(hospital string, request *medicationRequest, settings settings.FHIR, vocabulary *intake.Vocabulary) (translated, error) {
-	t := &translation{vocabulary.NewDraft(), request, settings, vocabulary.Zone()}
+	t := &translation{vocabulary.NewDraft(), request, settings, vocabulary.Zone(), map[string]bool{}}
 	if t.DispenseRequest == nil {
 		t.DispenseRequest = &r4.MedicationRequestDispenseRequest{}
 	}
@@ -79,11 +82,11 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 		}
 		refusal.add(code, p.Where, p.Why)
 	}
-	former := func() []pharmacy.Order {
-		read, _ := translate(hospital, request, settings, vocabulary.Former()) // Its problems are this reading's.
-		return []pharmacy.Order{read.Order}
-	}
-	return translated{Order: order, period: period, reading: resend.Reading{Fields: order, Verdict: t.Verdict, Former: former}}, refusal.err()
+	reading := resend.Reading{Fields: order, Verdict: t.Verdict, In: func(past intake.Past) pharmacy.Order {
+		read, _ := translate(hospital, request, settings, vocabulary.In(past)) // Its problems are this reading's.
+		return read.Order
+	}}
+	return translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, refusal.err()
 }
 
 // refuseOtherMeanings finds the values that say something else than "release this".
@@ -105,13 +108,18 @@ func (t *translation) refuseOtherMeanings() {
 		{t.Intent != "order", root + ".intent", "must be order"},
 		{isTrue(t.DoNotPerform), root + ".doNotPerform", "is true, and this service can only release doses"},
 		{isTrue(t.ReportedBoolean), root + ".reported", aReport},
-		{slices.ContainsFunc(meta.Security, notReal), root + ".meta.security", marksNotReal},
-		{slices.ContainsFunc(meta.Tag, notReal), root + ".meta.tag", marksNotReal},
 		{repeats != nil && *repeats != 0, dispensePath + ".numberOfRepeatsAllowed", "must be 0: one order is one release"},
 	} {
 		if rule.broken {
 			t.Refuse(rule.path, rule.problem)
 		}
+	}
+	// A build of format 7 overlooked such a code if it had spaces around it.
+	if slices.ContainsFunc(meta.Security, notReal) {
+		t.Doubt(intake.GapWording, intake.Problem{Where: root + ".meta.security", Why: marksNotReal})
+	}
+	if slices.ContainsFunc(meta.Tag, notReal) {
+		t.Doubt(intake.GapWording, intake.Problem{Where: root + ".meta.tag", Why: marksNotReal})
 	}
 	for _, category := range t.Category {
 		t.OneOf(root+".category", []string{"inpatient", "outpatient"}, wordings(&category)...)
@@ -272,7 +280,12 @@ func (t *translation) orderedAt() string {
 		return ""
 	}
 	if _, ok := pharmacy.ParseDate(*t.AuthoredOn); !ok || len(*t.AuthoredOn) > len(time.RFC3339Nano) {
-		t.Malformed(authoredOnPath, "must have a time and a zone, since an order may be only so old")
+		const why = "must have a time and a zone, since an order may be only so old"
+		if _, err := time.Parse(time.RFC3339, *t.AuthoredOn); err != nil {
+			t.Malformed(authoredOnPath, why)
+		} else { // A build of format 7 took a decimal comma, for one.
+			t.Doubt(intake.GapDate|intake.GapWording, intake.Problem{Where: authoredOnPath, Why: why, Malformed: true})
+		}
 	}
 	return *t.AuthoredOn
 }

@@ -177,11 +177,12 @@ func (x *exchange) await(ctx context.Context, wait time.Duration) {
 }
 
 func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
-	switch record, err := o.reading.Place(ctx, x.service, x.grant, o.Order, wait); {
+	record, err := o.reading.Place(ctx, x.service, x.grant, o.Order, wait)
+	switch unsure, cannotTell := errors.AsType[*resend.CannotTell](err); {
 	case err == nil:
 		o.problem = explainRecord(record)
-	case errors.Is(err, resend.ErrCannotTell):
-		o.problem = passing("cannot_tell", explainProblem(o.reading.FirstGap).text+"; "+err.Error())
+	case cannotTell:
+		o.problem = passing("cannot_tell", cmp.Or(unsure.Where, "the message")+" "+unsure.Error())
 	case o.refusal != nil && pharmacy.IsNoResend(err):
 		o.problem, o.idInUse = o.refusal, errors.Is(err, once.ErrTaken)
 	case errors.Is(err, once.ErrUnauthorized) && o.problem != nil && o.problem.admitted:

@@ -54,7 +54,7 @@ func ofFormat7(t *testing.T, period pharmacy.Validity) *cellDesk {
 }
 
 func TestAnOrderFromADiskOfFormat7GetsItsRecord(t *testing.T) {
-	plain, berlin := &settings.Tables{}, siteOf(settings.Site{TimeZone: "Europe/Berlin"})
+	plain, berlin := &settings.Tables{}, vocabulary(intake.Tables{TimeZone: "Europe/Berlin"})
 	for _, c := range []struct {
 		tables *settings.Tables
 		period pharmacy.Validity

@@ -52,7 +52,7 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 			o.problem = s.check(o, orders, allow)
 		}
 		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders) {
-			o.reading.Flawed = o.reading.Flawed || o.problem != ownProblem && o.problem != errSkipsSite
+			o.weighRefusal(group[0], ownProblem)
 			o.Order = o.reading.Refused(o.Order)
 			o.refuseUnlessResent(o.problem)
 		}

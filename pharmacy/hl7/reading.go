@@ -72,10 +72,7 @@ func (s *site) readNames(o *order, scope er7.Message) (*reading, *problem) {
 	if p := r.findFields(); p != nil {
 		return nil, p
 	}
-	vocabulary := s.vocabularies.Of(o.Hospital)
-	if s.former {
-		vocabulary = vocabulary.Former()
-	}
+	vocabulary := s.vocabularies.Of(o.Hospital).In(s.past)
 	r.Draft, r.zone = vocabulary.NewDraft(), cmp.Or(s.zone, vocabulary.Zone())
 	if r.readPatient(); len(r.Problems) == 0 {
 		o.subject = o.Patient
@@ -100,7 +97,7 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 	if o.period.NotBeforeNS != 0 {
 		o.SendersClockNS = r.sendersClockNS()
 	}
-	o.reading = resend.Reading{Fields: o.Order, Verdict: r.Verdict, Former: func() []pharmacy.Order { return s.readFormerly(scope) }}
+	o.reading = resend.Reading{Fields: o.Order, Verdict: r.Verdict, In: func(past intake.Past) pharmacy.Order { return s.readIn(past, scope) }}
 	switch {
 	case o.OrderedAt == "":
 		return s.sources["ordered_at"].missing()
@@ -170,8 +167,10 @@ func (r *reading) number(f field) {
 }
 
 func (r *reading) status(f field) {
-	why := "must be empty or " + strings.Join(r.site.statuses, " or ") + ": an order that is held, stopped or done releases nothing"
-	r.Understand(f.where, why, func(status string) bool { return slices.Contains(r.site.statuses, status) }, f.String())
+	if status := f.String(); status != "" && !slices.Contains(r.site.statuses, status) {
+		why := "must be empty or " + strings.Join(r.site.statuses, " or ") + ": an order that is held, stopped or done releases nothing"
+		r.Doubt(intake.GapWording, intake.Problem{Where: f.where, Why: why})
+	}
 }
 
 func (r *reading) processingMode(f field) {

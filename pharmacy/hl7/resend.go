@@ -2,11 +2,12 @@ package hl7
 
 import (
 	"slices"
-	"time"
 
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/resend"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
 // A site's tables may have changed since a message was first sent, and AE would say that its
@@ -42,15 +43,28 @@ func (s *site) readsFrom(matches func(er7.Path) bool) bool {
 	return false
 }
 
-// readFormerly reads an order as a build of format 7 did. That needed no time_zone, so the site's may be newer.
-func (s *site) readFormerly(scope er7.Message) (orders []pharmacy.Order) {
-	for _, zone := range slices.Compact([]*time.Location{s.zone, nil}) {
-		former, o := *s, &order{}
-		former.zone, former.former = zone, true
-		former.readOrder(o, scope)
-		orders = append(orders, o.Order)
+// readIn reads an order as it may have been read when its record was made.
+func (s *site) readIn(past intake.Past, scope er7.Message) pharmacy.Order {
+	earlier, o := *s, &order{}
+	if earlier.past = past; past.NoSiteZone {
+		earlier.zone = nil
 	}
-	return orders
+	earlier.readOrder(o, scope)
+	return o.Order
+}
+
+// weighRefusal adds to an order's verdict what the reading of its own fields, which ended in
+// ownProblem, has not judged. All of that depends on the site or the build, unless the order stops a dose.
+func (o *order) weighRefusal(orc er7.Segment, ownProblem *problem) {
+	if o.problem == errTooWordy || o.reading.In == nil {
+		o.reading = resend.Reading{Fields: pharmacy.Order{Origin: pharmacy.Origin{Door: doorName}}}
+	}
+	switch {
+	case !settings.MayAskForADose(valueOf(orc, 1).String(), valueOf(orc, 5).String()):
+		o.reading.Flawed = true
+	case o.reading.In == nil || o.problem != ownProblem && o.problem != errSkipsSite:
+		o.reading.AddGap(intake.GapWording, intake.Problem{Why: "is refused (" + o.problem.text + ")"})
+	}
 }
 
 // refuseUnlessResent leaves the order to be placed, but only as a resend.

@@ -149,7 +149,7 @@ func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *tes
 			{"083000", "082900"}, {"NW", "CA"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
 		} {
 			unlisted := map[string]bool{
-				"^h1^": true, "|c1^": true, "RXR|PO": true, "d1^": lacking.Drugs != nil,
+				"^h1^": true, "|c1^": true, "RXR|PO": true, "|P|": true, "d1^": lacking.Drugs != nil,
 				"p1^": lacking.PatientIDAuthorities != nil || lacking.PatientIDType != "",
 			}
 			want := "AE"
@@ -182,11 +182,11 @@ func TestAWardThatTheTablesLackIsNotOverlookedWhereTheTextHasChanged(t *testing.
 
 func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
 	d := withNoDigest(t)
-	for _, tables := range []*settings.Tables{siteOf(settings.Site{OrderControls: []string{"RE"}}), siteOf(settings.Site{ProcessingID: "T"})} {
-		f := newConfiguredFixture(t, tables)
+	for _, flaw := range [][]string{{"ORC-1", "CA"}, {"ORC-1", "XO"}, {"ORC-5", "HD"}, {"TQ1-14", "3"}, {"ORC-1", "CA", "PID-3", ""}, {"ORC-5", "DC", "MSH-11", "T"}} {
+		f := newFixture(t)
 		f.service = d
 		for id, want := range map[string]bool{"o1": true, "o2": false} {
-			ack := string(f.open(t.Context(), f.keeper.Check, f.complete(edit(message("d1"), "o1", id)), false).answer(t.Context()))
+			ack := string(f.open(t.Context(), f.keeper.Check, f.complete(edit(with(flaw...), "o1", id)), false).answer(t.Context()))
 			if !strings.Contains(ack, "MSA|AE") || strings.Contains(ack, "may have dispensed") != want {
 				t.Errorf("%s got %q", id, ack)
 			}

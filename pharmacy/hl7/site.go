@@ -26,8 +26,8 @@ type site struct {
 	vocabularies       intake.Vocabularies
 	// idsElsewhere has, in the default site, the hospitals whose own sites take an order's id from another field.
 	idsElsewhere []string
-	// former is set only in the copies that readFormerly makes.
-	former bool
+	// past is set only in the copies that readIn makes.
+	past intake.Past
 }
 
 // A source is where one field of an order is.

@@ -24,6 +24,7 @@ func (r *reading) readDate() {
 	}
 	text, name := r.text("ordered_at"), r.site.sources["ordered_at"].name
 	if text == "" {
+		r.Undated(name)
 		return
 	}
 	orderedAt, err := er7.ParseTime(text, r.zoneOf(name, text))
@@ -75,7 +76,7 @@ func (r *reading) span(f field) (first, last time.Time) {
 	if err != nil {
 		r.Malformed(f.where, err.Error())
 	} else if r.zone == nil && !hasOffset(r.sent()+f.String()) {
-		r.UnknownZone(f.where, "has no offset, and nor has MSH-7: send one, or set time_zone in the facility's hl7_site")
+		r.UnknownZone(f.where, "has no offset, and nor has MSH-7: send one, or set time_zone in the hospital's vocabulary or the facility's hl7_site")
 	}
 	return first, last
 }

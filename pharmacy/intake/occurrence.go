@@ -22,7 +22,7 @@ func (d *Draft) Occurrence(numbers []string) string {
 		return ""
 	}
 	numbers = slices.Compact(slices.Sorted(slices.Values(numbers)))
-	if d.vocabulary.former {
+	if d.vocabulary.past.Format == 7 {
 		sum := sha256.Sum256(fmt.Appendf(nil, "%q", numbers))
 		return hex.EncodeToString(sum[:12])
 	}

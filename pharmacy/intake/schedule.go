@@ -81,6 +81,13 @@ func (d *Draft) PharmacistSpeaks() { d.schedule.prescribed, d.schedule.own = d.s
 // UnknownZone refuses a start or an end that could be any of a day's worth of moments.
 func (d *Draft) UnknownZone(where, why string) { d.lack(GapZone, where, why) }
 
+// EndInAnyZone notes the earliest moment that an end in an unknown zone could be. Earlier builds did not.
+func (d *Draft) EndInAnyZone(where string, at time.Time) {
+	if d.vocabulary.past.Format == 0 {
+		d.ValidUntil(where, at)
+	}
+}
+
 // Frequency refuses a timing code unless each of its wordings means a single dose. ONCE
 // may be labelled "once as needed".
 func (d *Draft) Frequency(where string, wordings ...string) {
@@ -136,10 +143,12 @@ type Period struct {
 func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	s := d.schedule
 	dose := s.own.over(s.prescribed)
-	dose.start = cmp.Or(dose.start, s.start)
+	if !dose.start.given() || d.vocabulary.past.Format != 0 { // Earlier builds counted lateness from the latest start.
+		dose.start = s.start
+	}
 	written, _ := time.Parse(time.RFC3339, orderedAt) // The door has reported one that is malformed.
 	d.checkOneDose(dose, quantity, written)
-	if s.start.given() && s.end.given() && isOneMoment(s.start.at, s.end.at) {
+	if s.start.given() && s.end.given() && d.isOneMoment(s.start.at, s.end.at) {
 		s.end.at = s.start.at.Add(minPeriod)
 	}
 	from, until := latest(s.start, s.validFrom), earliest(s.end, s.validUntil)
@@ -173,6 +182,9 @@ func (d *Draft) checkOneDose(dose timing, quantity int64, written time.Time) {
 
 // isOneMoment reports whether a period ends when it starts. An end that is given to the minute
 // has been read as the last instant of that minute.
-func isOneMoment(start, end time.Time) bool {
+func (d *Draft) isOneMoment(start, end time.Time) bool {
+	if d.vocabulary.past.Format == 7 {
+		return end.Sub(start) < minPeriod
+	}
 	return end.Equal(start) || end.Equal(start.Truncate(time.Minute).Add(time.Minute-time.Nanosecond))
 }

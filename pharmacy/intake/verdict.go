@@ -14,8 +14,10 @@ const (
 	GapAuthority
 	// GapAmount is a unit, or how much of it one item holds.
 	GapAmount
-	// GapWording is a phrase or a timing code.
+	// GapWording is a phrase, a timing code, or a mark that says whether a message asks for a dose.
 	GapWording
+	// GapDate is a date that only a build of format 7 could do without, or could read.
+	GapDate
 )
 
 // Has reports whether the two sets share anything.
@@ -51,16 +53,24 @@ func (d *Draft) refuseIfNew(where, why string) {
 	d.Problems = append(d.Problems, Problem{Where: where, Why: why})
 }
 
-// lack is refuseIfNew for what earlier settings may have admitted.
-func (d *Draft) lack(gap Gap, where, why string) {
-	if d.refuseIfNew(where, why); d.Gaps == 0 {
-		d.FirstGap = Problem{Where: where, Why: why}
+// AddGap notes a problem that earlier settings, or an earlier build, may not have had.
+func (v *Verdict) AddGap(gap Gap, p Problem) {
+	if v.Gaps == 0 {
+		v.FirstGap = p
 	}
-	d.Gaps |= gap
+	v.Gaps |= gap
 }
+
+// Doubt is refuseIfNew for what leaves a gap.
+func (d *Draft) Doubt(gap Gap, p Problem) {
+	d.Problems = append(d.Problems, p)
+	d.AddGap(gap, p)
+}
+
+func (d *Draft) lack(gap Gap, where, why string) { d.Doubt(gap, Problem{Where: where, Why: why}) }
 
 // Undated notes that an order has no date. Only a build that kept no digests admitted such orders.
 func (d *Draft) Undated(where string) {
 	const why = "is required, since only its date can show that a late resend is not a new order"
-	d.Problems = append(d.Problems, Problem{Where: where, Why: why, Malformed: true})
+	d.Doubt(GapDate, Problem{Where: where, Why: why, Malformed: true})
 }

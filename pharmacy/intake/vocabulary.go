@@ -66,19 +66,11 @@ type Vocabulary struct {
 	// phrases has the site's harmless texts, as words leaves them.
 	phrases []string
 	zone    *time.Location
-	// former says that an order's Occurrence is written as on a disk of format 7.
-	former bool
+	past    Past
 }
 
 // Zone returns the hospital's time zone, or nil if it is not set.
 func (v *Vocabulary) Zone() *time.Location { return v.zone }
-
-// Former returns the vocabulary as a build of format 7 went by it.
-func (v *Vocabulary) Former() *Vocabulary {
-	former := *v
-	former.zone, former.former = nil, true
-	return &former
-}
 
 // LoadZone returns the zone that a setting names, or nil if that is empty.
 func LoadZone(name string) (*time.Location, error) {

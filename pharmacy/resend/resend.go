@@ -1,9 +1,9 @@
 // Package resend is how the HL7 and FHIR doors place an order whose id may have a record.
 //
 // A message whose id has a record is its resend, or another order, or we can't tell. The cell
-// decides by the digest of the text, or by equal fields. That is not enough where the record has
-// no digest from this door: a restore rebuilt it, it came through another door, or a disk of
-// format 7 brought it. So before a door says that such an order is taken, it looks at the record.
+// decides by the digest of the text, or by equal fields. But the record may have been made by other
+// settings or another build, and have no digest from this door: a restore rebuilt it, it came through
+// another door, or a disk of format 7 brought it. So before a door says that an id is taken, it looks at the record.
 package resend
 
 import (
@@ -17,10 +17,29 @@ import (
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
-// ErrCannotTell says that only settings which the site lacks could show whether a message is the
-// resend of the order that has its id. Any final answer might be false.
-var ErrCannotTell = errors.New("its id is that of an order which may have dispensed, and only that setting can tell whether this is the same order: " +
-	"send this again once the setting is right, and read the order's record before ordering anew")
+// CannotTell says that a message may be the resend of the order that has its id, so any final answer
+// might be false. Its Where is empty if the problem is the whole message's.
+type CannotTell struct{ intake.Problem }
+
+func (c *CannotTell) Error() string {
+	return c.Why + "; its id is that of an order which may have dispensed, and as things are set it can't be told whether this is the same order: " +
+		"send this again if a setting was wrong, and read the order's record before ordering anew"
+}
+
+var errOtherZone = &CannotTell{intake.Problem{Why: "has a time with no offset, and agrees with a record only if time_zone was set otherwise when that was made"}}
+
+// pasts says how the text of a record may have been read, if not as today. It was read in the
+// likely way unless a time_zone has been changed since.
+type pasts struct {
+	likely intake.Past
+	others []intake.Past
+}
+
+var (
+	// Only a site had a zone then.
+	withNoDigest = pasts{intake.Past{Format: 7, NoHospitalZone: true}, []intake.Past{{Format: 7, NoHospitalZone: true, NoSiteZone: true}, {Format: 7}}}
+	withDigest   = pasts{intake.Past{Format: 11}, []intake.Past{{Format: 11, NoHospitalZone: true, NoSiteZone: true}, {NoHospitalZone: true, NoSiteZone: true}}}
+)
 
 // A Desk is what a Reading needs of a Service.
 type Desk interface {
@@ -32,23 +51,22 @@ type Desk interface {
 type Reading struct {
 	Fields pharmacy.Order
 	intake.Verdict
-	// Former returns each way in which a build of format 7 may have read the same text. It is
-	// nil if the text was not read to its end.
-	Former func() []pharmacy.Order
+	// In reads the same text in another way. It is nil if the text was not read at all, and Fields then has only the door.
+	In func(intake.Past) pharmacy.Order
 }
 
 // Refused returns what to place for an order that the door refuses unless it is a resend.
 func (r Reading) Refused(o pharmacy.Order) pharmacy.Order {
-	if r.Former != nil && r.Comparable() {
+	if r.In != nil && r.Comparable() {
 		return o.AsResend()
 	}
 	return o.Unread()
 }
 
-// Place is Service.Place for the order that came of this reading. It may also return ErrCannotTell.
+// Place is Service.Place for the order that came of this reading. It may also return a *CannotTell.
 func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
 	record, err := desk.Place(ctx, grant, o, wait)
-	if !errors.Is(err, once.ErrTaken) || r.Former == nil || r.Flawed {
+	if !errors.Is(err, once.ErrTaken) || r.Flawed {
 		return record, err
 	}
 	sendings, readErr := desk.Sendings(ctx, grant, o.Hospital, o.OrderID)
@@ -59,30 +77,65 @@ func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharm
 	}
 	// As in the cell, an earlier sending through this door is the only one that counts.
 	i := slices.IndexFunc(sendings, func(s pharmacy.Request) bool { return fieldsOf(s).Door == r.Fields.Door })
+	if i < 0 {
+		if r.Gaps != 0 && !slices.ContainsFunc(sendings, r.differsFrom) {
+			return nil, &CannotTell{r.FirstGap}
+		}
+		return nil, err
+	}
+	isResend, unsure := r.compare(sendings[i])
 	switch {
-	case i < 0:
-		if r.Gaps != 0 && !slices.ContainsFunc(sendings, func(s pharmacy.Request) bool { return !agree(s, r.Fields, r.Gaps) }) {
-			return nil, ErrCannotTell
-		}
-	case !sendings[i].HasDigest():
-		switch held := sendings[i]; {
-		case !r.Gaps.Has(intake.GapAmount|intake.GapWording) && r.formerlyGave(held, 0):
-			return desk.Place(ctx, grant, held.Order(o.Hospital, o.OrderID).AsResend(), wait)
-		case r.formerlyGave(held, r.Gaps):
-			return nil, ErrCannotTell
-		}
+	case isResend:
+		return desk.Place(ctx, grant, sendings[i].Order(o.Hospital, o.OrderID).AsResend(), wait)
+	case unsure != nil:
+		return nil, unsure
 	}
 	return nil, err
 }
 
-// formerlyGave reports whether a build of format 7 may have made that order of this text.
-func (r Reading) formerlyGave(held pharmacy.Request, gaps intake.Gap) bool {
-	return slices.ContainsFunc(r.Former(), func(o pharmacy.Order) bool {
-		if o.OrderedAt == "" { // That build dated it.
-			o.OrderedAt = fieldsOf(held).OrderedAt
+// differsFrom reports whether the message is another order, whatever its gaps hide.
+func (r Reading) differsFrom(held pharmacy.Request) bool {
+	gaps := r.Gaps
+	if !held.IsRebuilt() { // It came through another door, and no setting would let this one take a message with no date.
+		gaps &^= intake.GapDate
+	}
+	return r.In != nil && !agree(held, r.Fields, gaps)
+}
+
+// compare holds the message against an earlier sending through its own door.
+func (r Reading) compare(held pharmacy.Request) (isResend bool, unsure *CannotTell) {
+	if held.HasDigest() { // It is of another text, so no name that was lost could make the two one message.
+		if r.In == nil || !r.Comparable() {
+			return false, nil
 		}
-		return agree(held, o, gaps)
-	})
+		return r.compareIn(withDigest, held, 0)
+	}
+	if r.In == nil {
+		return false, &CannotTell{r.FirstGap}
+	}
+	if !r.Gaps.Has(intake.GapAmount | intake.GapWording) { // That build dated an order that had no date.
+		if isResend, unsure = r.compareIn(withNoDigest, held, r.Gaps&intake.GapDate); isResend || unsure != nil {
+			return isResend, unsure
+		}
+	}
+	if agrees, mayAgree := r.compareIn(withNoDigest, held, r.Gaps); agrees || mayAgree != nil {
+		return false, &CannotTell{r.FirstGap}
+	}
+	return false, nil
+}
+
+// compareIn reports whether the held order came of this text, but for what the gaps hide.
+func (r Reading) compareIn(ways pasts, held pharmacy.Request, gaps intake.Gap) (agrees bool, unsure *CannotTell) {
+	gave := func(past intake.Past) bool { return agree(held, r.In(past), gaps) }
+	switch {
+	case !agree(held, r.Fields, gaps|intake.GapZone): // No other reading would change this, so spare them.
+		return false, nil
+	case gave(ways.likely):
+		return true, nil
+	case slices.ContainsFunc(ways.others, gave):
+		return false, errOtherZone
+	}
+	return false, nil
 }
 
 func fieldsOf(held pharmacy.Request) pharmacy.Order { return held.Order("", "") }
@@ -99,8 +152,11 @@ func agree(held pharmacy.Request, p pharmacy.Order, gaps intake.Gap) bool {
 	if gaps.Has(intake.GapDrug) {
 		p.Drug = o.Drug
 	}
+	if gaps.Has(intake.GapZone | intake.GapDate) {
+		p.OrderedAt = o.OrderedAt
+	}
 	if gaps.Has(intake.GapZone) {
-		p.OrderedAt, p.Validity = o.OrderedAt, o.Validity
+		p.Validity = o.Validity
 	}
 	if gaps.Has(intake.GapZone | intake.GapAmount) { // It has the other starts, and any part of an item.
 		p.Occurrence = o.Occurrence

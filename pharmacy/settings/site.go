@@ -63,6 +63,11 @@ var (
 	stoppedStatuses = []string{"A", "CA", "CM", "DC", "ER", "HD", "RP"}
 )
 
+// MayAskForADose reports whether any site could list that ORC-1 and that ORC-5.
+func MayAskForADose(control, status string) bool {
+	return slices.Contains(newOrderControls, control) && !slices.Contains(stoppedStatuses, status)
+}
+
 func (s Site) check(v *problems) {
 	at := "hl7_site " + s.Facility + ": "
 	v.require(s.Name() != "", "hl7_site.facility: is missing; %q stands for any", AnyFacility)

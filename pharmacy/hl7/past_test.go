@@ -1,0 +1,91 @@
+package hl7
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
+	"larchfield.example/unidose/pharmacy/stored"
+)
+
+func TestANextDoseThatDiffersOnlyInItsEndIsNoResend(t *testing.T) {
+	for _, start := range []string{"ORC-15", "ORC-27", "TQ1-7"} {
+		d, plain := newCellDesk(t), &settings.Tables{}
+		d.want(t, plain, with(start, effectiveNow, "TQ1-8", "202701040930"), "AA")
+		d.want(t, plain, with(start, effectiveNow, "TQ1-8", "202701041730"), "AE o1:taken")
+	}
+}
+
+func TestARewordedResendGetsTheRecordWhoseLatenessCountedFromItsLatestStart(t *testing.T) {
+	d, text := newCellDesk(t), with("TQ1-7", "202701040600", "ORC-15", "202701040800")
+	d.cell.Dispense(pharmacy.Order{
+		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
+		Validity: validity("2027-01-04T08:00:00Z", "2027-01-05T08:00:00Z"), Digest: "of another text",
+		Origin: pharmacy.Origin{Door: doorName, Namespace: "cpoe", Sender: "cpoe", Occurrence: intake.Digest("start 1799042400000000000")},
+	})
+	d.want(t, &settings.Tables{}, text, "AA")
+	d.want(t, &settings.Tables{}, with("TQ1-7", "202701040600", "ORC-15", "202701040800", "TQ1-8", "202701041200"), "AE o1:taken")
+}
+
+// The record is either this message's, from before the zone was set, or that of the dose an hour before.
+func TestAMessageThatAgreesOnlyInAnotherZoneCannotBeTold(t *testing.T) {
+	site, text := siteOf(settings.Site{TimeZone: "Europe/Berlin"}), with("MSH-7", sentInNoZone, "ORC-3", "77")
+	ofFormat7(t, pharmacy.Validity{}).want(t, site, text, "AR o1:cannot_tell")
+
+	for _, berlin := range []*settings.Tables{site, vocabulary(intake.Tables{TimeZone: "Europe/Berlin"})} {
+		d := newCellDesk(t)
+		d.want(t, &settings.Tables{}, text, "AA")
+		d.want(t, berlin, text, "AA")
+		d.want(t, berlin, text+"AL1|1", "AR o1:cannot_tell")
+		d.want(t, berlin, edit(text, "083000", "082900"), "AE o1:taken")
+	}
+}
+
+type rebuiltDesk struct{ *cellDesk }
+
+func (rebuiltDesk) Sendings(context.Context, once.Grant, string, string) ([]pharmacy.Request, error) {
+	encoded, _ := (&stored.Order{Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:31:00Z", Rebuilt: true}).MarshalVT()
+	sendings := make([]pharmacy.Request, 1)
+	return sendings, sendings[0].UnmarshalBinary(encoded)
+}
+
+func TestAnUndatedMessageMayBeTheOneThatARestoreRebuilt(t *testing.T) {
+	f := newFixture(t)
+	f.service = rebuiltDesk{withNoDigest(t)}
+	if got := f.exchange(t, with("ORC-9", "")); got != "AR o1:cannot_tell" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestNoRefusalThatASiteOrABuildDecidesIsFinalAgainstARecordWithNoDigest(t *testing.T) {
+	plain := &settings.Tables{}
+	for _, fields := range [][]string{
+		{"ORC-1", "RE"}, {"ORC-5", "ORDERED"}, {"MSH-11", "T"}, {"MSH-15", "AL", "MSH-16", "NE"},
+		{"PV1-3", ""}, {"RXR-1", strings.Repeat("x", maxOrderRead)},
+	} {
+		text := with(append(fields, "ORC-3", "77")...)
+		answer := func(d *cellDesk, text string) string {
+			f := newFixture(t)
+			f.service = d
+			return f.exchange(t, text)[1:]
+		}
+		for _, d := range []*cellDesk{withNoDigest(t), ofFormat7(t, pharmacy.Validity{})} {
+			for text, want := range map[string]string{text: "R o1:cannot_tell", edit(text, "o1", "o2"): "E ", edit(text, "ORC|NW", "ORC|CA", "ORC|RE", "ORC|CA"): "E "} {
+				if got := answer(d, text); !strings.HasPrefix(got, want) || d.released != 0 {
+					t.Errorf("%.20q: got %s, want %s", fields, got, want)
+				}
+			}
+		}
+		d := newCellDesk(t)
+		if d.want(t, plain, with("ORC-3", "77"), "AA"); !strings.HasPrefix(answer(d, text), "E ") {
+			t.Errorf("%.20q is not refused, though the record is of another text", fields)
+		}
+	}
+	withNoDigest(t).want(t, plain, with("ORC-9", ""), "AE o1:malformed")
+	withNoDigest(t).want(t, plain, with("ORC-1", "RE", "RXE-10", "3"), "AE o1:unsupported")
+	withNoDigest(t).want(t, siteOf(settings.Site{OrderControls: []string{"RE"}}), with("ORC-1", "RE"), "AA")
+}
