@@ -43,6 +43,9 @@ func (a *Definition) Abridge(call string, whole []byte, maxBytes int) (reply []b
 		return nil, false
 	}
 	fields, plain := map[string]any{}, true
+	if wire.IsNotFinal(whole) {
+		fields[wire.NotFinal] = true
+	}
 	for i, value := range values {
 		name, isRef := names[i], i == len(declared)
 		if value == nil {

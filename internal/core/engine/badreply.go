@@ -38,8 +38,8 @@ func (c *call) takeBadReply(bad *wire.BadReply) {
 	e, b := c.task.engine, c.Binding
 	switch h := c.system.Health; {
 	case b.BadReplies > 0:
-	case len(bad.Abridged) > 0 && e.understands(c.task.Request, c.spec.index, bad.Abridged):
-		// Its length is its only fault, so the system is at work.
+	case len(bad.Abridged) > 0 && c.reader().understands(bad.Abridged):
+		// Its only fault is its length, or that it is not final, so the system is at work.
 		h.BadInARow = 0
 		e.hear(c)
 	case h.BadInARow < maxBadInARow:

@@ -140,7 +140,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 		return Receipt{Refusal: NotInDoubt}
 	}
 	body := resolve.Reply.Body
-	if call.contradicts(body) {
+	if call.contradicts(body, resolve.Logged) {
 		return Receipt{Refusal: Replied}
 	}
 	if len(body) > 0 && !call.task.program.Understands(call.spec.index, body) {

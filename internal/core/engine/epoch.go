@@ -103,7 +103,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		return
 	}
 	for call := range e.callsTo(system) {
-		if b := call.Binding; b != nil && b.Nonce == close.Nonce && b.Number > *close.Forwarded && !call.contradicts(nil) {
+		if b := call.Binding; b != nil && b.Nonce == close.Nonce && b.Number > *close.Forwarded && !call.contradicts(nil, true) {
 			call.void()
 		}
 	}
@@ -146,7 +146,7 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 	if call == nil || call.system.Name != unsent.System {
 		return
 	}
-	if b := call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil) {
+	if b := call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil, true) {
 		if unsent.Late {
 			call.takeBackLate()
 		} else {

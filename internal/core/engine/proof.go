@@ -21,6 +21,7 @@ type attempt struct {
 	task    *wire.Task
 	program Program
 	spec    *declaredCall
+	reader  replyReader
 	// heard is the system's first reply, if a late one is being weighed against somebody's word.
 	heard []byte
 }
@@ -53,6 +54,7 @@ func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	if a.program == nil || a.call() == nil || AttemptID(a.task, a.spec.Name, a.number) != id {
 		return attempt{}, false
 	}
+	a.reader = e.readerOf(a.task.Request, index)
 	call := a.call()
 	return a, a.number <= call.Voids || a.number == call.Voids+1 && LatestIsMade(call)
 }
@@ -142,8 +144,15 @@ func (e *Engine) stoodForAnother(a attempt) bool {
 	said := a.settled()
 	return said != nil && said.Shim == "" && slices.ContainsFunc(e.incidentsUnder(attemptsPrefix(a.id)), func(incident *wire.Incident) bool {
 		return incident.Kind == VoidedButPerformed && attemptNumber(incident.Call) < a.number &&
-			e.understands(a.task.Request, a.spec.index, incident.Truth) && a.program.Agree(a.spec.index, said.Reply, incident.Truth)
+			a.bearsOut(incident.Truth, said.Reply)
 	})
+}
+
+func (a attempt) bearsOut(truth, said []byte) bool {
+	if a.reader.isPartial(truth) {
+		return a.reader.proves(truth) && !a.reader.amends(said, truth)
+	}
+	return a.program.Agree(a.spec.index, said, truth)
 }
 
 // takeProof keeps a call from being made again once an earlier attempt is known to
@@ -158,21 +167,31 @@ func (c *call) takeProof() {
 		return
 	}
 	proves, performed := c.provesPerformed(), false
+	var partial *wire.Incident
 	for _, incident := range e.state.Incidents {
 		if !proves(incident) {
 			continue
 		}
-		if performed = true; task.program.Understands(c.spec.index, incident.Truth) {
+		if performed = true; !wire.IsNotFinal(incident.Truth) && task.program.Understands(c.spec.index, incident.Truth) {
 			incident.Taken, c.Taken = true, attemptNumber(incident.Call)
 			e.amend(incident) // The task's own record will show it now.
 			c.answer(incident.Truth)
 			return
 		}
+		if c.reader().proves(incident.Truth) {
+			partial = incident
+		}
 	}
-	if performed {
-		// There is no reply to go by, so a person must say how the call ended.
-		c.doubtUnsent()
-		c.Binding.Stopped = true
+	if !performed {
+		return
+	}
+	// There is no reply to go by, so a person must say how the call ended.
+	c.doubtUnsent()
+	c.Binding.Stopped = true
+	if partial != nil {
+		// They can't deny what it left to count, so the task's own record will show that.
+		partial.Taken, c.Binding.Heard = true, partial.Truth
+		e.amend(partial)
 	}
 }
 
@@ -242,7 +261,10 @@ const MaxEvidenceReplies = 16
 func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 	from := informant{person: evidence.By}
 	believed, _ := a.believed()
-	own := max(0, slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) }))
+	own := slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) })
+	if known := RefOf(e.firstReply(a, &wire.Reply{Unasked: true})); own < 0 {
+		own = max(0, slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return sameRef(known, RefOf(reply)) }))
+	}
 	e.weigh(a, evidence.Replies[own], from)
 	if a.spec.Harmless {
 		return
@@ -253,7 +275,5 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 		broken.Believed, broken.Taken = nil, true
 		e.raise(broken)
 	}
-	for i, reply := range slices.Delete(slices.Clone(evidence.Replies), own, own+1) {
-		e.raiseRepeat(a, i+1, reply, evidence.LastAtUs, from)
-	}
+	e.weighLoggedRepeats(a, evidence, own)
 }

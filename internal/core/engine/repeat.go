@@ -11,30 +11,50 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A system gives one reply each time that it performs a call, and settle only gives that
-// reply again. So two replies to one attempt that say different things prove that it was
-// performed twice, as when a proxy retries. The first stands, and each other is a repeat.
+// A system gives a ref of its own each time that it performs a call, and settle only gives that
+// reply again. So two replies to one attempt with different refs prove that it was performed twice,
+// as when a proxy retries, and two with the same ref are of one performance. Where a ref is missing,
+// what they say decides. The first performance stands, and each other is a repeat.
 
-// keepAsProof takes a reply that can't answer its call, because it is abridged or unasked.
-// If the rules understand it, the call was performed. If they don't, it may be an error
-// such as {"error": "busy"}, and a person may still say that nothing was done.
+// keepAsProof takes a reply that can't answer its call, because it is partial, abridged or unasked.
+// If it proves nothing, a person may still say that nothing was done.
 func (c *call) keepAsProof(reply []byte, shim string) {
-	e, b := c.task.engine, c.Binding
-	if len(reply) == 0 || c.spec.Harmless || !e.understands(c.task.Request, c.spec.index, reply) {
+	e, b, reader := c.task.engine, c.Binding, c.reader()
+	if c.spec.Harmless || !reader.proves(reply) {
 		return
 	}
-	if len(b.Heard) == 0 {
+	if len(b.Heard) == 0 || c.yields(reply) && !reader.isPartial(reply) {
 		b.Heard, b.Performed = bytes.Clone(reply), true
 	} else if a, made := e.findAttempt(c.attemptID()); made {
 		e.weighRepeat(a, b.Heard, reply, informant{shim: shim})
 	}
 }
 
-// contradicts reports whether a reply, or with no body a void, goes against the proof
-// that was kept of the attempt which is out.
-func (c *call) contradicts(body []byte) bool {
+// contradicts reports whether a reply, or with no body a void, goes against the proof that was
+// kept of the attempt which is out. bySystem is false for a person's word, whose ref may be made up.
+func (c *call) contradicts(body []byte, bySystem bool) bool {
+	switch heard := c.Binding.Heard; {
+	case len(heard) == 0:
+		return false
+	case len(body) == 0:
+		return true
+	case bySystem && c.yields(body):
+		return false
+	case c.reader().isPartial(heard):
+		return c.reader().amends(body, heard)
+	default:
+		return !c.task.program.Agree(c.spec.index, heard, body)
+	}
+}
+
+// yields reports whether the proof that was kept gives way to the system's later word on that performance.
+func (c *call) yields(later []byte) bool {
 	heard := c.Binding.Heard
-	return len(heard) > 0 && (len(body) == 0 || !c.task.program.Agree(c.spec.index, heard, body))
+	one, other := RefOf(heard), RefOf(later)
+	if wire.IsNotFinal(heard) {
+		return one == "" || other == "" || one == other
+	}
+	return sameRef(one, other) && !c.reader().amends(later, heard)
 }
 
 // firstReply returns what the system is known to have said of an attempt that is over,
@@ -89,9 +109,8 @@ func (e *Engine) forgetHeard(record *wire.Task) {
 
 // weighRepeat raises an incident if a reply is of a performance that none before it was.
 func (e *Engine) weighRepeat(a attempt, first, reply []byte, from informant) {
-	repeats := e.repeatsOf(a)
-	if !a.samePerformance(first, reply) && !a.isAmong(repeats, reply) && !a.spec.Harmless && len(repeats) < MaxEvidenceReplies {
-		e.raiseRepeat(a, len(repeats)+1, reply, 0, from)
+	if !a.samePerformance(first, reply) && !a.isAmong(e.repeatsOf(a), reply) && !a.spec.Harmless {
+		e.raiseRepeat(a, reply, 0, from)
 	}
 }
 
@@ -115,33 +134,64 @@ func (a attempt) isAmong(repeats []*wire.Incident, reply []byte) bool {
 	return slices.ContainsFunc(repeats, func(repeat *wire.Incident) bool { return a.samePerformance(repeat.Truth, reply) })
 }
 
-// samePerformance goes by the refs too, since two receipts may differ in nothing else.
 func (a attempt) samePerformance(earlier, reply []byte) bool {
-	one, other := a.systemsRef(earlier), a.systemsRef(reply)
-	return (one == "" || other == "" || one == other) && a.program.Agree(a.spec.index, earlier, reply)
+	if one, other := a.systemsRef(earlier), a.systemsRef(reply); one != "" && other != "" {
+		return one == other
+	}
+	return a.reader.isPartial(earlier) || a.reader.isPartial(reply) || a.program.Agree(a.spec.index, earlier, reply)
 }
+
+func sameRef(one, other string) bool { return one != "" && one == other }
 
 // systemsRef does not take a person's ref for the system's, since they may have written any.
 func (a attempt) systemsRef(reply []byte) string {
 	if said := a.settled(); len(a.heard) == 0 && !said.GetLogged() && bytes.Equal(reply, said.GetReply()) {
 		return ""
 	}
-	return refOf(reply)
+	return RefOf(reply)
 }
 
-// refOf returns the system's own name for what it did, or "" if the reply has none.
-func refOf(reply []byte) string {
+// RefOf returns the system's own name for what it did, or "" if the reply has none.
+func RefOf(reply []byte) string {
 	if ref := gjson.GetBytes(reply, "ref").String(); !strings.HasPrefix(ref, wire.ManualRef) {
 		return ref
 	}
 	return gjson.GetBytes(reply, "logged_ref").String()
 }
 
-// raiseRepeat numbers the repeats, so that each counts once however it comes to light. Unless atUS is zero,
-// it counts from then: a restored cell may have given the id to a resend, long after the task's admission.
-func (e *Engine) raiseRepeat(a attempt, number int, reply []byte, atUS int64, from informant) {
+// weighLoggedRepeats gives each further line of a log an incident, unless it has one. A line is a
+// performance even if another has its ref, so an incident stands for one line only.
+func (e *Engine) weighLoggedRepeats(a attempt, evidence *wire.Evidence, own int) {
+	lines := slices.Delete(slices.Clone(evidence.Replies), own, own+1)
+	spare := 0
+	for _, repeat := range e.repeatsOf(a) {
+		if i := slices.IndexFunc(lines, func(line []byte) bool { return a.samePerformance(repeat.Truth, line) }); i >= 0 {
+			lines = slices.Delete(lines, i, i+1)
+		} else if mayBeAmong(evidence.Replies, repeat.Truth) {
+			spare++ // Its performance has been counted, though under another line's reply.
+		}
+	}
+	for _, line := range lines[min(spare, len(lines)):] {
+		e.raiseRepeat(a, line, evidence.LastAtUs, informant{person: evidence.By})
+	}
+}
+
+// mayBeAmong is false only if the refs show that the reply is of none of those performances.
+func mayBeAmong(replies [][]byte, reply []byte) bool {
+	ref := RefOf(reply)
+	return ref == "" || slices.ContainsFunc(replies, func(other []byte) bool { return RefOf(other) == "" || RefOf(other) == ref })
+}
+
+// raiseRepeat gives the repeat the first free number. Unless atUS is zero, it counts from
+// then: a restored cell may have given the id to a resend, long after the task's admission.
+func (e *Engine) raiseRepeat(a attempt, reply []byte, atUS int64, from informant) {
 	repeat := a.incident(PerformedTwice, reply, from)
 	repeat.AdmittedMs = max(repeat.AdmittedMs, min(atUS/1000, e.state.NowMs))
-	repeat.Id += "/" + strconv.Itoa(number)
-	e.raise(repeat)
+	for number, prefix := 1, repeat.Id+"/"; number <= MaxEvidenceReplies; number++ {
+		repeat.Id = prefix + strconv.Itoa(number)
+		if _, taken := e.findIncident(repeat.Id); !taken {
+			e.raise(repeat)
+			return
+		}
+	}
 }

@@ -29,7 +29,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 		call.SettledVoids++
 		e.settle(call, nil, false)
 		call.passTurn()
-	case call.contradicts(reply.Body):
+	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case call.task.program.Understands(call.spec.index, reply.Body):
 		call.system.Health.BadInARow = 0
@@ -40,7 +40,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 		call.weighHeard(reply)
 		e.conclude(call, reply.Body)
 	default:
-		call.takeBadReply(&wire.BadReply{Performed: true})
+		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	}
 	return Accepted
 }
@@ -73,28 +73,23 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	} else if !attempt.secondReply(reply) {
 		return Accepted
 	}
-	body := e.readable(attempt, reply.Body)
-	if first := e.firstReply(attempt, reply); len(first) > 0 && len(body) > 0 {
-		e.weighRepeat(attempt, first, body, informant{shim: reply.Shim})
-	} else {
-		e.weigh(attempt, body, informant{shim: reply.Shim})
+	body, from := reply.Body, informant{shim: reply.Shim}
+	if len(body) > 0 && !attempt.reader.proves(body) {
+		body = []byte(Unreadable) // It shows that the system had the attempt, and nothing more.
+	}
+	e.correctIncidents(attempt, body)
+	switch first := e.firstReply(attempt, reply); {
+	case len(first) == 0 || len(body) == 0:
+		if attempt.isNews(body) {
+			e.weigh(attempt, body, from)
+		}
+	case !attempt.samePerformance(first, body):
+		e.weighRepeat(attempt, first, body, from)
+	case !attempt.reader.isPartial(body):
+		e.weigh(attempt, body, from) // It may be the final or corrected form of the first.
 	}
 	e.keepHeard(attempt, body)
 	return Accepted
-}
-
-// readable lets a malformed reply show that the attempt was performed, and nothing more.
-func (e *Engine) readable(a attempt, body []byte) []byte {
-	if len(body) > 0 && !e.understands(a.task.Request, a.spec.index, body) {
-		return []byte(Unreadable)
-	}
-	return body
-}
-
-// understands asks a fresh program, because the task's own may keep what it reads.
-func (e *Engine) understands(request []byte, call int, reply []byte) bool {
-	fresh, _ := e.rules.Start(request)
-	return fresh.Understands(call, reply)
 }
 
 // secondReply reports whether a shim that can know gives other bytes than those that

@@ -127,7 +127,9 @@ func TestAnACKThatIsNotAAAnswersNothingButIsProofIfItSaysPerformed(t *testing.T)
 		"MSA|AE|answered" + performed: proof,
 		"MSA|AE|CONTROL\rZCL|c|VOID":  nil,
 		"MSA|AE|CONTROL":              nil,
-		"MSA|CA|CONTROL" + performed + "\rOBX|2|NM|remaining||100||||||P": nil,
+		"MSA|CA|CONTROL" + performed + "\rOBX|2|NM|remaining||100||||||P": {
+			Call: "c", Body: []byte(`{"ref":"r","remaining":100,"marked_not_final":true}`), Unasked: true,
+		},
 	} {
 		text := append(er7.Header{}.Start(), strings.Replace(ack, "CONTROL", message.Header().Field(10), 1)...)
 		_, err := system.Write(mllp.Append(nil, text))

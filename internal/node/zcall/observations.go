@@ -2,6 +2,7 @@ package zcall
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/once/strictjson"
 )
@@ -28,7 +30,7 @@ const (
 var jsonData = []string{"", "AP", "JSON", "A"}
 
 // Under the final statuses of OBX-11 a value holds, and under the withdrawn ones it could not be obtained, is wrong or is
-// deleted. Under any other it is believed, since it may be the only proof of a second performance, unless it is a no.
+// deleted. Under any other it is read, since it may be the only proof of a performance, and its reply is marked as not final.
 var (
 	finalStatuses     = []string{"", "F", "C"}
 	withdrawnStatuses = []string{"X", "W", "D"}
@@ -100,10 +102,20 @@ func readObservations(message er7.Message) (object []byte, flaw error) {
 		keyText, _ := json.Marshal(key) // Text can't fail.
 		object = append(append(append(object, keyText...), ':'), value...)
 	}
+	if slices.ContainsFunc(message.All("OBX"), isNotFinal) {
+		object, flaw = append(object, `,"`+wire.NotFinal+`":true`...), cmp.Or(flaw, errNotFinal)
+	}
 	return append(object, '}'), flaw
 }
 
-var errTwice = errors.New("an observation is given twice")
+func isNotFinal(obx er7.Segment) bool {
+	return !slices.Contains(finalStatuses, obx.Field(11)) && !slices.Contains(withdrawnStatuses, obx.Field(11))
+}
+
+var (
+	errTwice    = errors.New("an observation is given twice")
+	errNotFinal = errors.New("OBX-11 says that an observation is not final")
+)
 
 func readValue(obx er7.Segment) ([]byte, error) {
 	values := obx.Repetitions(5)

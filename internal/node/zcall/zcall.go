@@ -15,7 +15,6 @@ package zcall
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"larchfield.example/unidose/once/er7"
 )
@@ -80,13 +79,11 @@ func CallOf(message er7.Message) string {
 }
 
 // ProofIn returns the call that any ACK says was performed, and as much of its reply as can be read.
-// The reply is nil if it says no such thing, or if a value is not final: the answer that follows a
-// receipt may give another, which would pass for a second performance.
+// The reply is nil if it says no such thing.
 func ProofIn(ack er7.Message) (call string, reply []byte) {
-	provisional := slices.ContainsFunc(ack.All("OBX"), func(obx er7.Segment) bool { return !slices.Contains(finalStatuses, obx.Field(11)) })
-	if calls := ack.All(name); len(calls) == 1 && calls[0].Field(2) == performedResult && !provisional {
+	if calls := ack.All(name); len(calls) == 1 && calls[0].Field(2) == performedResult {
 		call = calls[0].Field(1)
-		reply, _ = readObservations(ack) // The cell weighs only a reply that its rules understand.
+		reply, _ = readObservations(ack) // The cell decides what it proves.
 	}
 	return call, reply
 }

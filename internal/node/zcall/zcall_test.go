@@ -55,7 +55,7 @@ func TestAnObservationIsReadWholeOrNotAtAll(t *testing.T) {
 		`ST|v||CAB7^1001`: `"CAB7^1001"`, `ST|v||CAB7\S\1001`: `"CAB7^1001"`, `ST|v||CAB7&1`: `"CAB7\u00261"`, `ST|v||CAB7^&`: `"CAB7"`,
 		"ST|v||CAB7^\xff": "", `NM|v||92^tabs`: "92", `ID|v||Y^Yes`: "true", `CWE|v||d1^Aspirin`: `["d1"]`,
 		`ID|v||Y||||||F`: "true", `ID|v||Y||||||C`: "true", `ID|v||N||||||X`: "", `ID|v||N||||||W`: "", `ID|v||N||||||D`: "",
-		`ID|v||Y||||||P`: "true", `ST|v||R2||||||R`: `"R2"`,
+		`ID|v||Y||||||P`: "", `ST|v||R2||||||R`: "",
 		`ID|v||N`: "false", `ID|v||N||||||F`: "false", `ID|v||N||||||P`: "", `ID|v||N||||||I`: "", `ID|v||N&Y`: "",
 	} {
 		ack, _ := er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\rZCL|c|PERFORMED\rOBX|1|" + obx))
@@ -63,6 +63,17 @@ func TestAnObservationIsReadWholeOrNotAtAll(t *testing.T) {
 		if errors.Is(err, ErrUnreadable) != (want == "") || want != "" && string(got) != `{"v":`+want+`}` {
 			t.Errorf("%q was read as %s, %v", obx, got, err)
 		}
+	}
+}
+
+func TestAValueThatIsNotFinalIsProofAndNotTheAnswer(t *testing.T) {
+	ack, _ := er7.Parse([]byte("MSH|^~\\&|\rMSA|AA|1\rZCL|c|PERFORMED\rOBX|1|ID|released||Y\rOBX|2|NM|remaining||100||||||P"))
+	const want = `{"released":true,"remaining":100,"marked_not_final":true}`
+	if reply, err := (Question{Call: "c"}).DecodeAnswer(ack); !errors.Is(err, ErrUnreadable) || string(reply) != want {
+		t.Errorf("it was read as %s, %v", reply, err)
+	}
+	if call, proof := ProofIn(ack); call != "c" || string(proof) != want {
+		t.Errorf("it proves %s of %q", proof, call)
 	}
 }
 

@@ -5,6 +5,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -228,11 +230,7 @@ func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (perfo
 	for _, doubt := range doubts {
 		switch evidence := logged[doubt.Call]; {
 		case evidence != nil && len(evidence.Replies) > 0:
-			reply := evidence.Replies[0]
-			if len(evidence.Replies) > 1 && doubt.Reply != nil {
-				reply = doubt.Reply // The cell takes no other. The rest become incidents.
-			}
-			if reply := usableReply(r.App, doubt.Call, reply); reply != nil {
+			if reply := usableReply(r.App, doubt.Call, standingReply(doubt, evidence.Replies)); reply != nil {
 				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Logged: true, Why: whyPerformed}})
 			}
 		case evidence != nil:
@@ -243,6 +241,18 @@ func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (perfo
 		}
 	}
 	return performed, void, absent
+}
+
+// standingReply picks the performance that the cell has heard of, since it may take no other. The rest become incidents.
+func standingReply(doubt onceclient.Doubt, logged []json.RawMessage) []byte {
+	ref := engine.RefOf(doubt.Reply)
+	if i := slices.IndexFunc(logged, func(reply json.RawMessage) bool { return ref != "" && engine.RefOf(reply) == ref }); i >= 0 {
+		return logged[i]
+	}
+	if len(logged) > 1 && doubt.Reply != nil && !wire.IsNotFinal(doubt.Reply) {
+		return doubt.Reply
+	}
+	return logged[0]
 }
 
 // newestFirst splits verdicts into a queue for each lane. Any coarser, and a

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"bytes"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A reply is partial if the rules don't understand it, or if its system says that a value is not
+// final. It never answers its call. It may still prove a performance, and what that left to count.
+
+// A replyReader reads the replies to one call of one request. It asks a fresh program each
+// time, because the task's own may keep what it reads.
+type replyReader struct {
+	rules   Rules
+	request []byte
+	call    int
+}
+
+func (e *Engine) readerOf(request []byte, call int) replyReader {
+	return replyReader{e.rules, request, call}
+}
+
+func (c *call) reader() replyReader { return c.task.engine.readerOf(c.task.Request, c.spec.index) }
+
+func (r replyReader) understands(reply []byte) bool {
+	fresh, _ := r.rules.Start(r.request)
+	return fresh.Understands(r.call, reply)
+}
+
+// amends reports whether the truth leaves something to count that the believed reply does not.
+func (r replyReader) amends(believed, truth []byte) bool {
+	fresh, _ := r.rules.Start(r.request)
+	return len(fresh.Amend(r.call, believed, truth)) > 0
+}
+
+func (r replyReader) isPartial(reply []byte) bool {
+	return wire.IsNotFinal(reply) || !r.understands(reply)
+}
+
+// proves reports whether a reply shows a performance. One that does not may be an error, such
+// as {"error": "busy"}, even if it has a ref.
+func (r replyReader) proves(reply []byte) bool {
+	return len(reply) > 0 && (r.understands(reply) || r.amends(nil, reply))
+}
+
+// isNews reports whether a late reply is worth holding against what is believed. A partial
+// one can show that a void was false, or that there is more to count, and nothing else.
+func (a attempt) isNews(reply []byte) bool {
+	believed, _ := a.believed()
+	if len(reply) == 0 || len(believed) == 0 || !a.reader.isPartial(reply) {
+		return true
+	}
+	return !sameRef(a.systemsRef(believed), RefOf(reply)) && a.reader.amends(believed, reply)
+}
+
+// correctIncidents takes a system's whole reply to a performance that has its incident already.
+// It replaces a partial one, or one that left less to count.
+func (e *Engine) correctIncidents(a attempt, reply []byte) {
+	for _, incident := range e.incidentsUnder(a.id + "/") {
+		earlier := incident.Truth
+		if !sameRef(RefOf(earlier), RefOf(reply)) || a.reader.isPartial(reply) {
+			continue
+		}
+		more := a.reader.amends(earlier, reply)
+		if !more && !a.reader.isPartial(earlier) {
+			continue
+		}
+		incident.Truth, incident.Taken = bytes.Clone(reply), incident.Taken && !more
+		e.table.digest.add(incident.Id, incident.Truth)
+		e.amend(incident)
+		e.incidentsChanged(tenantOf(incident))
+		if task := e.named(indexKey(a.task.Tenant, a.task.Id)); task != nil {
+			task.calls[a.spec.index].retakeProof(earlier)
+		}
+	}
+}
+
+// retakeProof ends the doubt that takeProof began because it had only that partial reply.
+func (c *call) retakeProof(partial []byte) {
+	if c.Binding.GetStopped() && c.Binding.Nonce == 0 && bytes.Equal(c.Binding.Heard, partial) {
+		c.change(func() { c.Stage, c.Binding = wire.Call_NEEDED, nil })
+		c.takeProof()
+	}
+}
