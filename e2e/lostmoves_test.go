@@ -147,7 +147,7 @@ func putTrueDisksBack(t *testing.T, silent bool) {
 	must(t, b.Crashed())
 }
 
-func TestAnOrderThatMovedInTheLostTimeIsStillInTheTrailAndTheExportOfCopies(t *testing.T) {
+func TestAnOrderThatMovedInTheLostTimeIsStillInTheTrailAndTheExport(t *testing.T) {
 	c := startCell(t)
 	b := c.grow()
 	c.caller.place("a1", newOrder("moved", "ann", "d0005", 1))
@@ -159,6 +159,14 @@ func TestAnOrderThatMovedInTheLostTimeIsStillInTheTrailAndTheExportOfCopies(t *t
 		}
 	}
 	wantOnce(" placed ", "trail", "--hospital", "h900", "--patient", "ann")
+	wantExportedOnce := func(when, id string) {
+		t.Helper()
+		exported := c.mustRun("export", "--cell", "a") + c.mustRun("export", "--cell", "b")
+		if times := strings.Count(exported, `"order_id":"`+id+`"`); times != 1 {
+			t.Errorf("%s, order %s is exported %d times", when, id, times)
+		}
+	}
+	wantExportedOnce("before the restore", "moved")
 
 	c.kill(replicas...)
 	for _, name := range replicas {
@@ -168,8 +176,14 @@ func TestAnOrderThatMovedInTheLostTimeIsStillInTheTrailAndTheExportOfCopies(t *t
 	c.awaitStatus("Cell a is fenced")
 	eventually(t, func() error { _, err := c.unfence(); return err })
 	wantOnce(" placed ", "trail", "--hospital", "h900", "--patient", "ann")
-	wantOnce(`"order_id":"moved"`, "export", "--cell", "b", "--copies")
+	wantExportedOnce("after it", "moved")
 	wantOnce(" export ", "trail", "--hospital", "h900", "--patient", "ann")
+	wantOnce(`"order_id":"moved"`, "export", "--cell", "b", "--copies")
+
+	eventually(t, func() error { _, err := c.command("move", "h900", "a"); return err })
+	c.caller.place("a1", newOrder("later", "bob", "d0005", 1))
+	eventually(t, func() error { _, err := c.command("move", "h900", "b"); return err })
+	wantExportedOnce("after more moves", "later")
 	must(t, b.Crashed())
 }
 

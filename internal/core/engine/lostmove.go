@@ -22,8 +22,14 @@ import (
 // recallHome takes a home from the first step of a replay.
 func (e *Engine) recallHome(home *wire.Home) {
 	tenant := e.tenancyOrFounding(home.Tenant)
+	tenant.Home = withForgottenMove(tenant.Home, home.ForgottenMove)
 	if CompareHomes(home, tenant.Home) <= 0 || home.Cell == "" {
 		return
+	}
+	for _, left := range home.Departures {
+		if left.Cell == e.cell && left.Version > tenant.Home.Arrived {
+			tenant.Home = withForgottenMove(tenant.Home, left.Version)
+		}
 	}
 	if home.Arrived > tenant.Home.Arrived || home.Cell != e.cell {
 		e.discardTasks(home.Tenant)
@@ -39,7 +45,7 @@ func (e *Engine) recallHome(home *wire.Home) {
 // The cell goes back to where it stood before that move, so that the copy can be repeated in full.
 func await(tenant *wire.Tenancy, home *wire.Home) {
 	if CompareHomes(home, tenant.Awaited) > 0 {
-		tenant.Home = &wire.Home{Tenant: home.Tenant, Cell: home.From, Version: home.Arrived - 1, Arrived: tenant.Home.Arrived}
+		tenant.Home = &wire.Home{Tenant: home.Tenant, Cell: home.From, Version: home.Arrived - 1, Arrived: tenant.Home.Arrived, ForgottenMove: tenant.Home.ForgottenMove}
 		tenant.Awaited, tenant.Move, tenant.CopiedFrom = home, nil, ""
 	}
 }

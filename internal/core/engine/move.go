@@ -167,7 +167,7 @@ func (e *Engine) endMove(tenant *wire.Tenancy, owner string) {
 // tasks must have a position by now, and a read that still waits must come after them all.
 func (e *Engine) rehome(tenant *wire.Tenancy, home *wire.Home) {
 	e.placeTasksOf(home.Tenant)
-	tenant.Home, tenant.SincePosition = home, e.state.LastPosition
+	tenant.Home, tenant.SincePosition = withForgottenMove(home, tenant.Home.ForgottenMove), e.state.LastPosition
 	e.noteStay(tenant)
 }
 
@@ -193,6 +193,7 @@ func (e *Engine) thaw() {
 
 func (e *Engine) learn(home *wire.Home) Refusal {
 	tenant := e.tenancyOrFounding(home.GetTenant())
+	tenant.Home = withForgottenMove(tenant.Home, home.GetForgottenMove())
 	switch order := CompareHomes(home, tenant.Home); {
 	case order < 0, order == 0 && home.GetCell() == tenant.Home.Cell:
 		return Accepted

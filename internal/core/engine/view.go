@@ -20,6 +20,8 @@ type View struct {
 	trail                       *wire.TrailState
 	// parked has each tenant's queue.
 	parked map[string]places
+	// forgottenMoves has each tenant's ForgottenMove.
+	forgottenMoves map[string]uint64
 }
 
 // View is cheap, and reads nothing. The disk must be the engine's own, frozen at
@@ -30,7 +32,8 @@ func (e *Engine) View(disk Disk) *View {
 	return &View{
 		rules: e.rules, table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
 		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts, parked: e.parkedPlaces(), outlivedMS: e.outlivedMS(),
-		trail: &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks, RecordMarks: trail.RecordMarks},
+		forgottenMoves: e.forgottenMoves(),
+		trail:          &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks, RecordMarks: trail.RecordMarks},
 	}
 }
 

@@ -148,6 +148,9 @@ type Home struct {
 	Arrived uint64 `protobuf:"varint,5,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	// The latest from each cell that the tenant has ever left.
 	Departures []*Departure `protobuf:"bytes,6,rep,name=departures,proto3" json:"departures,omitempty"`
+	// A restored cell may have forgotten tasks from before the move of this version. It only rises, and has
+	// no bearing on which of two homes is the later. See engine/export.go.
+	ForgottenMove uint64 `protobuf:"varint,330,opt,name=forgotten_move,json=forgottenMove,proto3" json:"forgotten_move,omitempty"`
 	// That of the replica which gave this out. It never enters a log.
 	Seal          *Seal `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -224,6 +227,13 @@ func (x *Home) GetDepartures() []*Departure {
 		return x.Departures
 	}
 	return nil
+}
+
+func (x *Home) GetForgottenMove() uint64 {
+	if x != nil {
+		return x.ForgottenMove
+	}
+	return 0
 }
 
 func (x *Home) GetSeal() *Seal {
@@ -1274,7 +1284,7 @@ const file_placement_proto_rawDesc = "" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
-	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\xd1\x01\n" +
+	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\xf9\x01\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1283,7 +1293,8 @@ const file_placement_proto_rawDesc = "" +
 	"\aarrived\x18\x05 \x01(\x04R\aarrived\x122\n" +
 	"\n" +
 	"departures\x18\x06 \x03(\v2\x12.unidose.DepartureR\n" +
-	"departures\x12!\n" +
+	"departures\x12&\n" +
+	"\x0eforgotten_move\x18\xca\x02 \x01(\x04R\rforgottenMove\x12!\n" +
 	"\x04seal\x18\a \x01(\v2\r.unidose.SealR\x04seal\"9\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +

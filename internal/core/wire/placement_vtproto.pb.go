@@ -104,6 +104,9 @@ func (this *Home) EqualVT(that *Home) bool {
 	if !this.Seal.EqualVT(that.Seal) {
 		return false
 	}
+	if this.ForgottenMove != that.ForgottenMove {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -761,6 +764,13 @@ func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForgottenMove != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMove))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Seal != nil {
 		size, err := m.Seal.MarshalToSizedBufferVT(dAtA[:i])
@@ -1833,6 +1843,9 @@ func (m *Home) SizeVT() (n int) {
 		l = m.Seal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ForgottenMove != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenMove))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2610,6 +2623,25 @@ func (m *Home) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenMove", wireType)
+			}
+			m.ForgottenMove = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenMove |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5410,6 +5442,25 @@ func (m *Home) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenMove", wireType)
+			}
+			m.ForgottenMove = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenMove |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
@@ -39,6 +40,7 @@ func (s Service) Export(ctx context.Context, grant access.Grant, after uint64, c
 		return err
 	})
 	if err == nil {
+		copies = copies || slices.ContainsFunc(export.Records, func(r *record.Record) bool { return r.Copied })
 		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: after, Through: export.Through, Copies: copies}, export.Records, func(r *record.Record) string { return r.Tenant })
 	}
 	if err != nil {

@@ -171,7 +171,7 @@ var plantedBugs = []plantedBug{
 	{"a bad reply ends its connection", "internal/core/shim/outside.go",
 		"if asked && !call.repliedBadly {", "if s.Disconnected(number); asked {"},
 	{"a bad reply is taken for a void", "internal/core/engine/reply.go",
-		"call.takeBadReply(&wire.BadReply{Performed: true})", "call.void()"},
+		"default:\n\t\tcall.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})", "default:\n\t\tcall.void()"},
 	{"a bad reply is asked for again and again", "internal/core/engine/doubt.go",
 		"!call.mayAskAgain()", "false"},
 	{"a call that was performed holds its lane", "internal/core/engine/badreply.go",

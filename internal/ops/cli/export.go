@@ -21,9 +21,9 @@ func (p *Program) newExportCommand() *cobra.Command {
 		Long: `Print the final record of each {task} that has ended in a cell, one JSON object a
 line, in the order that they ended. Each has a "slot": to go on where an export
 stopped, give its last slot to --after. A {task} is exported by the one cell that
-ran it, wherever its {tenant} has moved since. A cell that was restored may have
-forgotten some that moved, so then export every cell once more with --copies, and
-keep one line for each {tenant} and id.
+ran it, wherever its {tenant} has moved since. If a restore made that cell forget the
+move, the cells that have copies export them. So after a restore, export every cell
+from the start, and keep one line for each {tenant} and id.
 
 The exit status is 1 if {task}s after that slot have already passed retention.
 With no --after, or with 0, it prints all that the cell still has, and that is no gap.`,
@@ -33,10 +33,10 @@ With no --after, or with 0, it prints all that the cell still has, and that is n
 	}
 	name := cmd.Flags().String("cell", "", "the cell (default: the only one)")
 	after := cmd.Flags().Uint64("after", 0, "begin after this `SLOT`")
-	// --copies gives the tasks that moved in the time that a restore lost: 86 of 1,078 in one run. It
-	// is off because otherwise the cell that ran a task exports it, and a copy would be a second
-	// line. Turn it on after a restore. See journal/bugs/N215-restore-leaves-a-gap-in-the-export.md.
-	copies := cmd.Flags().Bool("copies", false, "also print the records that came with a move, as is needed after a restore")
+	// --copies gives all that a cell has, and so the tasks of a cell that is gone. That gain was not
+	// measured. It is off because the cell that ran a task exports it, and a copy would be a second line.
+	// Turn it on if that cell can't be asked. See journal/bugs/N215-restore-leaves-a-gap-in-the-export.md.
+	copies := cmd.Flags().Bool("copies", false, "also print all the records that came with a move")
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		if *name == "" && len(deployment.Cells) > 1 {
 			return errors.New("there are several cells: name one with --cell")

@@ -100,9 +100,6 @@ is taken for fenced.`,
 			return err
 		}
 		say(`cell %s is no longer fenced; now look at "%s incidents" and "%[2]s doubts"`, cell.Name, p.App.Name)
-		if len(deployment.Cells) > 1 {
-			say(p.App.Say(`if a {tenant} moved in the lost time, an archive needs "{name} export --copies" of each cell`))
-		}
 		return nil
 	})
 	return cmd

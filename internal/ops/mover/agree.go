@@ -53,6 +53,34 @@ func (m Mover) Agree(ctx context.Context, replaying, other string) error {
 		}
 		return fmt.Errorf("cell %s has only now told of the move of %s to cell %s: run this again", other, home.Tenant, home.Cell)
 	}
+	return m.shareForgottenMoves(ctx, replaying, other, after, theirs)
+}
+
+// shareForgottenMoves has the other cell export its copies of the tasks that the replaying one has
+// forgotten. It is told no home that is news to it. If it is fenced, it asks in its own replay.
+func (m Mover) shareForgottenMoves(ctx context.Context, replaying, other string, own, theirs *wire.Tenancies) error {
+	if theirs.Fenced {
+		return nil
+	}
+	known := map[string]*wire.Home{}
+	for _, tenant := range theirs.List {
+		known[tenant.Home.Tenant] = tenant.Home
+	}
+	for _, tenant := range own.List {
+		home, their := tenant.Home, known[tenant.Home.Tenant]
+		if tenant.Awaited != nil || home.ForgottenMove <= their.GetForgottenMove() || engine.CompareHomes(home, their) > 0 {
+			continue
+		}
+		m.Tenant = home.Tenant
+		sealed, err := m.Cells.Standing(ctx, replaying, m.Tenant)
+		if err == nil {
+			err = m.tell(ctx, other, sealed.Tenant.Home)
+		}
+		if err != nil {
+			return fmt.Errorf("cell %s could not be told to export its copies of the records of %s: %w", other, m.Tenant, err)
+		}
+		m.Say("cell %s now exports its copies of the records of %s: an archive that follows it must read it again from the start", other, m.Tenant)
+	}
 	return nil
 }
 

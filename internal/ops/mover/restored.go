@@ -76,7 +76,7 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 		}
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(latest)) {
-		if engine.CompareHomes(latest[tenant], before[tenant]) > 0 {
+		if laterOf(before[tenant], latest[tenant]) != before[tenant] {
 			fence.Homes = append(fence.Homes, latest[tenant])
 		}
 	}
@@ -98,8 +98,9 @@ func (h homes) add(tenants ...*wire.Tenancy) {
 	}
 }
 
+// laterOf goes by what they know of forgotten moves if they are the same otherwise.
 func laterOf(a, b *wire.Home) *wire.Home {
-	if engine.CompareHomes(b, a) > 0 {
+	if cmp.Or(engine.CompareHomes(b, a), cmp.Compare(b.GetForgottenMove(), a.GetForgottenMove())) > 0 {
 		return b
 	}
 	return a

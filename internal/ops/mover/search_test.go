@@ -266,9 +266,34 @@ func (d *busyDeployment) finish() {
 	}
 }
 
+// wantExported holds the plain exports of all cells against the doses that were released.
+func (d *busyDeployment) wantExported(onlyOnce bool) {
+	times := map[string]int{}
+	for _, name := range d.Names() {
+		for page := (engine.Export{Last: 1}); page.Through < page.Last; {
+			page = d.byName[name].Export(page.Through)
+			for _, encoded := range page.Records {
+				record := &wire.Task{}
+				if err := record.UnmarshalVT(encoded); err != nil {
+					d.t.Fatal(err)
+				}
+				if record.Result == pharmacy.Dispensed {
+					times[record.Id]++
+				}
+			}
+		}
+	}
+	for _, id := range d.released {
+		if times[id] == 0 || onlyOnce && times[id] > 1 {
+			d.t.Errorf("%s is exported %d times", id, times[id])
+		}
+	}
+}
+
 func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(t *testing.T) {
 	for name, restored := range map[string][]string{"none": nil, "a": {"a"}, "b": {"b"}, "any": {"a", "b", "c"}} {
-		for seed := range uint64(12) {
+		// In the last five, the only record of an order is one that an unfinished move has copied.
+		for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 35, 50, 79, 82, 236} {
 			t.Run(fmt.Sprint(name, " restored, seed ", seed), func(t *testing.T) {
 				ordering := deferBilling
 				if seed%4 == 0 {
@@ -282,6 +307,7 @@ func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(
 				}
 				d.play(restored)
 				d.finish()
+				d.wantExported(restored == nil)
 			})
 		}
 	}

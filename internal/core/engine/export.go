@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A task is exported by the cell in which it ended, and the copies that a move makes are not. But a
+// restored cell may have forgotten a tenant's leaving, and so its tasks, which its replay passes over.
+// Only copies are then left. The tenant's home says so, and every cell that knows exports those copies.
+
+// Export is the records of the tasks that ended in this cell, from a run of slots.
+type Export struct {
+	// Slots[i] holds Records[i], an encoded wire.Task.
+	Slots   []uint64
+	Records [][]byte
+	// Through is the last slot looked at, Last the cell's newest, and Expired the
+	// newest that is gone.
+	Through, Last, Expired uint64
+}
+
+// Export leaves out what was copied here, unless the cell that it came from may have forgotten it.
+func (v *View) Export(after uint64) Export { return v.export(after, false) }
+
+// ExportWithCopies has every final record.
+func (v *View) ExportWithCopies(after uint64) Export { return v.export(after, true) }
+
+func (v *View) export(after uint64, copies bool) Export {
+	export := Export{Last: v.lastSlot, Expired: v.expiredSlot}
+	export.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
+		wanted := copies || record.Moves < v.forgottenMoves[record.Tenant]
+		if !record.Copied || wanted && !record.Parked {
+			export.Slots, export.Records = append(export.Slots, slot), append(export.Records, encoded)
+		}
+		return true
+	})
+	return export
+}
+
+func (e *Engine) forgottenMoves() (byTenant map[string]uint64) {
+	for _, tenant := range e.state.Tenants {
+		if home := tenant.Home; home.ForgottenMove > 0 {
+			if byTenant == nil {
+				byTenant = map[string]uint64{}
+			}
+			byTenant[home.Tenant] = home.ForgottenMove
+		}
+	}
+	return byTenant
+}
+
+// withForgottenMove returns the home, or a copy of it, that knows of that forgotten move too.
+func withForgottenMove(home *wire.Home, version uint64) *wire.Home {
+	if version > home.ForgottenMove {
+		home = proto.CloneOf(home)
+		home.ForgottenMove = version
+	}
+	return home
+}
