@@ -10,4 +10,6 @@ No incident was raised, and the patient got 12 units against a limit of 8. The c
 **Tried.** Such a reply was weighed as it stood if it had a ref, and differed from the first. The dose then counted. But an error with a ref of its own, such as `{"ref":"e7","error":"busy"}`, then raised a false incident.
 That took the number of the first repeat, so a true second release which `reconcile` later found did not count, and now never would. `TestAnErrorWithARefOfItsOwnHidesNoSecondRelease` holds that case. The attempt was not kept.
 
-**Still open:** `second_reply_with_a_bad_field_test.go` shows it. The dose counts once `reconcile` has read the log. An incident that counts nothing, is numbered apart from the repeats, and sends a person to the log is left to try.
+**Fix.** See [One ref, one performance](../refs.md). A reply that the rules don't understand is weighed as it stands if it leaves something to count. That holds for a first reply too, which had the same gap.
+
+**Test.** `TestEachRefIsOnePerformanceHoweverPartialItsReplies`. The test of an error with a ref holds unchanged.

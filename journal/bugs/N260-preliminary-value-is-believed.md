@@ -10,4 +10,7 @@ The one dose raised `performed_twice` and counted twice, so the patient's next o
 **Tried.** [N231](N231-ref-cut-at-a-delimiter.md)'s fix refused every value that is not final. A second release then went uncounted, and a person could void a call that had been performed
 ([N241](N241-preliminary-ack-proves-nothing.md)). A dose that counts twice is the lesser harm, so that was undone.
 
-**Still open:** `preliminary_count_test.go` shows it. A fix needs a reply that proves a performance and yet yields to a later one with its ref, which is a change of the protocol.
+**Fix.** See [One ref, one performance](../refs.md). The connector marks such a reply, which then proves a performance and yields to the final one.
+
+**Test.** `TestAValueThatIsNotFinalIsProofAndNotTheAnswer`, `TestEachRefIsOnePerformanceHoweverPartialItsReplies` and `TestAPartialReplyAnswersNothingAndNobodyMayDenyItsDose`.
+Three rows of the connector's tests asserted the old reading, and now assert this one.

@@ -24,8 +24,8 @@ func (c *Client) Export(ctx context.Context, replicaURL string, after uint64) (E
 	return c.export(ctx, replicaURL, fmt.Sprintf("/v1/export?after=%d", after))
 }
 
-// ExportWithCopies adds the records that came to the cell with a move. It fills an archive's gap after
-// a restore, since the cell that ran those tasks may have forgotten them.
+// ExportWithCopies adds the records that came to the cell with a move. It fills an archive's gap
+// if the cell that ran those tasks is gone.
 func (c *Client) ExportWithCopies(ctx context.Context, replicaURL string, after uint64) (Export, error) {
 	return c.export(ctx, replicaURL, fmt.Sprintf("/v1/export?after=%d&copies=true", after))
 }
