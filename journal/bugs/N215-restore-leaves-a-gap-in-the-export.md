@@ -31,6 +31,9 @@ so a crash of `unfence` can't lose it. `unfence` then tells the other cells, wit
 an order that owed a bill had moved in, ended, and been copied out by a move that never finished, all in the lost time. The restored cell got it back as a copy of a copy. So a cell that is given such a record again sets the mark too.
 Then none of 1,600 runs lacked one, and none of the 400 with no restore had one twice.
 
+**A wrong step.** The listing of attempts read the same export, so a replay took the newly exported copies for calls that the cell remembers. In 2 of 1,200 runs an entry in the register was then made twice.
+That looked like an old bug, until 1,500 runs of the old build had none. The listing now reads `Ended`, which has no copies, and both seeds are kept.
+
 **Weighed.** To have only the owner export the copies loses them if the hospital moves between the exports of two cells. To file them again in new slots would serve an archive that follows a cell by its slot,
 but takes a scan of the whole week. So such an archive must read the other cell again from the start, and `unfence` names the cell. That matters only if the archive was behind the restored cell at the loss.
 

@@ -20,17 +20,25 @@ type Export struct {
 	Through, Last, Expired uint64
 }
 
-// Export leaves out what was copied here, unless the cell that it came from may have forgotten it.
-func (v *View) Export(after uint64) Export { return v.export(after, false) }
+// Ended has no copies.
+func (v *View) Ended(after uint64) Export {
+	return v.export(after, func(*wire.Task) bool { return false })
+}
+
+// Export adds the copies of tasks that their own cell may have forgotten.
+func (v *View) Export(after uint64) Export {
+	return v.export(after, func(copied *wire.Task) bool { return copied.Moves < v.forgottenMoves[copied.Tenant] })
+}
 
 // ExportWithCopies has every final record.
-func (v *View) ExportWithCopies(after uint64) Export { return v.export(after, true) }
+func (v *View) ExportWithCopies(after uint64) Export {
+	return v.export(after, func(*wire.Task) bool { return true })
+}
 
-func (v *View) export(after uint64, copies bool) Export {
+func (v *View) export(after uint64, wantsCopy func(*wire.Task) bool) Export {
 	export := Export{Last: v.lastSlot, Expired: v.expiredSlot}
 	export.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
-		wanted := copies || record.Moves < v.forgottenMoves[record.Tenant]
-		if !record.Copied || wanted && !record.Parked {
+		if !record.Copied || !record.Parked && wantsCopy(record) {
 			export.Slots, export.Records = append(export.Slots, slot), append(export.Records, encoded)
 		}
 		return true

@@ -75,7 +75,7 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 	if l.from != "" {
 		stored, l.Parked = view.ParkedFrom(l.from, maxParkedListed)
 	} else {
-		ended := view.Export(l.after)
+		ended := view.Ended(l.after)
 		stored, l.Through = ended.Records, ended.Through
 	}
 	for _, encoded := range append(l.tasks, stored...) {

@@ -48,7 +48,7 @@ func (r *record) String() string {
 func (c *cell) collectRecords(r *replicaNode) {
 	e := r.core.Engine()
 	for !c.forgetful && !r.tampered && c.exported < e.LastSlot() {
-		export := e.View(r.disk).Export(c.exported)
+		export := e.View(r.disk).Ended(c.exported)
 		c.missedRecords = c.missedRecords || export.Expired > c.exported
 		if export.Through == c.exported {
 			return

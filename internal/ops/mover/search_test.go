@@ -292,8 +292,8 @@ func (d *busyDeployment) wantExported(onlyOnce bool) {
 
 func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(t *testing.T) {
 	for name, restored := range map[string][]string{"none": nil, "a": {"a"}, "b": {"b"}, "any": {"a", "b", "c"}} {
-		// In the last five, the only record of an order is one that an unfinished move has copied.
-		for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 35, 50, 79, 82, 236} {
+		// From 35 on, they need the copies that an unfinished move made, or that a replay must not take for its own.
+		for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 35, 50, 79, 82, 114, 164, 236} {
 			t.Run(fmt.Sprint(name, " restored, seed ", seed), func(t *testing.T) {
 				ordering := deferBilling
 				if seed%4 == 0 {
