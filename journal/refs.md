@@ -19,4 +19,7 @@ A reply is *partial* if the rules don't understand it, or if its system marked a
 
 **A wrong guess.** At first a partial reply to a voided call left its order waiting for a person, even though the final reply came a moment later. The whole reply now replaces the partial one in its incident, and answers the call.
 
+**Another.** A partial reply that said a dose was released at first outweighed anything that denied it. The simulator's seed 15713788685332 garbled a no into a yes with a negative count, and the cabinet's own log was then refused for good.
+A partial reply now always yields to the system's whole reply or its log.
+
 **Cost.** A system that never marks its values as final has all of its calls in doubt. One that gives the same ref to every performance of a call has its second dose counted only by `reconcile`.

@@ -51,7 +51,10 @@ func (a attempt) isNews(reply []byte) bool {
 	if len(reply) == 0 || len(believed) == 0 || !a.reader.isPartial(reply) {
 		return true
 	}
-	return !sameRef(a.systemsRef(believed), RefOf(reply)) && a.reader.amends(believed, reply)
+	if said := a.settled(); (said == nil || said.Logged) && a.samePerformance(believed, reply) {
+		return false // The system's whole word outweighs it.
+	}
+	return a.reader.amends(believed, reply)
 }
 
 // correctIncidents takes a system's whole reply to a performance that has its incident already.

@@ -33,6 +33,10 @@ func TestEachRefIsOnePerformanceHoweverPartialItsReplies(t *testing.T) {
 		return func(t *testing.T, c *et.Cell, call string) { resolveAs(t, c, call, reply) }
 	}
 	countsTheNext := func(t *testing.T, c *et.Cell, _ string) { resolveAs(t, c, c.Call("cabinet", "o1", 2), counted) }
+	copies := func(reply string) step {
+		return func(t *testing.T, c *et.Cell, call string) { resolveFromLog(t, c, call, reply) }
+	}
+	const garbled = `{"released":true,"remaining":-1}`
 	logs := func(replies ...string) step {
 		return func(_ *testing.T, c *et.Cell, call string) { showLog(c, call, false, replies...) }
 	}
@@ -48,6 +52,9 @@ func TestEachRefIsOnePerformanceHoweverPartialItsReplies(t *testing.T) {
 		"two bad counts, and a person":            {[]step{says(badCount1), adds(badCount2), person(counted)}, 8, []string{twice}},
 		"a bad count of the same performance":     {[]step{says(badCount1), says(final1), adds(badCount1)}, 4, nil},
 		"a bad count with no ref":                 {[]step{says(final1), adds(`{"released":true,"remaining":"many"}`)}, 4, nil},
+		"a garbled yes, and the log's no":         {[]step{says(garbled), copies(empty1), says(garbled)}, 0, nil},
+		"a garbled yes, and a whole no":           {[]step{says(garbled), says(empty1)}, 0, nil},
+		"a bad count, and another ref's no":       {[]step{says(badCount1), says(empty2)}, 4, []string{twice}},
 		"a bad count after a void":                {[]step{person(et.Void), says(badCount1), says(final1)}, 4, []string{voided}},
 		"a void, preliminary and final":           {[]step{person(et.Void), flags(preliminary1), says(final1)}, 4, []string{voided}},
 		"a void, preliminary and a person":        {[]step{person(et.Void), flags(preliminary1), countsTheNext, says(final1)}, 4, []string{voided}},

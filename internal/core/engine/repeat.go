@@ -38,10 +38,10 @@ func (c *call) contradicts(body []byte, bySystem bool) bool {
 		return false
 	case len(body) == 0:
 		return true
+	case c.reader().isPartial(heard):
+		return !bySystem && c.reader().amends(body, heard)
 	case bySystem && c.yields(body):
 		return false
-	case c.reader().isPartial(heard):
-		return c.reader().amends(body, heard)
 	default:
 		return !c.task.program.Agree(c.spec.index, heard, body)
 	}
@@ -51,7 +51,7 @@ func (c *call) contradicts(body []byte, bySystem bool) bool {
 func (c *call) yields(later []byte) bool {
 	heard := c.Binding.Heard
 	one, other := RefOf(heard), RefOf(later)
-	if wire.IsNotFinal(heard) {
+	if c.reader().isPartial(heard) {
 		return one == "" || other == "" || one == other
 	}
 	return sameRef(one, other) && !c.reader().amends(later, heard)
