@@ -21,13 +21,14 @@ const module = "larchfield.example/unidose/"
 // pure has each package that must be deterministic, with what it may import
 // beyond pureLibraries.
 var pure = map[string]string{
+	"internal/core/celltime":  "wire",
 	"internal/core/etcdraft":  "",
 	"internal/core/fair":      "",
 	"internal/core/invariant": "",
 	"internal/core/latency":   "",
 	"internal/core/pace":      "",
 	"internal/core/placement": "wire",
-	"internal/core/engine":    "invariant fair placement wire hash/maphash",
+	"internal/core/engine":    "celltime invariant fair placement wire hash/maphash",
 	"internal/core/replica":   "invariant engine etcdraft fair latency pace placement wire",
 	"internal/core/shim":      "invariant latency pace wire",
 	"once/strictjson":         "",

@@ -1,5 +1,7 @@
 # The cell's time
 
+What a dose counts from still holds. The model of time below has been [replaced](time-by-agreement.md).
+
 ## What a dose counts from
 
 Doses used to count from `ordered_at`, which is the sender's word and may be a day old. They now count from `admitted_at`. An order

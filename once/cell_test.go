@@ -50,7 +50,7 @@ func (c *cell[R]) wait(ms int64, commands ...*wire.Command) {
 	c.apply(&wire.Entry{
 		Settings:  &wire.Settings{WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, MaxInFlight: 100, CallTicks: 100},
 		Placement: &wire.Placement{Cells: []string{"a"}},
-		TickMs:    nowMS, ClocksMs: slices.Repeat([]int64{nowMS}, 5),
+		TickMs:    1, Clocks: slices.Repeat([]*wire.ClockReading{{WallMs: nowMS, UptimeMs: c.tickMS}}, 5),
 	}, commands...)
 }
 

@@ -1,5 +1,7 @@
 # H1. One machine's wrong clock ended doses early and erased acknowledged orders
 
+**Closed by [the second model of time](../time-by-agreement.md).** The cell halts once a slow machine among the only three is 4 s behind, and fails the late order when a fourth returns. The reproduction wanted the failure at once, which no rule can give. `TestNoOrderOutlastsItsDeadlineBecauseOneOfTheOnlyThreeMachinesRunsAtHalfSpeed` demands the halt, no cabinet call, and then the failure. The rest of this file is about the first model.
+
 **Showed.** `one_wrong_clock_test.go`. With two replicas down, a jump of the leader's clocks let a second day's dose leave after two hours, and one of
 eight days erased an order. With all five up, a leader that ran fast, or ran slow and crashed, ended a window early.
 
@@ -28,7 +30,7 @@ Two machines that reboot while two others are down now leave a gap, where the fi
 The simulator used to excuse a gap once three replicas had restarted. It now goes by the gaps that the cell had, and fails one that no reboot explains.
 Seeds now seldom catch the planted bug "one clock's word for an outage ages doses", so a scenario does.
 
-**Still open:** while a slow machine is among the only three, an order can outlast its deadline by a true clock (`slow_machine_test.go`). The ticks are the same
+**Was still open:** while a slow machine is among the only three, an order can outlast its deadline by a true clock (`slow_machine_test.go`). The ticks are the same
 as with two fast machines, when the order must not fail, so no rule is right for both.
 
 **Reviewed.** A second engineer ran a random search of the engine, with one or two wrong machines, changing sets of three, reboots and confirmed times, and read

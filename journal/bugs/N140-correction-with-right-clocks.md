@@ -1,5 +1,7 @@
 # N140. N129's fix made corrections in a cell whose clocks were all right
 
+**Closed by [the second model of time](../time-by-agreement.md).** A late reading makes no correction. It widens the window by its doubt for a day, within the stated 45 s. `TestAVeryLateReadingMakesNoCorrectionAndEndsNoDoseEarly` has the reproduction, and also holds the dose against the true time. The rest of this file is about the first model.
+
 **Showed.** In the search that found [N139](N139-long-stop-makes-up-a-lag.md), with links of up to 0.9 s: corrections of 245 to 454 ms in 3 of 1,000 histories. Doses then counted for that much over 24 hours from `admitted_at`,
 and the simulator fails such a run.
 
@@ -12,7 +14,7 @@ and the simulator fails such a run.
 **Cost.** A debt of under a second is left to the slew after a long stop too. A reading among the only three that is over a second late still leads to a correction, as it did before N129,
 in 2 of 3,000 such histories. The cell then did lag by that much, and the correction keeps a true day for the doses that it dated meanwhile.
 
-**Still open:** that last case. Doses from before the stop then count for longer, by as much as the reading was late, though no clock is wrong. `very_late_reading_test.go` shows it.
+**Was still open:** that last case. Doses from before the stop then count for longer, by as much as the reading was late, though no clock is wrong. `very_late_reading_test.go` shows it.
 With real replicas it shows in the simulator, if three of them start on links of 1.2 s.
 
 **No rule dates the newer doses rightly.** Take two histories with three machines heard. In one, every clock is right, a minute has passed, and the third's heartbeat takes 1.8 s. In the other, 58.2 s have passed,

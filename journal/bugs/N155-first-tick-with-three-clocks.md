@@ -1,5 +1,7 @@
 # N155. A new leader's first tick had only three clocks, and one slow machine let a dose leave late
 
+**Changed by [the second model of time](../time-by-agreement.md).** The leader now waits only if the three wall clocks are over 200 ms apart, so right clocks cost no wait. With no wait at all, this file's test failed on two seeds of eight. The rest of this file is about the first model.
+
 **Showed.** In the simulator, at 5 of 120 seeds of [N100](N100-slow-voter-lets-a-late-dose-go.md)'s scenario at 275780e, of which the first is 27. The replicas were cut off from each other past an order's deadline,
 and one machine ran at half speed. All five were back in touch, and the dose left 1.3 s late.
 

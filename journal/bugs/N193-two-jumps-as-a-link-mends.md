@@ -1,12 +1,14 @@
 # N193. Two counters that jump as a slow link mends age every dose by its delay
 
+**Closed by [the second model of time](../time-by-agreement.md).** No reading's rise is counted as time. `TestTwoCountersThatJumpAsALinkMendsAgeNothing` is the reproduction, unchanged. The rest of this file is about the first model.
+
 **Showed.** In a search of the engine for [N140](N140-correction-with-right-clocks.md), and then with a replica's real readings. Three replicas are heard, and the third's link has taken 1.8 s each way since it was first heard.
 It mends in the tick in which the other two machines' counters jump by 3 s. Every dose's day then ends 1.8 s early. The jumps alone age nothing, nor does the mending.
 
 **Cause.** A reading that rises as its doubt falls counts only as far as the other machines have counted ([N56](N56-mended-links-age-a-task.md)). Here both of those are wrong, so the whole rise is taken for time that passed.
 This is not [N63](N63-fast-leader-speaks-for-a-peer.md), in which the leader's clock puts a right peer's reading too high. Here no reading of the right machine is ever too high.
 
-**Still open:** all of it. `two_jumps_as_a_link_mends_test.go` shows it.
+**Was still open:** all of it. `two_jumps_as_a_link_mends_test.go` shows it.
 
 **An attempt** let such a rise count only if three other machines bear it out, which is one line in `passOverRevisions`. The known test passed. But with two replicas down and every clock right, a link that mended during a stop then
 lost the cell 1.8 s, and doses counted for that much longer (`TestALinkThatMendsDuringAStopCostsNoTimeThoughTwoReplicasAreDown`, which passes without the attempt). That is N140 in more cases, and takes no wrong clock.

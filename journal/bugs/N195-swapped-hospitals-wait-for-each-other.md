@@ -1,12 +1,14 @@
 # N195. Two cells that were restored with their memory, and had swapped hospitals, wait for each other
 
+**Closed by [the second model of time](../time-by-agreement.md).** A move carries its source's shelter, so a correction refuses no copy. `TestTwoCellsThatSwappedHospitalsInTheLostTimeCanBothBeginTheirReplays` demands both copies, where the reproduction wanted one. The rest of this file is about the first model.
+
 **Showed.** In a review of [N194](N194-first-run-lacks-a-resend.md), with its fix and without it. In the lost time one hospital moved from cell a to cell b, and another from b to a. A third cell remembers both moves.
 Then a and b were both resumed with their memory, and the time was confirmed in each. Each cell's copy of the records that it awaits is refused, as the source's time "was corrected within the last day", so `unfence` exits 1 for both.
 That ends by itself a day after `confirm-time`. Nothing is lost or released twice.
 
 **Cause.** No records are copied from a cell whose window a correction has lengthened, since they may have been dated too early (`TooFarAhead` in engine/copy.go). A replay takes the correction back, but only after the cell has been given the records that it awaits.
 
-**Still open:** all of it. `swapped_hospitals_test.go` shows it. The attempts below each put a wrong answer in place of the stop, and none was kept.
+**Was still open:** all of it. `swapped_hospitals_test.go` shows it. The attempts below each put a wrong answer in place of the stop, and none was kept.
 
 **Three attempts** were written, all for a copy that is made again:
 

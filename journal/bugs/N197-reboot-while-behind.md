@@ -1,5 +1,7 @@
 # N197. A resumed cell that is rebooted while it is behind ends a dose's day early
 
+**Closed by [the second model of time](../time-by-agreement.md).** The step of `confirm-time` ages nothing unless the operator says `--passed`. A lag of under an hour across a reboot is still believed, which the guarantees state. `TestADoseCountsForAWholeDayThoughItsResumedCellIsRebootedWhileBehind` is the reproduction, unchanged. The rest of this file is about the first model.
+
 **Showed.** In a review of [N194](N194-first-run-lacks-a-resend.md). The machines were resumed with their memory, so the cell's time and its wall clocks were ten hours behind. It took an order that had been waiting at its sender, and the dose left.
 All five machines were then rebooted, and came back a minute later with right clocks. After `confirm-time`, the dose counted for 14 hours, so another could pass the patient's limit. A lag of 20 minutes took 20 minutes off the day.
 
@@ -7,7 +9,7 @@ It was the same for the resend of a dose that had left at the end of the lost ti
 
 **Cause.** An outage is measured by what the wall clocks gained on the cell across it (`outageMS` in engine/gap.go). Here they also gained the lag, so it passes for time that the cell was off, and no correction is recorded.
 
-**Still open:** all of it. `reboot_while_behind_test.go` shows it. The attempts below failed.
+**Was still open:** all of it. `reboot_while_behind_test.go` shows it. The attempts below failed.
 
 **No rule on the cell's entries can be right.** Take two histories that begin at 08:00.
 

@@ -1,5 +1,7 @@
 # N50. After a restore with memory, every replayed dose counted for 24 hours from `confirm-time`
 
+**Closed by [the second model of time](../time-by-agreement.md).** The operator says `--passed`, and nothing is inferred. `TestTheLostTimeAgesAMovedDoseInACellThatHasMadeNoCall` is the reproduction, with that word added. The rest of this file is about the first model.
+
 **Showed.** In a review of [the replay](R1-replay.md). Ten hours were lost, and a dose from early in them still counted after a day.
 
 **Cause.** The machines' monotonic clocks went on from the snapshot, so `confirm-time` took all the lost time for an error in the cell's time. Such a correction ages nothing.
@@ -28,7 +30,7 @@ as far behind as the cell. The format is 10, for the engine's part below.
 
 Another is [N88](N88-nothing-to-replay.md).
 
-**Still open:** doses count for longer than their day, by up to the lost time, in two narrow cases, and as the cost of [N185](N185-release-found-while-behind.md), [N191](N191-second-replay-hides-the-lag.md) and [N192](N192-fast-stamp-hides-a-missing-line.md).
+**Was still open:** doses count for longer than their day, by up to the lost time, in two narrow cases, and as the cost of [N185](N185-release-found-while-behind.md), [N191](N191-second-replay-hides-the-lag.md) and [N192](N192-fast-stamp-hides-a-missing-line.md).
 
 One is that `--despite` names a dose's own order, and its bill came late, or it was the last dose and has no bill. If the dose's line is missing, no rule can mend that. Say that the dose left just before the snapshot,
 and its bill was made ten hours later, once the machines were resumed. Or say that both were made then, with the wall clocks still as the snapshot had them. The cell's state and the remaining lines are the same,

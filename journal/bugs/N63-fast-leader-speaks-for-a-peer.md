@@ -1,5 +1,7 @@
 # N63. A fast leader's clock spoke for a peer that had been out of touch
 
+**Closed by [the second model of time](../time-by-agreement.md).** A tick has each peer's own word, and the leader's clock never adds to it. `TestAFastClockDoesNotSpeakForAPeerOverASlowLink` now demands exactly what the peer said, where it allowed 500 ms. The rest of this file is about the first model.
+
 **Showed** in the simulator, at seed 243178174452978 of 59aa216: "cell a takes a task to be 731ms older than it is". Two machines were wrong,
 and one of them, which ran twice as fast, took the lead after a partition.
 
@@ -15,7 +17,7 @@ though it then takes another course.
 
 **Cost.** After a partition, a peer whose first heartbeat is late may count toward a tick one round trip later than it did.
 
-**Still open:** while two replicas stay in touch, the leader's clock speaks for the peer within one round trip, and since its last heartbeat. Where that is over
+**Was still open:** while two replicas stay in touch, the leader's clock speaks for the peer within one round trip, and since its last heartbeat. Where that is over
 half a second, a leader that runs twice as fast can still put the time that much ahead. `fast_leader_on_slow_links_test.go` shows it.
 
 Within one round trip, a leader whose counter gains sees just what it would see if its peers' heartbeats had begun to come later. It can believe its own clock, believe the heartbeats, or wait. The last two were tried:

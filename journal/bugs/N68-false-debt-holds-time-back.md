@@ -1,5 +1,7 @@
 # N68. A fast machine's false debt held the cell's time back
 
+**Closed by [the second model of time](../time-by-agreement.md).** There are no debts. The time is found afresh at each tick. `TestADoseEndsItsDayOnTimeThoughAFastMachineLeavesAsTwoReturn` is the reproduction, with a small gain added as a second case. The rest of this file is about the first model.
+
 **Showed.** In the simulator, at seeds 263440836589795 and 160840641070949 of 89678f9: "cell a lets 1.026s age nothing, though it could tell that they had passed". Doses counted for
 longer than their day, and never for less.
 
@@ -19,7 +21,7 @@ With three, of which one jumps in the very tick in which that replica returns, a
 **Tests replaced.** `checkCorrections` fails the run again. It excuses only the time that is hidden as below, which it reckons from the log's ticks and the machines' true gains (`sim/hidden.go`).
 A correction may pass that by 500 ms, for readings that came late. `false_debt_test.go` looked only for the old excuse.
 
-**Still open:** a part that no rule can mend. A fast machine gains X among the only three, and is gone when others return, after a stop of about X or more. Doses then count for longer by X, or by the stop if that is less.
+**Was still open:** a part that no rule can mend. A fast machine gains X among the only three, and is gone when others return, after a stop of about X or more. Doses then count for longer by X, or by the stop if that is less.
 The ticks are the same if that machine was right, its two companions stood still for X, and those of them that stayed have now jumped. No time has then passed since the last tick, and to count any would end a dose early.
 `TestAFastMachineThatLeavesLooksLikeTwoSlowOnesOfWhichOneJumps` plays both, and `fast_machine_leaves_test.go` is expected to fail.
 

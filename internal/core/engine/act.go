@@ -41,7 +41,7 @@ func (e *Engine) carryOut(act *wire.Act) error {
 	case *wire.Act_ChangeSettings:
 		return e.changeSettings(kind.ChangeSettings)
 	case *wire.Act_ConfirmTime:
-		return e.confirmTime(kind.ConfirmTime.GetTimeMs())
+		return e.confirmTime(kind.ConfirmTime)
 	case *wire.Act_RevokeKeys:
 		return nil // Its record is all the state that it needs. Each replica's shell reads that.
 	case *wire.Act_Vouch:

@@ -61,8 +61,8 @@ const (
 	// NotDue and Expired: the cell's time is before, or after, the request's Validity.
 	NotDue
 	Expired
-	// TimeInDoubt: the request is valid by the cell's time and not by the majority's, or
-	// the other way round.
+	// TimeInDoubt: the request is valid by the cell's time and not by what that would be without
+	// its recent steps, or the other way round.
 	TimeInDoubt
 	// AlreadyClosed: another closure came first. Why says whose.
 	AlreadyClosed
@@ -144,6 +144,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	// The key is a copy of both names.
 	task.key, task.Tenant, task.Id = key, key[1:1+len(admit.Tenant)], key[len(key)-len(admit.Id):]
 	task.Request, task.AdmittedMs, task.StampUs, task.HoldsClaims = request, e.state.NowMs, e.stampUS, true
+	task.LookbackMs = e.lookbackMS(admit.Tenant, e.state.Settings.GetWindowMs())
 	for i := range task.calls {
 		task.calls[i].Stage = wire.Call_PLANNED
 	}
@@ -168,10 +169,10 @@ func (e *Engine) startProgram(request []byte) (Program, error) {
 // checkDate refuses a request that is dated too long ago or too far ahead. That makes it
 // safe to forget a record, since by then any resend is too old. The latest forgotten date
 // is checked too, in case the window has since been widened or the time set back. A
-// refusal is final, so the date must also be wrong by the majority of the clocks.
+// refusal is final, so the date must also be wrong without the recent steps of the wall clocks.
 func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
 	settings := e.state.Settings
-	earliestMS, latestMS := e.timeRange()
+	earliestMS, latestMS := e.clock().Range(e.state.NowMs)
 	switch {
 	case datedNS < (earliestMS-settings.GetWindowMs())*nsPerMS,
 		datedNS <= max(e.forgottenMS(tenant), e.passedOverMS(tenant))*nsPerMS:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
@@ -65,7 +66,7 @@ func newBacklog(t *testing.T) *backlog {
 	b := &backlog{t: t}
 	b.Engine, _ = engine.Restore("a", pharmacytest.Rules, b, nil)
 	b.Begin(&wire.Entry{
-		TickMs:   backlogStart.UnixMilli(),
+		TickMs: 1, Clocks: et.Readings(backlogStart.UnixMilli()),
 		Settings: &wire.Settings{MaxInFlight: 24, WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, CallTicks: 9},
 	})
 	b.End()
@@ -91,7 +92,7 @@ func TestAnOrderThatWaitsOutItsDeadlineDoesNotBlameASystemThatIsMerelyBusy(t *te
 	for range 7 {
 		b.order() // The seventh finds no room at billing.
 	}
-	b.Begin(&wire.Entry{TickMs: backlogStart.UnixMilli() + hourMS})
+	b.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(backlogStart.UnixMilli() + hourMS)})
 	b.End()
 	record, err := pharmacytest.DecodeRecord(b.Record("h7", "o"))
 	if err != nil || record.Reason != "deadline" {
@@ -101,7 +102,7 @@ func TestAnOrderThatWaitsOutItsDeadlineDoesNotBlameASystemThatIsMerelyBusy(t *te
 
 func (b *backlog) tick(times int) {
 	for range times {
-		b.Begin(&wire.Entry{TickMs: 1})
+		b.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(b.NowMS())})
 		b.End()
 	}
 }
@@ -118,7 +119,7 @@ func TestALateBacklogInTotalOrderingFailsAboutAsFastAsItCame(t *testing.T) {
 	b := newBacklog(t)
 	b.Engine, _ = engine.Restore("a", pharmacytest.Rules, b, nil)
 	b.Begin(&wire.Entry{
-		TickMs:   backlogStart.UnixMilli(),
+		TickMs: 1, Clocks: et.Readings(backlogStart.UnixMilli()),
 		Settings: &wire.Settings{Total: true, MaxInFlight: 32768, WindowMs: hourMS, DeadlineMs: 30_000, RetentionMs: 9 * hourMS, CallTicks: 9},
 	})
 	b.End()
@@ -134,7 +135,7 @@ func TestALateBacklogInTotalOrderingFailsAboutAsFastAsItCame(t *testing.T) {
 		b.answer("formulary", `{"listed":true,"max_daily":4,"interacts":[],"controlled":false,"price_cents":0}`)
 	}
 	admitted := processorTime()
-	b.Begin(&wire.Entry{TickMs: backlogStart.UnixMilli() + 30_000})
+	b.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(backlogStart.UnixMilli() + 30_000)})
 	b.End()
 	if toAdmit, toFail := admitted-began, processorTime()-admitted; b.InFlight() > 0 || toFail > 5*toAdmit {
 		t.Errorf("it took %v to admit the orders, and %v to fail all but %d", toAdmit, toFail, b.InFlight())

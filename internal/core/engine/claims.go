@@ -93,7 +93,7 @@ func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
 		}
-		value, err := e.reading(t.Tenant, claim, tags, t.Position, t.AdmittedMs).Value()
+		value, err := e.reading(t.Tenant, claim, tags, t.Position, t.windowStartMS(e.state.Settings.GetWindowMs())).Value()
 		if err != nil {
 			e.table.fail(err)
 		}

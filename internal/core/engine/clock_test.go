@@ -10,7 +10,6 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
-	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 const (
@@ -33,28 +32,22 @@ func wantLead(t *testing.T, c *et.Cell, lead time.Duration, halt string) {
 
 func confirm(t *testing.T, c *et.Cell, lead time.Duration, want engine.Refusal) {
 	t.Helper()
-	kind := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: c.Now.Add(lead).UnixMilli()}}
+	giveTime(t, c, lead, false, want)
+}
+
+func giveTime(t *testing.T, c *et.Cell, lead time.Duration, passed bool, want engine.Refusal) {
+	t.Helper()
+	kind := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: c.Now.Add(lead).UnixMilli(), Passed: passed}}
 	if got := c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: rand.Uint64(), Kind: kind}}}); got.Refusal != want {
 		t.Fatalf("confirming a time %v ahead got %+v, want refusal %d", lead, got, want)
 	}
-}
-
-func TestAMajorityOfClocksSlewsTheTimeByAThousandthAndTwoDoNotAtAll(t *testing.T) {
-	c := et.New(t)
-	c.TickWith(time.Second, rightClocks)
-	c.TickWith(1000*time.Second, et.Clocks{50 * minute, 50 * minute, 0})
-	wantLead(t, c, 0, "")
-	c.TickWith(1000*time.Second, allOffBy(50*minute))
-	wantLead(t, c, time.Second, "")
-	c.TickWith(5000*time.Second, rightClocks)
-	wantLead(t, c, 0, "")
 }
 
 func TestAHaltedCellKeepsTimeAndFailsWhatIsLateBeforeAnythingGoesOn(t *testing.T) {
 	c := et.New(t)
 	c.Offer(c.Order("o1", "ann", "aspirin"))
 	c.WantSent("formulary", "o1")
-	c.TickWith(time.Second, et.Clocks{2 * hour, -2 * hour, 9 * day, 0, 0})
+	c.TickWith(time.Second, et.Clocks{2 * hour, 2 * hour, 2 * hour, 0, 0})
 	wantLead(t, c, 0, engine.HaltClock)
 	c.Reply("formulary", "o1", et.Free)
 	c.TickWith(minute, et.Clocks{2 * hour, -2 * hour, 0, 0, 0})
@@ -73,77 +66,12 @@ func TestAMonotonicClockThatJumpsIsNotBelieved(t *testing.T) {
 	wantLead(t, c, 0, "")
 }
 
-func TestHowAnOutageOfTwentyMinutesIsMadeUpFor(t *testing.T) {
-	for name, test := range map[string]struct {
-		before, after et.Clocks
-		lead          time.Duration
-		halt          string
-	}{
-		"right clocks":                     {rightClocks, rightClocks, 0, ""},
-		"two of three fast":                {rightClocks, et.Clocks{30 * minute, 30 * minute, 0}, 0, ""},
-		"two of three days slow":           {rightClocks, et.Clocks{-day, -day, 0}, 0, ""},
-		"two of three a little slow":       {rightClocks, et.Clocks{-minute, -minute, 0}, -minute, ""},
-		"two of three mended meanwhile":    {et.Clocks{day, day, 0}, et.Clocks{0, 0, 0}, 0, ""},
-		"all as fast as they were before":  {allOffBy(30 * minute), allOffBy(30 * minute), 0, ""},
-		"all earlier than the cell's time": {rightClocks, allOffBy(-30 * minute), -20 * minute, ""},
-		"three over an hour fast":          {rightClocks, et.Clocks{hour, hour, hour, 0, 0}, -20 * minute, engine.HaltClock},
-		"three days slow":                  {rightClocks, et.Clocks{-day, -day, -day, 0, 0}, -20 * minute, engine.HaltClock},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := et.New(t)
-			c.TickWith(0, test.before)
-			c.Outage(20*minute, test.after)
-			wantLead(t, c, test.lead, test.halt)
-			if test.halt != "" {
-				c.TickWith(0, rightClocks)
-				wantLead(t, c, 0, "")
-			}
-		})
-	}
-}
-
-func TestLateReadingsJustBeforeAnOutageDoNotMakeItSeemLonger(t *testing.T) {
-	const lag = 5 * time.Second
-	c := et.New(t)
-	c.TickWith(0, rightClocks)
-	c.Outage(minute, et.Clocks{-lag, 0, 0})
-	c.TickWith(0, rightClocks)
-	wantLead(t, c, -lag, "")
-
-	// Tasks are dated by the time that lags, so to make up the lag now would age them.
-	c.TickWith(0, et.Clocks{0, -lag, -lag, -lag, 0})
-	c.Outage(minute, rightClocks)
-	wantLead(t, c, -lag, "")
-}
-
 func TestAFastClockThatIsMendedDuringAnOutageDoesNotMakeItSeemShorter(t *testing.T) {
 	c := et.New(t)
 	c.TickWith(0, rightClocks)
 	c.TickWith(0, et.Clocks{2 * minute, 0, 0, 0, 0})
 	c.Outage(6*minute, et.Clocks{0, 0, 0})
 	wantLead(t, c, 0, "")
-}
-
-func TestClocksUnheardSinceAnOutageDoNotMakeARightClockSeemFast(t *testing.T) {
-	const lag = 10 * minute
-	c := et.New(t)
-	c.TickWith(0, rightClocks)
-	c.Outage(2*lag, et.Clocks{-lag, -lag, 0})
-	wantLead(t, c, -lag, "")
-	c.Outage(time.Second, et.Clocks{0, 0, 0})
-	wantLead(t, c, -lag, "")
-}
-
-func TestAnOutageThatFewerThanThreeClocksBearOutFailsWaitingOrdersAndAgesNoDose(t *testing.T) {
-	c := et.New(t)
-	c.Dispense(c.Order("o1", "ann", "aspirin"))
-	c.TickWith(day-10*minute, rightClocks)
-	c.Offer(c.Order("waiting", "bob", "aspirin"))
-	c.WantSent("formulary", "waiting")
-	c.Outage(time.Second, et.Clocks{-day, -day, 30 * minute})
-	c.Want("waiting", "failed deadline")
-	c.Place(c.Order("o2", "ann", "warfarin"), et.Clashing)
-	c.Want("o2", "rejected interaction")
 }
 
 func TestAnOutageThatTheClocksBearOutCountsTowardADosesDay(t *testing.T) {
@@ -153,23 +81,6 @@ func TestAnOutageThatTheClocksBearOutCountsTowardADosesDay(t *testing.T) {
 	c.Outage(20*minute, rightClocks)
 	c.Place(c.Order("o2", "ann", "warfarin"), et.Clashing)
 	c.WantSent("cabinet", "o2")
-}
-
-func TestANewCellWaitsForThreeClocksThatAgree(t *testing.T) {
-	e, err := engine.Restore("a", pharmacytest.Rules, et.Disk{}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	const rightMS, wrongMS = 1_800_000_000_000, 1_900_000_000_000
-	booted := slices.Repeat([]*wire.Uptime{{Boot: 7}}, 5)
-	e.Begin(&wire.Entry{Settings: &wire.Settings{}, Uptimes: booted, TickMs: 1, ClocksMs: []int64{wrongMS, wrongMS, rightMS, rightMS, 0}})
-	if e.Halt() != engine.HaltClock {
-		t.Errorf("it took the time %d", e.NowMS())
-	}
-	e.Begin(&wire.Entry{Uptimes: booted, TickMs: 101, ClocksMs: []int64{wrongMS, wrongMS, rightMS, rightMS, rightMS}})
-	if e.Halt() != "" || e.NowMS() != rightMS {
-		t.Errorf("it has the time %d and the halt %q", e.NowMS(), e.Halt())
-	}
 }
 
 func TestWhileTheMajorityIsUnderAnHourAwayNoDateThatEitherAllowsIsRefusedForGood(t *testing.T) {
@@ -260,9 +171,82 @@ func TestConfirmingAnEarlierTimeKeepsDosesAndDeadlines(t *testing.T) {
 func TestSettingARunningCellBackFailsItsWaitingOrdersAtOnce(t *testing.T) {
 	c := et.New(t)
 	c.Offer(c.Order("o1", "ann", "aspirin"))
-	c.TickWith(time.Second, allOffBy(-30*minute))
-	confirm(t, c, -30*minute, engine.Accepted)
+	c.TickWith(time.Second, allOffBy(-2*hour))
+	confirm(t, c, -2*hour, engine.Accepted)
 	c.Want("o1", "failed deadline")
+}
+
+func TestAStepOfTheWallClocksBringsNoDeadlineNearerOrFurther(t *testing.T) {
+	for _, step := range []time.Duration{30 * minute, -30 * minute} {
+		c := et.New(t)
+		c.Close("formulary")
+		c.Offer(c.Order("o1", "ann", "aspirin"))
+		c.TickWith(et.Deadline-5*time.Second, rightClocks)
+		c.TickWith(0, allOffBy(step))
+		wantLead(t, c, step, "")
+		c.TickWith(4*time.Second, allOffBy(step))
+		c.Want("o1", "pending")
+		c.TickWith(time.Second, allOffBy(step))
+		c.Want("o1", "failed formulary_unavailable")
+	}
+}
+
+// The order is dated 30 minutes ahead, and reads its chart once the correction for that has been taken back.
+func TestAnOrderThatWaitsWhileAStepIsMendedStillFindsTheLastDaysDoses(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.Tick(day - minute)
+	c.TickWith(0, allOffBy(30*minute))
+	c.Offer(c.Order("o2", "ann", "warfarin"))
+	c.Tick(time.Second)
+	c.Reply("formulary", "o2", et.Clashing)
+	c.Want("o2", "rejected interaction")
+}
+
+func TestAnOutageOfHoursAgesADoseOnlyOnTheOperatorsWord(t *testing.T) {
+	for passed, left := range map[bool]time.Duration{true: 14 * hour, false: day} {
+		c := et.New(t)
+		c.Dispense(c.Order("o1", "ann", "aspirin"))
+		c.Outage(10*hour, rightClocks)
+		wantLead(t, c, -10*hour, engine.HaltClock)
+		giveTime(t, c, 0, passed, engine.Accepted)
+		c.Tick(0)
+		wantCountsFor(t, c, left)
+	}
+}
+
+func TestAMovedDoseThatItsSourceDatedWhileBehindCountsForAWholeDay(t *testing.T) {
+	for name, destinationToo := range map[string]bool{"the source was behind": false, "both cells were": true} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoCells(t)
+			a.Dispense(a.Order("o1", "ann", "aspirin"))
+			a.MonotonicError = -50 * minute
+			if destinationToo {
+				b.MonotonicError = -50 * minute
+			}
+			a.Tick(50 * minute)
+			b.Tick(50 * minute)
+			move(t, a, b)
+			move(t, b, a)
+			move(t, a, b)
+			wantCountsFor(t, b, day)
+		})
+	}
+}
+
+func TestAShelterThatAMoveBringsLengthensNoLaterDoseAndOutlastsTheRetention(t *testing.T) {
+	a, b := twoCells(t)
+	a.Dispense(a.Order("o1", "ann", "aspirin"))
+	a.Outage(2*et.Retention, rightClocks)
+	confirm(t, a, 0, engine.Accepted)
+	b.Tick(2 * et.Retention)
+	move(t, a, b)
+	b.Want("o1", "dispensed")
+	wantCountsFor(t, b, day)
+	b.Dispense(b.Order("later", "bob", "aspirin"))
+	b.Tick(day)
+	b.Place(b.Order("next-day", "bob", "warfarin"), et.Clashing)
+	b.WantSent("cabinet", "next-day")
 }
 
 func TestACellIsNotSetBackToATimeWhoseDosesItHasForgotten(t *testing.T) {
@@ -270,7 +254,7 @@ func TestACellIsNotSetBackToATimeWhoseDosesItHasForgotten(t *testing.T) {
 	c.Dispense(c.Order("o1", "ann", "aspirin"))
 	c.TickWith(time.Second, rightClocks)
 	c.Outage(0, allOffBy(8*day))
-	confirm(t, c, 8*day, engine.Accepted) // The clocks and the operator are both wrong.
+	giveTime(t, c, 8*day, true, engine.Accepted) // The clocks and the operator are both wrong.
 	c.TickWith(time.Second, rightClocks)
 	confirm(t, c, 0, engine.Declined)
 	c.TickWith(day, rightClocks)
@@ -290,28 +274,6 @@ func TestAHospitalDoesNotMoveToACellWhoseTimeIsAhead(t *testing.T) {
 	copyAll(t, m, a, b)
 }
 
-func TestAHospitalDoesNotMoveToACellThatIsAheadBecauseItWasCorrected(t *testing.T) {
-	for name, sourceToo := range map[string]bool{"and the source still lags": false, "earlier than the source was": true} {
-		t.Run(name, func(t *testing.T) {
-			a, b := twoCells(t)
-			correct := func(c *et.Cell) {
-				c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_ConfirmTime{
-					ConfirmTime: &wire.ConfirmTime{TimeMs: c.NowMS() + (50 * minute).Milliseconds()},
-				}}}})
-			}
-			correct(b)
-			a.Tick(20 * time.Hour)
-			b.Tick(20 * time.Hour)
-			a.Dispense(a.Order("o1", "ann", "saline")) // In b it would look 50 minutes old.
-			if sourceToo {
-				correct(a)
-			}
-			begin(t, a, b)
-			step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.OutOfStep)
-		})
-	}
-}
-
 // thawed returns a cell whose machines were frozen for 15 minutes, in which its monotonic
 // clock stood still.
 func thawed(t *testing.T) *et.Cell {
@@ -319,7 +281,7 @@ func thawed(t *testing.T) *et.Cell {
 	c.TickWith(0, rightClocks)
 	c.MonotonicError = -15 * minute
 	c.TickWith(15*minute, rightClocks)
-	wantLead(t, c, -15*minute, "")
+	wantLead(t, c, 0, "")
 	return c
 }
 
@@ -345,7 +307,7 @@ func TestAfterAFreezeADoseIsDueIfItsSendersClockAgreesWithTheReplicas(t *testing
 	}
 }
 
-func TestADoseCountsForAWholeDayWhileTheCellMakesUpForAFreeze(t *testing.T) {
+func TestADoseCountsForAWholeDayAfterAFreeze(t *testing.T) {
 	c := thawed(t)
 	c.Dispense(c.Order("o1", "ann", "aspirin"))
 	c.TickWith(day/2, rightClocks)

@@ -15,12 +15,13 @@ func TestATypedTimeOnlyChoosesBetweenTheCellsOwnAndItsClocks(t *testing.T) {
 		typed, lead time.Duration
 		order       string
 	}{
-		"typed a while ago, and the clocks lead": {allOffBy(5 * ms), -40 * time.Second, 0, "pending"},
+		"typed a while ago, and the clocks lead": {allOffBy(5 * ms), -40 * time.Second, 5 * ms, "pending"},
 		"typed a while ago, and the clocks lag":  {allOffBy(-5 * ms), -40 * time.Second, 0, "pending"},
 		"typed ahead, and the clocks lag":        {allOffBy(-5 * ms), 4 * minute, 0, "pending"},
 		"no three clocks agree":                  {et.Clocks{-minute, 0, minute}, -40 * time.Second, 0, "pending"},
-		"nearer to the clocks":                   {allOffBy(3 * minute), 2 * minute, 3 * minute, "failed deadline"},
-		"near neither":                           {rightClocks, -20 * minute, -20 * minute, "failed deadline"},
+		"the clocks have stepped, and are right": {allOffBy(20 * minute), 18 * minute, 20 * minute, "pending"},
+		"the clocks have stepped, and are wrong": {allOffBy(20 * minute), 2 * minute, 0, "failed deadline"},
+		"the clocks are hours ahead, and right":  {allOffBy(3 * hour), 3*hour - minute, 3 * hour, "failed deadline"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := et.New(t)
@@ -29,29 +30,29 @@ func TestATypedTimeOnlyChoosesBetweenTheCellsOwnAndItsClocks(t *testing.T) {
 			confirm(t, c, test.typed, engine.Accepted)
 			wantLead(t, c, test.lead, "")
 			c.Want("o1", test.order)
+			c.TickWith(time.Second, test.clocks)
+			if lead := time.UnixMilli(c.NowMS()).Sub(c.Now); (lead-test.lead).Abs() > 5*ms || c.Halt() != "" {
+				t.Errorf("after the next tick the cell is %v ahead with halt %q", lead, c.Halt())
+			}
 		})
 	}
 }
 
-func TestManyShortStepsDoNotTakeTheTimeFarFromItsClocks(t *testing.T) {
-	for _, step := range []time.Duration{50 * minute, -50 * minute} {
-		c := et.New(t)
-		c.TickWith(0, rightClocks)
-		confirm(t, c, step, engine.Accepted)
-		confirm(t, c, 2*step, engine.Declined)
-		wantLead(t, c, step, "")
+func TestATimeThatNoThreeClocksBearOutIsDeclined(t *testing.T) {
+	c := et.New(t)
+	for _, lead := range []time.Duration{6 * minute, -6 * minute, 50 * minute, 365 * day} {
+		confirm(t, c, lead, engine.Declined)
 	}
+	c.Outage(minute, et.Clocks{-minute, 0, minute})
+	confirm(t, c, 0, engine.Declined)
+	wantLead(t, c, -minute, engine.HaltClock)
 }
 
-// From the very edge, a late reading would put the clocks out of reach. They could then be overruled, and would hold back no step.
-func TestAStepDoesNotEndWhereAWaveringReadingWouldBeFarFromIt(t *testing.T) {
-	for _, side := range []time.Duration{1, -1} {
-		c := et.New(t)
-		c.TickWith(0, rightClocks)
-		confirm(t, c, side*time.Hour, engine.Declined)
-		confirm(t, c, side*59*minute, engine.Accepted)
-		c.TickWith(0, allOffBy(-side*time.Second))
-		confirm(t, c, side*100*minute, engine.Declined)
-		wantLead(t, c, side*59*minute, "")
-	}
+func TestAFreezeAgesADoseOnTheOperatorsWord(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.MonotonicError = -15 * minute
+	c.Tick(15 * minute)
+	giveTime(t, c, 0, true, engine.Accepted)
+	wantCountsFor(t, c, day-15*minute)
 }

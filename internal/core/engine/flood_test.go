@@ -28,7 +28,7 @@ func TestAFloodThatComesAtOnceIsRefusedOrServed(t *testing.T) {
 func (r *rush) stall(ticks int) {
 	for range ticks {
 		r.nowMS += 100
-		r.Begin(&wire.Entry{TickMs: r.nowMS, Lagging: true})
+		r.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(r.nowMS), Lagging: true})
 		r.End()
 	}
 }

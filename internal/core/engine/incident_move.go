@@ -52,7 +52,7 @@ func (e *Engine) handOverIncidents(tenant string) {
 // One is returned while it is open, and while it can count against a new task.
 func (e *Engine) Relays(shim string) (relays []*wire.Relay) {
 	for _, incident := range e.state.Incidents {
-		matters := incident.Closed == nil || incident.AtMs > e.WindowStartMS(e.state.NowMs)
+		matters := incident.Closed == nil || incident.AtMs > e.WindowStartMS(tenantOf(incident))
 		if !incident.Stray || incident.Shim != shim || !matters {
 			continue
 		}

@@ -47,10 +47,10 @@ func askedAgainAfter(t *testing.T, countEvery int) (ticks int) {
 	for len(c.Epoch("cabinet").Stream) == 0 && ticks < 500 {
 		ticks++
 		c.Now = c.Now.Add(100 * time.Millisecond)
-		c.Begin(&wire.Entry{TickMs: c.Now.UnixMilli(), Lagging: ticks%countEvery > 0})
+		c.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(c.Now.UnixMilli()), Lagging: ticks%countEvery > 0})
 		c.End()
 	}
-	c.Begin(&wire.Entry{TickMs: c.Now.UnixMilli() + 100})
+	c.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(c.Now.UnixMilli() + 100)})
 	c.End()
 	if stream := c.Epoch("cabinet").Stream; len(stream) != 1 || len(stream[0].Request) > 0 {
 		t.Fatalf("the cabinet was sent %v, want one question", stream)

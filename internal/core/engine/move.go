@@ -252,8 +252,7 @@ func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Tenant: e.tenancyOrFounding(tenant), LastSlot: e.state.LastSlot,
-		InFlight: uint64(e.share.Held(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation,
-		WindowStartMs: e.WindowStartMS(e.state.NowMs), PlainWindowStartMs: e.plainWindowStartMS(),
+		InFlight: uint64(e.share.Held(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
 	}
 	for _, system := range e.systems {
 		if !system.Open && !e.mayDefer(system) {

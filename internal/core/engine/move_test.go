@@ -235,7 +235,7 @@ func TestTheDateOfAnotherCellsRecordGetsNoOtherHospitalRefused(t *testing.T) {
 	b.Tick(2 * et.Retention)
 
 	other := &wire.Move{Tenant: "h2", Version: 1, From: "a", To: "b"}
-	step(t, b, copyOf(&wire.Page{Move: other, Last: true, WindowStartMs: b.Now.UnixMilli()}), engine.Accepted)
+	step(t, b, copyOf(&wire.Page{Move: other, Last: true, NowMs: b.NowMS()}), engine.Accepted)
 	step(t, b, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: engine.HomeAfter(&wire.Home{}, other, "b")}}, engine.Accepted)
 	order := b.Order("o2", "bob", "saline")
 	order.Hospital = "h2"

@@ -90,15 +90,16 @@ func TestOnlyADateThatWrongClocksCouldExplainMayOutlastTheDestinationsRetention(
 		ahead    time.Duration
 		want     engine.Refusal
 	}{
-		{brief, brief, 64 * minute, engine.Accepted},
-		{lax, week, 7*day + 50*minute, engine.Malformed},
+		{brief, brief, 5 * minute, engine.Accepted},
+		{lax, week, 7*day - 9*minute, engine.Malformed},
 	} {
-		a := et.NewIn(t, "a", founding, test.from)
-		a.TickWith(0, allOffBy(59*minute))
+		a, b := et.NewIn(t, "a", founding, test.from), et.NewIn(t, "b", founding, test.to)
+		a.TickWith(0, allOffBy(-59*minute))
+		b.TickWith(0, allOffBy(-59*minute))
 		order := a.Order("o1", "ann", "aspirin")
 		order.OrderedAt = a.Now.Add(test.ahead).Format(time.RFC3339)
 		a.Dispense(order)
 		step(t, a, offer(&wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "b"}), engine.Accepted)
-		step(t, et.NewIn(t, "b", founding, test.to), copyOf(a.Page(et.Hospital, 0)), test.want)
+		step(t, b, copyOf(a.Page(et.Hospital, 0)), test.want)
 	}
 }

@@ -69,7 +69,7 @@ func TestASecondAttemptIsGivenACallsTimeAndNoMoreThoughMostTicksLag(t *testing.T
 		ticks := 0
 		for ; c.InDoubt() == 0 && ticks < 100; ticks++ {
 			c.Now = c.Now.Add(100 * time.Millisecond)
-			c.Begin(&wire.Entry{TickMs: c.Now.UnixMilli(), Lagging: ticks%countEvery > 0})
+			c.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(c.Now.UnixMilli()), Lagging: ticks%countEvery > 0})
 			c.End()
 		}
 		if ticks != longCallTicks {

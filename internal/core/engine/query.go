@@ -73,9 +73,9 @@ func (e *Engine) Record(tenant, id string) []byte {
 	return e.currentRecord(tenant, indexKey(tenant, id))
 }
 
-// EarliestMS returns a time that has passed both by the cell's time and by the majority of the clocks.
+// EarliestMS returns a time that has passed whether or not the recent steps of the wall clocks were right.
 func (e *Engine) EarliestMS() int64 {
-	earliestMS, _ := e.timeRange()
+	earliestMS, _ := e.clock().Range(e.state.NowMs)
 	return earliestMS
 }
 

@@ -120,9 +120,6 @@ func programOf(rules Rules, task *wire.Task) Program {
 	return program
 }
 
-// expiredMS is the latest that a record can have ended and be past its retention.
-func (e *Engine) expiredMS() int64 { return e.before(e.state.NowMs, e.retentionMS()) }
-
 // dateMS is the date of a record's request, rounded up. If that is unknown, it is the latest that could have been admitted.
 func (e *Engine) dateMS(record *wire.Task, program Program) int64 {
 	if program.Plan().Unknown {

@@ -159,7 +159,7 @@ func TestASecondDoubtLastsNoLongerInACellWhoseTicksLag(t *testing.T) {
 	ticks := uint32(0)
 	for ; len(c.Epoch("cabinet").Stream) == 0 && ticks < 100; ticks++ {
 		c.Now = c.Now.Add(100 * time.Millisecond)
-		c.Begin(&wire.Entry{TickMs: c.Now.UnixMilli(), Lagging: ticks%4 > 0})
+		c.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(c.Now.UnixMilli()), Lagging: ticks%4 > 0})
 		c.End()
 	}
 	if ticks != c.Settings().CallTicks {

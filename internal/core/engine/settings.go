@@ -42,7 +42,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 // waits until all of that has had its time.
 func (e *Engine) retentionMS() int64 {
 	s := e.state
-	if e.before(s.NowMs, s.FormerRetentionMs) < s.ShortenedAtMs {
+	if e.clock().Before(s.NowMs, s.FormerRetentionMs) < s.ShortenedAtMs {
 		return max(s.FormerRetentionMs, s.Settings.GetRetentionMs())
 	}
 	return s.Settings.GetRetentionMs()

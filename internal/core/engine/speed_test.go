@@ -29,7 +29,7 @@ func BenchmarkAnOrder(b *testing.B) {
 	now, disk := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), enginetest.Disk{}
 	e, _ := engine.Restore("a", pharmacytest.Rules, disk, nil)
 	const dayMS = 86_400_000
-	e.Begin(&wire.Entry{TickMs: now.UnixMilli(), Settings: &wire.Settings{MaxInFlight: 1 << 15, WindowMs: dayMS, DeadlineMs: dayMS, RetentionMs: 7 * dayMS}})
+	e.Begin(&wire.Entry{TickMs: 1, Clocks: enginetest.Readings(now.UnixMilli()), Settings: &wire.Settings{MaxInFlight: 1 << 15, WindowMs: dayMS, DeadlineMs: dayMS, RetentionMs: 7 * dayMS}})
 	for _, system := range []string{"formulary", "cabinet", "billing"} {
 		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})
 	}

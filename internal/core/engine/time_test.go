@@ -77,7 +77,9 @@ func TestARecordExpiresWithItsDoseAndAResendIsThenRefused(t *testing.T) {
 	if len(c.Disk) != 0 {
 		t.Errorf("the disk still holds %q", c.Disk)
 	}
-	c.Tick(-et.Retention) // Not even a clock that goes back lets it in.
+	for range 2 * et.Retention / time.Hour { // Not even clocks that go back let it in.
+		c.Tick(-time.Hour / 2)
+	}
 	if got := c.Offer(order).Refusal; got != engine.TooOld {
 		t.Errorf("the resend got refusal %d", got)
 	}

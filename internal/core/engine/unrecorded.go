@@ -48,7 +48,7 @@ func (e *Engine) mayHaveExpired(tenant string, attempt *wire.Evidence) bool {
 	}
 	goneMS := max(e.state.GoneMs, e.expiredMS())
 	if dateMS := e.tenancy(tenant).GetForgottenMs(); dateMS != 0 { // Its last cell may have had a shorter retention.
-		goneMS = max(goneMS, min(dateMS+settings.GetWindowMs(), e.WindowStartMS(e.state.NowMs)))
+		goneMS = max(goneMS, min(dateMS+settings.GetWindowMs(), e.WindowStartMS(tenant)))
 	}
 	return atMS <= goneMS+e.skewMS()
 }

@@ -10,11 +10,11 @@ type Validity struct{ NotBeforeNS, NotAfterNS int64 }
 // release what is due tomorrow. A sender's clock may be ahead of ours by as much
 // here as in the date of its request.
 //
-// When the clocks lead the cell's time, either the machines were frozen or their time server
+// After a step of the wall clocks, either the machines were frozen or their time server
 // is wrong. The cell can't tell which, but the sender has a clock too. If that has reached
 // the later of the two times, the earlier one is ruled out. It never counts for more.
 func (e *Engine) checkValidity(v Validity, sentNS int64) Receipt {
-	earliestMS, latestMS := e.timeRange()
+	earliestMS, latestMS := e.clock().Range(e.state.NowMs)
 	earliestMS = min(max(earliestMS, sentNS/nsPerMS), latestMS)
 	aheadMS := e.state.Settings.GetAheadMs()
 	switch refusal := v.check(earliestMS, aheadMS); {

@@ -31,7 +31,7 @@ func (e *Engine) View(disk Disk) *View {
 	open, trail := len(layers)-1, e.state.Trail
 	return &View{
 		rules: e.rules, table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
-		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts, parked: e.parkedPlaces(), outlivedMS: e.outlivedMS(),
+		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts, parked: e.parkedPlaces(), outlivedMS: e.outlivedMS(""),
 		forgottenMoves: e.forgottenMoves(),
 		trail:          &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks, RecordMarks: trail.RecordMarks},
 	}

@@ -77,7 +77,7 @@ func foundRush(t *testing.T, total bool, first []*wire.FirstWindow) *rush {
 	r := &rush{backlog: &backlog{t: t}, nowMS: backlogStart.UnixMilli(), answers: make([][]*wire.Command, 2), drugs: []string{"d"}}
 	r.listing = func(int) string { return et.Free }
 	r.Engine, _ = engine.Restore("a", pharmacytest.Rules, r.backlog, nil)
-	r.Begin(&wire.Entry{TickMs: r.nowMS, FirstWindows: first, Settings: &wire.Settings{
+	r.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(r.nowMS), FirstWindows: first, Settings: &wire.Settings{
 		Total: total, MaxInFlight: 32768, WindowMs: hourMS, DeadlineMs: 30_000, RetentionMs: 9 * hourMS, CallTicks: 30,
 	}})
 	r.End()
@@ -131,7 +131,7 @@ func (r *rush) step() {
 		}}})
 	}
 	r.nowMS += 100
-	r.Begin(&wire.Entry{TickMs: r.nowMS})
+	r.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(r.nowMS)})
 	r.End()
 	r.answers = append(r.answers[1:], due)
 	for _, answer := range r.answers[0] {
@@ -267,7 +267,7 @@ func TestUnderTotalOrderingAFloodIsStillRefusedDuringAShortOutage(t *testing.T) 
 		}
 		// No reply comes, and the ticks lag, so no call goes into doubt.
 		r.nowMS += 100
-		r.Begin(&wire.Entry{TickMs: r.nowMS, Lagging: true})
+		r.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(r.nowMS), Lagging: true})
 		r.End()
 	}
 	if failures := r.failures(); len(failures) > 0 {

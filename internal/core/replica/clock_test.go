@@ -4,85 +4,103 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-func TestAFastClockDoesNotSpeakForAPeerThatWasOutOfTouch(t *testing.T) {
-	const ms = time.Millisecond
-	for name, deaf := range map[string]bool{"silent": false, "deaf": true} {
-		t.Run(name, func(t *testing.T) {
-			r, p := &Replica{Config: Config{Election: 400 * ms}}, &peer{knowsUs: true}
-			// The peer's clock is right, and this replica's runs twice as fast.
-			hear := func(at, after time.Duration) {
-				r.now = at
-				r.noteUptime(p, &wire.Heartbeat{UptimeMs: (at / 2).Milliseconds(), AfterStampUs: after.Microseconds(), HearsYou: !deaf || at-after <= r.Election})
-			}
-			errorMS := func() int64 { return r.uptimeMS(r.now) + p.uptime.leadMS - (r.now / 2).Milliseconds() }
-
-			hear(1000*ms, 990*ms)
-			for at := 1100 * ms; deaf && at < 3000*ms; at += 100 * ms {
-				hear(at, 990*ms)
-			}
-			hear(3000*ms, 990*ms)
-			if r.toldTheTime(p) && errorMS() > maxUnvouchedMS {
-				t.Errorf("a tick would put the peer's uptime %d ms ahead", errorMS())
-			}
-			hear(3100*ms, 3050*ms)
-			if !r.toldTheTime(p) || errorMS() > 50 {
-				t.Errorf("after a round trip, told is %v and the error is %d ms", r.toldTheTime(p), errorMS())
-			}
-		})
-	}
+// Three replicas are heard. The third's clocks are right, and its link has taken 1.8 s each way since it was first heard.
+// That link mends just as the counters of the leader and the second jump by 3 s. The other two cases are controls.
+func TestTwoCountersThatJumpAsALinkMendsAgeNothing(t *testing.T) {
+	const slow, jump = 1800 * time.Millisecond, 3 * time.Second
+	t.Run("the link mends", func(t *testing.T) { wantNothingAged(t, slow, 0, 0) })
+	t.Run("they jump", func(t *testing.T) { wantNothingAged(t, 0, 0, jump) })
+	t.Run("both", func(t *testing.T) { wantNothingAged(t, slow, 0, jump) })
 }
 
-func TestAPeerWhoseLinkHasTurnedSlowTellsTheTimeAfterOneRoundTrip(t *testing.T) {
-	const delay = 900 * time.Millisecond
-	r, p := &Replica{Config: Config{Election: 400 * time.Millisecond}, now: time.Second}, &peer{knowsUs: true}
-	r.noteUptime(p, &wire.Heartbeat{UptimeMs: 1000, AfterStampUs: r.now.Microseconds(), HearsYou: true})
-	for r.now = 2 * time.Second; r.now <= 2*time.Second+2*delay; r.now += 100 * time.Millisecond {
-		r.noteUptime(p, &wire.Heartbeat{UptimeMs: (r.now - delay).Milliseconds(), AfterStampUs: (r.now - 2*delay).Microseconds(), HearsYou: true})
-	}
-	if !r.toldTheTime(p) || p.uptime.leadMS != 0 {
-		t.Errorf("told is %v, and the lead is %d ms", r.toldTheTime(p), p.uptime.leadMS)
-	}
-}
+// The cell only keeps time, so it needs no application.
+type (
+	idleRules struct{ engine.Rules }
+	blankDisk struct{}
+)
 
-func TestAFastClockDoesNotSpeakForAPeerThatHasYetToFindItselfDeaf(t *testing.T) {
-	const ms = time.Millisecond
-	r, p := &Replica{Config: Config{Election: 3 * time.Second}}, &peer{knowsUs: true}
-	// The peer's clock is right, and this replica's runs twice as fast.
-	for now := time.Second; now < time.Second+r.Election; now += 25 * ms {
-		r.now = 2 * now
-		r.noteUptime(p, &wire.Heartbeat{UptimeMs: now.Milliseconds(), AfterStampUs: (2 * time.Second).Microseconds(), HearsYou: true})
-		if aheadMS := r.uptimeMS(r.now) + p.uptime.leadMS - now.Milliseconds(); r.toldTheTime(p) && aheadMS > maxUnvouchedMS {
-			t.Fatalf("a tick would put the peer's uptime %d ms ahead", aheadMS)
+func (idleRules) Calls() []engine.CallSpec    { return nil }
+func (blankDisk) Get(string) ([]byte, error)  { return nil, nil }
+func (blankDisk) Next(string) (string, error) { return "", nil }
+
+func wantNothingAged(t *testing.T, delayBefore, delayAfter, jump time.Duration) {
+	const turn = 20 * time.Second
+	e, err := engine.Restore("a", idleRules{}, blankDisk{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &Replica{Config: Config{ID: 1, Boot: 1, Election: 400 * time.Millisecond}, engine: e}
+	wall := func(at time.Duration) time.Time { return time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).Add(at) }
+	wrong := func(at time.Duration) time.Duration {
+		if at >= turn {
+			return at + jump
+		}
+		return at
+	}
+	hear := func(id int, uptime, sent, stamped time.Duration) {
+		p := &r.peers[id]
+		p.heartbeat = &wire.Heartbeat{Boot: 1, ClockMs: wall(sent).UnixMilli(), UptimeMs: uptime.Milliseconds(), AfterStampUs: wrong(stamped).Microseconds(), HearsYou: true}
+		p.knowsUs, p.heartbeatAt = true, r.now
+		r.noteUptime(p, p.heartbeat)
+	}
+	settings := &wire.Settings{WindowMs: 86_400_000, DeadlineMs: 30_000, RetentionMs: 7 * 86_400_000, MaxInFlight: 1000, CallTicks: 30}
+	var most time.Duration
+	for now := 10 * time.Second; now < 30*time.Second; now += 100 * time.Millisecond {
+		r.now, r.clockUS = wrong(now), wall(now).UnixMicro()
+		delay := delayBefore
+		if now >= turn {
+			delay = delayAfter
+		}
+		if now == turn && jump > 0 {
+			r.resumedAt = r.now // The leader takes its jump for a pause.
+		}
+		hear(2, wrong(now), now, now)
+		hear(3, now-delay, now-delay, now-2*delay)
+		if entry := (&wire.Entry{Settings: settings}); r.addTick(entry) {
+			e.Begin(entry)
+			e.End()
+			if now >= turn && e.Halt() != "" {
+				t.Fatalf("at %v the cell is halted: %s", now, e.Halt())
+			}
+			most = max(most, time.UnixMilli(e.WindowStartMS("")).Sub(wall(now-24*time.Hour)))
 		}
 	}
-}
-
-// The round trip stays as long as it was, but the heartbeat's part of it has gone.
-func TestALeadThatRisesWithinItsDoubtTakesThatMuchOffTheDoubt(t *testing.T) {
-	const trip = 1800 * time.Millisecond
-	r, p := &Replica{Config: Config{Election: 400 * time.Millisecond}}, &peer{knowsUs: true}
-	for _, delay := range []time.Duration{trip / 2, 0} {
-		r.now += 2 * time.Second
-		r.noteUptime(p, &wire.Heartbeat{UptimeMs: (r.now - delay).Milliseconds(), AfterStampUs: (r.now - trip).Microseconds(), HearsYou: true})
-	}
-	if u := p.uptime; u.leadMS != 0 || u.doubtMS != 900 {
-		t.Errorf("the lead has risen from -900 to %d ms, and its doubt has gone from 1800 to %d ms", u.leadMS, u.doubtMS)
+	if most > 500*time.Millisecond {
+		t.Errorf("a dose's day would end %v early", most)
 	}
 }
 
-// Either the heartbeats have waited, or this replica's counter has gained.
-func TestATickSaysHowLongAWallClockMayHaveWaitedAndDoesNotAddThat(t *testing.T) {
-	const ms = time.Millisecond
-	r := &Replica{Config: Config{ID: 1, Election: 400 * ms}}
-	hearAll(r, 1000*ms, 1000*ms, 1000*ms)
-	hearAll(r, 1350*ms, 1050*ms, 1025*ms)
-	r.now += 10 * ms
-	var tick wire.Entry
-	if !r.addTick(&tick) || tick.ClocksMs[1] != 6060 || tick.Uptimes[1].UnvouchedMs != 300 {
-		t.Errorf("the tick is %v", &tick)
+// The peer's clock is right, and their link takes 0.9 s each way. This replica's clock runs twice as fast, from the start or after 4 s.
+func TestAFastClockDoesNotSpeakForAPeerOverASlowLink(t *testing.T) {
+	for _, fastFrom := range []time.Duration{0, 4 * time.Second} {
+		t.Run(fastFrom.String(), func(t *testing.T) { hearOverASlowLink(t, fastFrom) })
+	}
+}
+
+func hearOverASlowLink(t *testing.T, fastFrom time.Duration) {
+	const delay = 900 * time.Millisecond
+	r := &Replica{Config: Config{ID: 1, Election: 400 * time.Millisecond}}
+	ours := func(at time.Duration) time.Duration { return at + max(0, at-fastFrom) }
+	for now := 2 * time.Second; now < 10*time.Second; now += 50 * time.Millisecond {
+		r.now = ours(now)
+		saidMS := (now - delay).Milliseconds()
+		for id := 2; id <= Size; id++ {
+			p := &r.peers[id]
+			p.heartbeat = &wire.Heartbeat{ClockMs: saidMS, UptimeMs: saidMS, AfterStampUs: ours(now - 2*delay).Microseconds(), HearsYou: true}
+			p.knowsUs, p.heartbeatAt = true, r.now
+			r.noteUptime(p, p.heartbeat)
+		}
+		entry := &wire.Entry{}
+		if !r.addTick(entry) {
+			t.Fatalf("there is no tick at %v", now)
+		}
+		if got := entry.Clocks[1]; got.UptimeMs != saidMS || got.WallMs != saidMS || got.DoubtMs < delay.Milliseconds() {
+			t.Fatalf("the peer said %d a link's delay ago, and the tick has %v", saidMS, got)
+		}
 	}
 }
 
@@ -92,7 +110,7 @@ func TestAHeartbeatThatWasOvertakenTellsNoTime(t *testing.T) {
 	hearAll(r, 3000*ms, 3000*ms, 2990*ms)
 	hearAll(r, 3010*ms, 1200*ms, 1190*ms)
 	var tick wire.Entry
-	if !r.addTick(&tick) || tick.ClocksMs[1] != 8010 {
+	if !r.addTick(&tick) || tick.Clocks[1].WallMs != 8000 {
 		t.Errorf("the tick is %v", &tick)
 	}
 }
@@ -107,7 +125,7 @@ func hearAll(r *Replica, at, sent, after time.Duration) {
 	}
 }
 
-// Its doubt would be as long as this process has run. When that fell, the engine would take the time since for a mended link.
+// Its doubt would be as long as this process has run.
 func TestAHeartbeatThatAnswersNoStampTellsNoTime(t *testing.T) {
 	const ms = time.Millisecond
 	r := &Replica{Config: Config{ID: 1, Election: 400 * ms}}
@@ -115,7 +133,21 @@ func TestAHeartbeatThatAnswersNoStampTellsNoTime(t *testing.T) {
 	if hearAll(r, 3500*ms, 3500*ms, 0); r.addTick(&tick) {
 		t.Errorf("the tick is %v", &tick)
 	}
-	if hearAll(r, 3550*ms, 3550*ms, 3545*ms); !r.addTick(&tick) || tick.Uptimes[1].DoubtMs > 5 {
+	if hearAll(r, 3550*ms, 3550*ms, 3545*ms); !r.addTick(&tick) || tick.Clocks[1].DoubtMs > 5 {
 		t.Errorf("after a round trip the tick is %v", &tick)
+	}
+}
+
+func TestALeaderWaitsForAFourthClockOnlyIfTheFirstThreeAreApart(t *testing.T) {
+	const ms = time.Millisecond
+	for lead, waits := range map[time.Duration]bool{0: false, 150 * ms: false, time.Second: true, -time.Second: true} {
+		r := &Replica{Config: Config{ID: 1, Election: 400 * ms}}
+		for _, at := range []time.Duration{1000 * ms, 1200 * ms} {
+			hearAll(r, at, at, at-ms)
+			r.peers[4].heartbeat, r.peers[5].heartbeat, r.clockUS = nil, nil, (5*time.Second + at + lead).Microseconds()
+			if ticked := r.addTick(&wire.Entry{}); ticked == (waits && at == 1000*ms) {
+				t.Errorf("with a lead of %v, at %v, ticked is %v", lead, at, ticked)
+			}
+		}
 	}
 }

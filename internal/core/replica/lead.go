@@ -15,8 +15,9 @@ const (
 	// entriesInFlight is how many entries the leader aims to have uncommitted at a time. More
 	// would shorten a proposal's wait for the next entry, and cost more syncs and messages.
 	entriesInFlight = 3
-	// maxEntryBytes ends an entry after the proposal that passes it.
-	maxEntryBytes = 512 << 10
+	// maxEntryBytes ends an entry after the proposal that passes it. An entry is applied in one piece, so a
+	// longer one would keep a loaded leader from its heartbeats, and cost it the lead.
+	maxEntryBytes = maxApplyBytes
 	// maxQueuedProposals is far more than peers send unless Raft has stopped
 	// taking entries. Those that are dropped get resent.
 	maxQueuedProposals = 1 << 14
@@ -29,7 +30,7 @@ type leader struct {
 	newest [Size + 1]struct{ incarnation, seq uint64 }
 	// tickAt is zero in a new leader, whose first entry is therefore a tick.
 	tickAt time.Duration
-	// clocksDue is when its first tick may go with only three clocks. It is zero until it has had those.
+	// clocksDue is when a tick may go with only three clocks that are apart. It is zero until it has had those.
 	clocksDue time.Duration
 	// pauses counts those of this process since its last tick that were longer than the timeout.
 	pauses int

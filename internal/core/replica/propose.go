@@ -14,6 +14,9 @@ import (
 // It can be high, because a follower makes few unless the cell is busy.
 const proposalsInFlight = 6
 
+// maxProposalCommands ends a proposal after the item that passes it, since an entry can't end within one.
+const maxProposalCommands = 512
+
 // proposer gets this replica's commands into the log, each exactly once, through
 // whichever replica leads.
 type proposer struct {
@@ -84,13 +87,17 @@ func (r *Replica) propose() {
 		return
 	}
 	p.pacer.Sent(r.now)
-	var commands []*wire.Command
-	for _, item := range p.unsent {
-		commands = append(commands, item.commands()...)
+	for len(p.unsent) > 0 {
+		var commands []*wire.Command
+		taken := 0
+		for ; taken < len(p.unsent) && len(commands) < maxProposalCommands; taken++ {
+			commands = append(commands, p.unsent[taken].commands()...)
+		}
+		proposal := r.newProposal(commands)
+		p.sent, p.unsent = append(p.sent, sentProposal{proposal, p.unsent[:taken:taken], r.now}), p.unsent[taken:]
+		r.sendProposal(proposal)
 	}
-	proposal := r.newProposal(commands)
-	p.sent, p.unsent = append(p.sent, sentProposal{proposal, p.unsent, r.now}), nil
-	r.sendProposal(proposal)
+	p.unsent = nil
 }
 
 func (r *Replica) sendProposal(proposal *wire.Proposal) {

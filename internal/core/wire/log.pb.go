@@ -42,11 +42,8 @@ type Entry struct {
 	Unchartered bool `protobuf:"varint,300,opt,name=unchartered,proto3" json:"unchartered,omitempty"`
 	// Unless zero, a tick: the uptime of the leader's machine.
 	TickMs int64 `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
-	// With a tick, the uptime of each replica's machine, in the order of their ids.
-	Uptimes []*Uptime `protobuf:"bytes,42,rep,name=uptimes,proto3" json:"uptimes,omitempty"`
-	// With a tick, each replica's wall clock in the order of their ids, or zero for one
-	// that the leader does not hear.
-	ClocksMs []int64 `protobuf:"varint,41,rep,packed,name=clocks_ms,json=clocksMs,proto3" json:"clocks_ms,omitempty"`
+	// With a tick, the clocks of each replica's machine, in the order of their ids.
+	Clocks []*ClockReading `protobuf:"bytes,43,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// With a tick: the cell is slow, so this one moves the time on and counts toward no
 	// timeout. See replica/lag.go.
 	Lagging   bool        `protobuf:"varint,110,opt,name=lagging,proto3" json:"lagging,omitempty"`
@@ -153,16 +150,9 @@ func (x *Entry) GetTickMs() int64 {
 	return 0
 }
 
-func (x *Entry) GetUptimes() []*Uptime {
+func (x *Entry) GetClocks() []*ClockReading {
 	if x != nil {
-		return x.Uptimes
-	}
-	return nil
-}
-
-func (x *Entry) GetClocksMs() []int64 {
-	if x != nil {
-		return x.ClocksMs
+		return x.Clocks
 	}
 	return nil
 }
@@ -1822,7 +1812,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x99\x05\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x8c\x05\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -1831,9 +1821,8 @@ const file_log_proto_rawDesc = "" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12:\n" +
 	"\rfirst_windows\x18\xaf\x01 \x03(\v2\x14.unidose.FirstWindowR\ffirstWindows\x12!\n" +
 	"\vunchartered\x18\xac\x02 \x01(\bR\vunchartered\x12\x17\n" +
-	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12)\n" +
-	"\auptimes\x18* \x03(\v2\x0f.unidose.UptimeR\auptimes\x12\x1b\n" +
-	"\tclocks_ms\x18) \x03(\x03R\bclocksMs\x12\x18\n" +
+	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12-\n" +
+	"\x06clocks\x18+ \x03(\v2\x15.unidose.ClockReadingR\x06clocks\x12\x18\n" +
 	"\alagging\x18n \x01(\bR\alagging\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1f\n" +
@@ -1845,7 +1834,7 @@ const file_log_proto_rawDesc = "" +
 	"comparison\x12\x1e\n" +
 	"\n" +
 	"takes_over\x18\x82\x01 \x01(\bR\ttakesOver\x12\x1b\n" +
-	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksum\";\n" +
+	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksumJ\x04\b)\x10*J\x04\b*\x10+\";\n" +
 	"\vFirstWindow\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\rR\x05calls\":\n" +
@@ -1991,40 +1980,40 @@ func file_log_proto_rawDescGZIP() []byte {
 
 var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_log_proto_goTypes = []any{
-	(*Entry)(nil),       // 0: unidose.Entry
-	(*FirstWindow)(nil), // 1: unidose.FirstWindow
-	(*Comparison)(nil),  // 2: unidose.Comparison
-	(*Digest)(nil),      // 3: unidose.Digest
-	(*Settings)(nil),    // 4: unidose.Settings
-	(*Proposal)(nil),    // 5: unidose.Proposal
-	(*Command)(nil),     // 6: unidose.Command
-	(*Act)(nil),         // 7: unidose.Act
-	(*Admit)(nil),       // 8: unidose.Admit
-	(*Reply)(nil),       // 9: unidose.Reply
-	(*BadReply)(nil),    // 10: unidose.BadReply
-	(*OpenEpoch)(nil),   // 11: unidose.OpenEpoch
-	(*CloseEpoch)(nil),  // 12: unidose.CloseEpoch
-	(*Forwarded)(nil),   // 13: unidose.Forwarded
-	(*Unsent)(nil),      // 14: unidose.Unsent
-	(*Resolve)(nil),     // 15: unidose.Resolve
-	(*Placement)(nil),   // 16: unidose.Placement
-	(*Uptime)(nil),      // 17: unidose.Uptime
-	(*MoveStep)(nil),    // 18: unidose.MoveStep
-	(*Events)(nil),      // 19: unidose.Events
-	(*Testimony)(nil),   // 20: unidose.Testimony
-	(*ReplayStep)(nil),  // 21: unidose.ReplayStep
-	(*Evidence)(nil),    // 22: unidose.Evidence
-	(*Closure)(nil),     // 23: unidose.Closure
-	(*ConfirmTime)(nil), // 24: unidose.ConfirmTime
-	(*Fence)(nil),       // 25: unidose.Fence
-	(*Revocations)(nil), // 26: unidose.Revocations
-	(*Tokens)(nil),      // 27: unidose.Tokens
+	(*Entry)(nil),        // 0: unidose.Entry
+	(*FirstWindow)(nil),  // 1: unidose.FirstWindow
+	(*Comparison)(nil),   // 2: unidose.Comparison
+	(*Digest)(nil),       // 3: unidose.Digest
+	(*Settings)(nil),     // 4: unidose.Settings
+	(*Proposal)(nil),     // 5: unidose.Proposal
+	(*Command)(nil),      // 6: unidose.Command
+	(*Act)(nil),          // 7: unidose.Act
+	(*Admit)(nil),        // 8: unidose.Admit
+	(*Reply)(nil),        // 9: unidose.Reply
+	(*BadReply)(nil),     // 10: unidose.BadReply
+	(*OpenEpoch)(nil),    // 11: unidose.OpenEpoch
+	(*CloseEpoch)(nil),   // 12: unidose.CloseEpoch
+	(*Forwarded)(nil),    // 13: unidose.Forwarded
+	(*Unsent)(nil),       // 14: unidose.Unsent
+	(*Resolve)(nil),      // 15: unidose.Resolve
+	(*Placement)(nil),    // 16: unidose.Placement
+	(*ClockReading)(nil), // 17: unidose.ClockReading
+	(*MoveStep)(nil),     // 18: unidose.MoveStep
+	(*Events)(nil),       // 19: unidose.Events
+	(*Testimony)(nil),    // 20: unidose.Testimony
+	(*ReplayStep)(nil),   // 21: unidose.ReplayStep
+	(*Evidence)(nil),     // 22: unidose.Evidence
+	(*Closure)(nil),      // 23: unidose.Closure
+	(*ConfirmTime)(nil),  // 24: unidose.ConfirmTime
+	(*Fence)(nil),        // 25: unidose.Fence
+	(*Revocations)(nil),  // 26: unidose.Revocations
+	(*Tokens)(nil),       // 27: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	4,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
 	16, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	1,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	17, // 3: unidose.Entry.uptimes:type_name -> unidose.Uptime
+	17, // 3: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	5,  // 4: unidose.Entry.proposals:type_name -> unidose.Proposal
 	3,  // 5: unidose.Entry.decided:type_name -> unidose.Digest
 	2,  // 6: unidose.Entry.comparison:type_name -> unidose.Comparison

@@ -68,26 +68,17 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.Comparison.EqualVT(that.Comparison) {
 		return false
 	}
-	if len(this.ClocksMs) != len(that.ClocksMs) {
+	if len(this.Clocks) != len(that.Clocks) {
 		return false
 	}
-	for i, vx := range this.ClocksMs {
-		vy := that.ClocksMs[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.Uptimes) != len(that.Uptimes) {
-		return false
-	}
-	for i, vx := range this.Uptimes {
-		vy := that.Uptimes[i]
+	for i, vx := range this.Clocks {
+		vy := that.Clocks[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Uptime{}
+				p = &ClockReading{}
 			}
 			if q == nil {
-				q = &Uptime{}
+				q = &ClockReading{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1338,9 +1329,9 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
-	if len(m.Uptimes) > 0 {
-		for iNdEx := len(m.Uptimes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Uptimes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Clocks) > 0 {
+		for iNdEx := len(m.Clocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Clocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1349,31 +1340,8 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x2
 			i--
-			dAtA[i] = 0xd2
+			dAtA[i] = 0xda
 		}
-	}
-	if len(m.ClocksMs) > 0 {
-		var pksize2 int
-		for _, num := range m.ClocksMs {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num1 := range m.ClocksMs {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xca
 	}
 	if m.Comparison != nil {
 		size, err := m.Comparison.MarshalToSizedBufferVT(dAtA[:i])
@@ -3139,15 +3107,8 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Comparison.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.ClocksMs) > 0 {
-		l = 0
-		for _, e := range m.ClocksMs {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.Uptimes) > 0 {
-		for _, e := range m.Uptimes {
+	if len(m.Clocks) > 0 {
+		for _, e := range m.Clocks {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4193,85 +4154,9 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 41:
-			if wireType == 0 {
-				var v int64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.ClocksMs = append(m.ClocksMs, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.ClocksMs) == 0 {
-					m.ClocksMs = make([]int64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.ClocksMs = append(m.ClocksMs, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClocksMs", wireType)
-			}
-		case 42:
+		case 43:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Uptimes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Clocks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4298,8 +4183,8 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Uptimes = append(m.Uptimes, &Uptime{})
-			if err := m.Uptimes[len(m.Uptimes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Clocks = append(m.Clocks, &ClockReading{})
+			if err := m.Clocks[len(m.Clocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8128,85 +8013,9 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 41:
-			if wireType == 0 {
-				var v int64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.ClocksMs = append(m.ClocksMs, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.ClocksMs) == 0 {
-					m.ClocksMs = make([]int64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.ClocksMs = append(m.ClocksMs, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClocksMs", wireType)
-			}
-		case 42:
+		case 43:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Uptimes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Clocks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8233,8 +8042,8 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Uptimes = append(m.Uptimes, &Uptime{})
-			if err := m.Uptimes[len(m.Uptimes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Clocks = append(m.Clocks, &ClockReading{})
+			if err := m.Clocks[len(m.Clocks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -416,7 +416,10 @@ type Tenancy struct {
 	// It is zero if the cell remembers none. See engine/stay.go.
 	Stay uint64 `protobuf:"varint,14,opt,name=stay,proto3" json:"stay,omitempty"`
 	// The version of the last move that brought the tenant here with pages that were not given again.
-	Received      uint64 `protobuf:"varint,15,opt,name=received,proto3" json:"received,omitempty"`
+	Received uint64 `protobuf:"varint,15,opt,name=received,proto3" json:"received,omitempty"`
+	// What the latest pages brought for the tenant's dates, and this cell's time then.
+	Shelter       *Shelter `protobuf:"bytes,290,opt,name=shelter,proto3" json:"shelter,omitempty"`
+	ShelteredAtMs int64    `protobuf:"varint,291,opt,name=sheltered_at_ms,json=shelteredAtMs,proto3" json:"sheltered_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +566,20 @@ func (x *Tenancy) GetReceived() uint64 {
 	return 0
 }
 
+func (x *Tenancy) GetShelter() *Shelter {
+	if x != nil {
+		return x.Shelter
+	}
+	return nil
+}
+
+func (x *Tenancy) GetShelteredAtMs() int64 {
+	if x != nil {
+		return x.ShelteredAtMs
+	}
+	return 0
+}
+
 // Tenancies is what a cell knows of every tenant that has been part of a move.
 type Tenancies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -666,11 +683,11 @@ type Page struct {
 	Expired      uint64 `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
 	ForgottenMs  int64  `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	PassedOverMs int64  `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
-	// Where the source's window began when the page was read.
-	WindowStartMs int64 `protobuf:"varint,40,opt,name=window_start_ms,json=windowStartMs,proto3" json:"window_start_ms,omitempty"`
-	// How long the source keeps a history's entries, in case a wider window is put back, and where that begins.
+	// The source's time when the page was read, and how much older than they are the tenant's dates may look.
+	NowMs   int64    `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	Shelter *Shelter `protobuf:"bytes,291,opt,name=shelter,proto3" json:"shelter,omitempty"`
+	// How long the source keeps a history's entries, in case a wider window is put back.
 	KeptWindowMs int64 `protobuf:"varint,141,opt,name=kept_window_ms,json=keptWindowMs,proto3" json:"kept_window_ms,omitempty"`
-	KeptStartMs  int64 `protobuf:"varint,142,opt,name=kept_start_ms,json=keptStartMs,proto3" json:"kept_start_ms,omitempty"`
 	// The last page has all of the tenant's incidents.
 	Incidents []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// The tenant's parked tasks, encoded, from the places in its queue just before
@@ -821,23 +838,23 @@ func (x *Page) GetPassedOverMs() int64 {
 	return 0
 }
 
-func (x *Page) GetWindowStartMs() int64 {
+func (x *Page) GetNowMs() int64 {
 	if x != nil {
-		return x.WindowStartMs
+		return x.NowMs
 	}
 	return 0
+}
+
+func (x *Page) GetShelter() *Shelter {
+	if x != nil {
+		return x.Shelter
+	}
+	return nil
 }
 
 func (x *Page) GetKeptWindowMs() int64 {
 	if x != nil {
 		return x.KeptWindowMs
-	}
-	return 0
-}
-
-func (x *Page) GetKeptStartMs() int64 {
-	if x != nil {
-		return x.KeptStartMs
 	}
 	return 0
 }
@@ -1176,11 +1193,10 @@ type Standing struct {
 	LastSlot      uint64   `protobuf:"varint,5,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	ClosedSystems []string `protobuf:"bytes,6,rep,name=closed_systems,json=closedSystems,proto3" json:"closed_systems,omitempty"`
 	Incarnation   uint64   `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Where the cell's window begins, and where it would if its time had never been corrected.
-	WindowStartMs      int64 `protobuf:"varint,40,opt,name=window_start_ms,json=windowStartMs,proto3" json:"window_start_ms,omitempty"`
-	PlainWindowStartMs int64 `protobuf:"varint,41,opt,name=plain_window_start_ms,json=plainWindowStartMs,proto3" json:"plain_window_start_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The cell's time.
+	NowMs         int64 `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -1262,16 +1278,9 @@ func (x *Standing) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *Standing) GetWindowStartMs() int64 {
+func (x *Standing) GetNowMs() int64 {
 	if x != nil {
-		return x.WindowStartMs
-	}
-	return 0
-}
-
-func (x *Standing) GetPlainWindowStartMs() int64 {
-	if x != nil {
-		return x.PlainWindowStartMs
+		return x.NowMs
 	}
 	return 0
 }
@@ -1280,7 +1289,7 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
+	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\n" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
@@ -1313,7 +1322,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xc8\x04\n" +
+	"\x06COPIED\x10\x04\"\x9e\x05\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1335,13 +1344,15 @@ const file_placement_proto_rawDesc = "" +
 	"second_set\x18\f \x01(\bR\tsecondSet\x12/\n" +
 	"\x14copies_to_second_set\x18\r \x01(\bR\x11copiesToSecondSet\x12\x12\n" +
 	"\x04stay\x18\x0e \x01(\x04R\x04stay\x12\x1a\n" +
-	"\breceived\x18\x0f \x01(\x04R\breceived\"\x9e\x01\n" +
+	"\breceived\x18\x0f \x01(\x04R\breceived\x12+\n" +
+	"\ashelter\x18\xa2\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12'\n" +
+	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\"\x9e\x01\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\x9f\a\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xa5\a\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1357,10 +1368,10 @@ const file_placement_proto_rawDesc = "" +
 	" \x01(\fR\fsweptThrough\x12\x18\n" +
 	"\aexpired\x18\v \x01(\x04R\aexpired\x12!\n" +
 	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12%\n" +
-	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12&\n" +
-	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMs\x12%\n" +
-	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12#\n" +
-	"\rkept_start_ms\x18\x8e\x01 \x01(\x03R\vkeptStartMs\x12/\n" +
+	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12\x16\n" +
+	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMs\x12+\n" +
+	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12%\n" +
+	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12\x16\n" +
 	"\x06parked\x18\x1e \x03(\fR\x06parked\x12!\n" +
 	"\fparked_after\x18\x1f \x01(\x04R\vparkedAfter\x12%\n" +
@@ -1376,7 +1387,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04stay\x18& \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18' \x01(\x04R\breceived\x12\x1c\n" +
 	"\tunplanned\x18G \x01(\tR\tunplanned\x12!\n" +
-	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04seal\"e\n" +
+	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04sealJ\x04\b(\x10)J\x06\b\x8e\x01\x10\x8f\x01\"e\n" +
 	"\vStoredValue\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -1390,7 +1401,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xc1\x02\n" +
+	"\x04kind\"\x8a\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
@@ -1398,9 +1409,8 @@ const file_placement_proto_rawDesc = "" +
 	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12%\n" +
 	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystems\x12 \n" +
-	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12&\n" +
-	"\x0fwindow_start_ms\x18( \x01(\x03R\rwindowStartMs\x121\n" +
-	"\x15plain_window_start_ms\x18) \x01(\x03R\x12plainWindowStartMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_placement_proto_rawDescOnce sync.Once
@@ -1429,7 +1439,8 @@ var file_placement_proto_goTypes = []any{
 	(*MoveStep)(nil),    // 9: unidose.MoveStep
 	(*Standing)(nil),    // 10: unidose.Standing
 	(*Seal)(nil),        // 11: unidose.Seal
-	(*Incident)(nil),    // 12: unidose.Incident
+	(*Shelter)(nil),     // 12: unidose.Shelter
+	(*Incident)(nil),    // 13: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -1440,23 +1451,25 @@ var file_placement_proto_depIdxs = []int32{
 	2,  // 5: unidose.Tenancy.home:type_name -> unidose.Home
 	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
 	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
-	5,  // 8: unidose.Tenancies.list:type_name -> unidose.Tenancy
-	4,  // 9: unidose.Page.move:type_name -> unidose.Move
-	8,  // 10: unidose.Page.values:type_name -> unidose.StoredValue
-	12, // 11: unidose.Page.incidents:type_name -> unidose.Incident
-	11, // 12: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 13: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 14: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 15: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 16: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	7,  // 17: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 18: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 19: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
+	5,  // 9: unidose.Tenancies.list:type_name -> unidose.Tenancy
+	4,  // 10: unidose.Page.move:type_name -> unidose.Move
+	8,  // 11: unidose.Page.values:type_name -> unidose.StoredValue
+	12, // 12: unidose.Page.shelter:type_name -> unidose.Shelter
+	13, // 13: unidose.Page.incidents:type_name -> unidose.Incident
+	11, // 14: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 15: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 16: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 17: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 18: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	7,  // 19: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 20: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 21: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1464,6 +1477,7 @@ func file_placement_proto_init() {
 	if File_placement_proto != nil {
 		return
 	}
+	file_clock_proto_init()
 	file_incident_proto_init()
 	file_keys_proto_init()
 	file_placement_proto_msgTypes[8].OneofWrappers = []any{

@@ -227,6 +227,12 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.PassedOverMs != that.PassedOverMs {
 		return false
 	}
+	if !this.Shelter.EqualVT(that.Shelter) {
+		return false
+	}
+	if this.ShelteredAtMs != that.ShelteredAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -380,9 +386,6 @@ func (this *Page) EqualVT(that *Page) bool {
 	if this.Received != that.Received {
 		return false
 	}
-	if this.WindowStartMs != that.WindowStartMs {
-		return false
-	}
 	if len(this.Incidents) != len(that.Incidents) {
 		return false
 	}
@@ -409,10 +412,13 @@ func (this *Page) EqualVT(that *Page) bool {
 	if this.KeptWindowMs != that.KeptWindowMs {
 		return false
 	}
-	if this.KeptStartMs != that.KeptStartMs {
+	if this.PassedOverMs != that.PassedOverMs {
 		return false
 	}
-	if this.PassedOverMs != that.PassedOverMs {
+	if this.NowMs != that.NowMs {
+		return false
+	}
+	if !this.Shelter.EqualVT(that.Shelter) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -665,10 +671,7 @@ func (this *Standing) EqualVT(that *Standing) bool {
 	if this.Incarnation != that.Incarnation {
 		return false
 	}
-	if this.WindowStartMs != that.WindowStartMs {
-		return false
-	}
-	if this.PlainWindowStartMs != that.PlainWindowStartMs {
+	if this.NowMs != that.NowMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -977,6 +980,25 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShelteredAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShelteredAtMs))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Shelter != nil {
+		size, err := m.Shelter.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.PassedOverMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOverMs))
 		i--
@@ -1204,19 +1226,31 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shelter != nil {
+		size, err := m.Shelter.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.NowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowMs))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.PassedOverMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOverMs))
 		i--
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xd8
-	}
-	if m.KeptStartMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptStartMs))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.KeptWindowMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptWindowMs))
@@ -1259,13 +1293,6 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
-	}
-	if m.WindowStartMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowStartMs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Received != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Received))
@@ -1723,19 +1750,12 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PlainWindowStartMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlainWindowStartMs))
+	if m.NowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowMs))
 		i--
-		dAtA[i] = 0x2
+		dAtA[i] = 0x12
 		i--
-		dAtA[i] = 0xc8
-	}
-	if m.WindowStartMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowStartMs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0x90
 	}
 	if m.Incarnation != 0 {
 		i -= 8
@@ -1958,6 +1978,13 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.PassedOverMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOverMs))
 	}
+	if m.Shelter != nil {
+		l = m.Shelter.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShelteredAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShelteredAtMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2075,9 +2102,6 @@ func (m *Page) SizeVT() (n int) {
 	if m.Received != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Received))
 	}
-	if m.WindowStartMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowStartMs))
-	}
 	if len(m.Incidents) > 0 {
 		for _, e := range m.Incidents {
 			l = e.SizeVT()
@@ -2095,11 +2119,15 @@ func (m *Page) SizeVT() (n int) {
 	if m.KeptWindowMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptWindowMs))
 	}
-	if m.KeptStartMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptStartMs))
-	}
 	if m.PassedOverMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOverMs))
+	}
+	if m.NowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowMs))
+	}
+	if m.Shelter != nil {
+		l = m.Shelter.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2263,11 +2291,8 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 9
 	}
-	if m.WindowStartMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowStartMs))
-	}
-	if m.PlainWindowStartMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlainWindowStartMs))
+	if m.NowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3392,6 +3417,61 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shelter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shelter == nil {
+				m.Shelter = &Shelter{}
+			}
+			if err := m.Shelter.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 291:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShelteredAtMs", wireType)
+			}
+			m.ShelteredAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShelteredAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4120,25 +4200,6 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
-			}
-			m.WindowStartMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WindowStartMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incidents", wireType)
@@ -4260,25 +4321,6 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 142:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeptStartMs", wireType)
-			}
-			m.KeptStartMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeptStartMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 203:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverMs", wireType)
@@ -4298,6 +4340,61 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
+			}
+			m.NowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 291:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shelter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shelter == nil {
+				m.Shelter = &Shelter{}
+			}
+			if err := m.Shelter.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5016,11 +5113,11 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 40:
+		case 290:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
 			}
-			m.WindowStartMs = 0
+			m.NowMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5030,26 +5127,7 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WindowStartMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PlainWindowStartMs", wireType)
-			}
-			m.PlainWindowStartMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PlainWindowStartMs |= int64(b&0x7F) << shift
+				m.NowMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6228,6 +6306,61 @@ func (m *Tenancy) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shelter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shelter == nil {
+				m.Shelter = &Shelter{}
+			}
+			if err := m.Shelter.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 291:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShelteredAtMs", wireType)
+			}
+			m.ShelteredAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShelteredAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6952,25 +7085,6 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
-			}
-			m.WindowStartMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WindowStartMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incidents", wireType)
@@ -7096,25 +7210,6 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 142:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeptStartMs", wireType)
-			}
-			m.KeptStartMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeptStartMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 203:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverMs", wireType)
@@ -7134,6 +7229,61 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
+			}
+			m.NowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 291:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shelter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shelter == nil {
+				m.Shelter = &Shelter{}
+			}
+			if err := m.Shelter.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7862,11 +8012,11 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 40:
+		case 290:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WindowStartMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
 			}
-			m.WindowStartMs = 0
+			m.NowMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7876,26 +8026,7 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WindowStartMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PlainWindowStartMs", wireType)
-			}
-			m.PlainWindowStartMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PlainWindowStartMs |= int64(b&0x7F) << shift
+				m.NowMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

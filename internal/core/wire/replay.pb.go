@@ -88,10 +88,7 @@ type ReplayStep struct {
 	// Only in the others.
 	Traces []*Trace `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
 	// The name of the sender's token.
-	By string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
-	// Also in the others: of the calls that the cell remembers, or whose tasks it has not finished, the
-	// last in each system's log. Each has only its id and its time.
-	Latest        []*Evidence `protobuf:"bytes,5,rep,name=latest,proto3" json:"latest,omitempty"`
+	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,13 +149,6 @@ func (x *ReplayStep) GetBy() string {
 		return x.By
 	}
 	return ""
-}
-
-func (x *ReplayStep) GetLatest() []*Evidence {
-	if x != nil {
-		return x.Latest
-	}
-	return nil
 }
 
 // Trace is the attempts that the action logs show one task to have performed. Of those at
@@ -224,14 +214,13 @@ const file_replay_proto_rawDesc = "" +
 	"\freplay.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0fplacement.proto\"0\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\xbb\x01\n" +
+	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\x96\x01\n" +
 	"\n" +
 	"ReplayStep\x12%\n" +
 	"\x05after\x18\x01 \x01(\v2\x0f.unidose.ReplayR\x05after\x12#\n" +
 	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\x12&\n" +
 	"\x06traces\x18\x03 \x03(\v2\x0e.unidose.TraceR\x06traces\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02by\x12)\n" +
-	"\x06latest\x18\x05 \x03(\v2\x11.unidose.EvidenceR\x06latest\"U\n" +
+	"\x02by\x18\x04 \x01(\tR\x02byJ\x04\b\x05\x10\x06\"U\n" +
 	"\x05Trace\x12-\n" +
 	"\battempts\x18\x01 \x03(\v2\x11.unidose.EvidenceR\battempts\x12\x1d\n" +
 	"\n" +
@@ -261,13 +250,12 @@ var file_replay_proto_depIdxs = []int32{
 	0, // 0: unidose.ReplayStep.after:type_name -> unidose.Replay
 	3, // 1: unidose.ReplayStep.homes:type_name -> unidose.Home
 	2, // 2: unidose.ReplayStep.traces:type_name -> unidose.Trace
-	4, // 3: unidose.ReplayStep.latest:type_name -> unidose.Evidence
-	4, // 4: unidose.Trace.attempts:type_name -> unidose.Evidence
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 3: unidose.Trace.attempts:type_name -> unidose.Evidence
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_replay_proto_init() }

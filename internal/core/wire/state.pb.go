@@ -1393,7 +1393,11 @@ type Task struct {
 	// The first resend through each other door. No client is shown them. See engine/resend.go.
 	Resends []*Sending `protobuf:"bytes,170,rep,name=resends,proto3" json:"resends,omitempty"`
 	// The version of the move that brought this copy ahead of its changes to the plain values. See engine/stay.go.
-	BroughtBy     uint64 `protobuf:"varint,190,opt,name=brought_by,json=broughtBy,proto3" json:"brought_by,omitempty"`
+	BroughtBy uint64 `protobuf:"varint,190,opt,name=brought_by,json=broughtBy,proto3" json:"brought_by,omitempty"`
+	// How much further back than a plain window its own began when it was admitted.
+	LookbackMs int64 `protobuf:"varint,290,opt,name=lookback_ms,json=lookbackMs,proto3" json:"lookback_ms,omitempty"`
+	// How far the cell's time has stepped by itself since then. That brings its deadline no nearer.
+	SteppedMs     int64 `protobuf:"zigzag64,291,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1694,20 @@ func (x *Task) GetResends() []*Sending {
 func (x *Task) GetBroughtBy() uint64 {
 	if x != nil {
 		return x.BroughtBy
+	}
+	return 0
+}
+
+func (x *Task) GetLookbackMs() int64 {
+	if x != nil {
+		return x.LookbackMs
+	}
+	return 0
+}
+
+func (x *Task) GetSteppedMs() int64 {
+	if x != nil {
+		return x.SteppedMs
 	}
 	return 0
 }
@@ -3014,7 +3032,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x19\n" +
-	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\xa0\t\n" +
+	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\xe2\t\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -3060,7 +3078,11 @@ const file_state_proto_rawDesc = "" +
 	"\x05waits\x18q \x03(\v2\r.unidose.WaitR\x05waits\x12+\n" +
 	"\aresends\x18\xaa\x01 \x03(\v2\x10.unidose.SendingR\aresends\x12\x1e\n" +
 	"\n" +
-	"brought_by\x18\xbe\x01 \x01(\x04R\tbroughtByJ\x04\b\x15\x10\x16\"7\n" +
+	"brought_by\x18\xbe\x01 \x01(\x04R\tbroughtBy\x12 \n" +
+	"\vlookback_ms\x18\xa2\x02 \x01(\x03R\n" +
+	"lookbackMs\x12\x1e\n" +
+	"\n" +
+	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMsJ\x04\b\x15\x10\x16\"7\n" +
 	"\aSending\x12\x12\n" +
 	"\x04door\x18\x01 \x01(\tR\x04door\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xe4\x01\n" +

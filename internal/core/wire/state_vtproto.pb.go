@@ -765,6 +765,12 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.BroughtBy != that.BroughtBy {
 		return false
 	}
+	if this.LookbackMs != that.LookbackMs {
+		return false
+	}
+	if this.SteppedMs != that.SteppedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2338,6 +2344,20 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SteppedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SteppedMs)<<1)^uint64((m.SteppedMs>>63))))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LookbackMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookbackMs))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.BroughtBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BroughtBy))
@@ -4327,6 +4347,12 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.BroughtBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BroughtBy))
+	}
+	if m.LookbackMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LookbackMs))
+	}
+	if m.SteppedMs != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SteppedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8616,6 +8642,46 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookbackMs", wireType)
+			}
+			m.LookbackMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookbackMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 291:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteppedMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.SteppedMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15273,6 +15339,46 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookbackMs", wireType)
+			}
+			m.LookbackMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookbackMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 291:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteppedMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.SteppedMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,9 +44,9 @@ func (h *hospital) dateAdmission(o *order) {
 // recent says whether a dose was admitted within the window before some moment of a period.
 func (h *hospital) recent(dose *order, at period) certainty {
 	switch {
-	case h.Corrections.Age(dose.admitted.fromUS, at.toUS) < h.Window-h.Shorter:
+	case at.toUS < dose.admitted.fromUS+(h.Window-h.Shorter).Microseconds():
 		return yes
-	case h.Corrections.Age(dose.admitted.toUS, at.fromUS) >= h.Window+h.Longer:
+	case at.fromUS-(h.Window+h.Longer).Microseconds() >= dose.admitted.toUS:
 		return no
 	}
 	return maybe

@@ -48,7 +48,7 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 	}
 	e.Begin(&wire.Entry{
 		Settings: &wire.Settings{WindowMs: l.window.Milliseconds(), DeadlineMs: centuryMS, RetentionMs: 2 * centuryMS, MaxInFlight: 1024, CallTicks: 1},
-		TickMs:   now.UnixMilli(), ClocksMs: slices.Repeat([]int64{now.UnixMilli()}, 5),
+		TickMs:   now.UnixMilli(), Clocks: slices.Repeat([]*wire.ClockReading{{WallMs: now.UnixMilli()}}, 5),
 	})
 	for _, system := range l.app.Systems() {
 		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})

@@ -61,7 +61,7 @@ func (s scene) expectTrueTime() {
 func (s scene) expectConfirmed(stated time.Time, want engine.Refusal) {
 	s.t.Helper()
 	var answer *replica.Answer
-	s.confirmTime(s.cell, stated, func(a *replica.Answer) { answer = a })
+	s.confirmTime(s.cell, stated, true, func(a *replica.Answer) { answer = a })
 	s.await("the operator is answered", func() bool { return answer != nil })
 	s.expect(!answer.Unavailable && answer.Refusal == want, "the operator was told %+v", answer)
 }
@@ -105,30 +105,36 @@ func TestThreeClocksTenHoursOffHaltTheCellUntilTheyAreMended(t *testing.T) {
 	})
 }
 
-func TestTheTimeOutlivesEveryProcessOfARollingRestartUnderWrongClocks(t *testing.T) {
-	play(t, defaultSetup(), func(s scene) {
-		setClocks(s.cell.replicas, 50*time.Minute)
+func TestADoseOutlivesEveryProcessOfARollingRestartUnderClocksThatKeepStepping(t *testing.T) {
+	setup := defaultSetup()
+	setup.window = time.Hour
+	play(t, setup, func(s scene) {
+		o := s.wholeDay()
+		s.expectAnswer(o, s.cell.leader(), http.StatusOK)
 		for _, r := range s.cell.leaderFirst() {
 			r.crash()
-			setClocks(s.cell.replicas, r.clockError+time.Minute)
+			setClocks(s.cell.replicas, r.clockError+20*time.Minute)
 			r.start()
-			s.demandRest()
-			s.expectTrueTime()
-			s.expectAnswer(s.order(plainDrug), r, http.StatusOK)
+			s.await("the cell has followed its clocks", func() bool {
+				return r.status().Serving && (s.cell.time.lead-r.clockError).Abs() < time.Second
+			})
+			s.expectStillCounts(o, r)
 		}
 	})
 }
 
-func TestAnOutageIsMadeUpForThoughTwoOfTheOnlyThreeClocksAreWrong(t *testing.T) {
+func TestAnOutageWithTwoOfTheOnlyThreeClocksWrongEndsWhenTheOtherTwoReturn(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		three := s.cell.leaderFirst()[:3]
-		for _, wrong := range [][2]time.Duration{{8 * day, 8 * day}, {-day, -day}, {20 * time.Minute, -day}} {
+		for _, wrong := range [][2]time.Duration{{30 * time.Minute, 30 * time.Minute}, {-day, -day}, {20 * time.Minute, -day}} {
 			s.cell.switchOff(10 * time.Minute)
 			three[0].setClock(wrong[0])
 			three[1].setClock(wrong[1])
 			for _, r := range three {
 				r.start()
 			}
+			s.expectHalted()
+			s.start()
 			s.expectTrueTime()
 			s.awaitDispensed(s.placed(plainDrug))
 		}
@@ -158,7 +164,7 @@ func TestAfterDaysOffACellWaitsForItsOperatorAndReleasesNothingThatWasInFlight(t
 	})
 }
 
-func TestACellThatWasLeftBehindAdmitsOrdersDatedByTheTrueTimeAndNeverJumps(t *testing.T) {
+func TestACellThatWasLeftBehindAdmitsOrdersDatedByTheTrueTimeAndCatchesUp(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		// The clocks stand still through an outage, and are mended after it.
 		s.cell.switchOff(50 * time.Minute)
@@ -173,7 +179,7 @@ func TestACellThatWasLeftBehindAdmitsOrdersDatedByTheTrueTimeAndNeverJumps(t *te
 		s.cell.switchOff(5 * time.Minute)
 		s.start()
 		s.awaitDispensed(s.placed(plainDrug))
-		s.expect((s.cell.time.lead+50*time.Minute).Abs() < time.Second, "the cell's time is off by %v", s.cell.time.lead)
+		s.expectTrueTime()
 	})
 }
 
@@ -186,22 +192,22 @@ func TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose(t *testing.T) {
 		for _, r := range three {
 			r.start()
 		}
-		s.await("the cell serves", func() bool { return s.cell.leader() != nil && s.cell.leader().status().Serving })
+		s.expectHalted()
 		e := s.cell.leader().core.Engine()
-		s.expect(e.WindowStartMS(e.NowMS()) <= s.clock().Add(-s.setup.window).UnixMilli(), "the window has moved on by more than the outage")
+		s.expect(e.WindowStartMS("") <= s.clock().Add(-s.setup.window).UnixMilli(), "the window has moved on by more than the outage")
 	})
 }
 
-func TestTheSlewOverALongOutageIsNotTakenForATimeThatRunsAhead(t *testing.T) {
+func TestAStepOfThreeClocksDuringALongStopAgesNoDose(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
-		s.awaitDispensed(s.placed(plainDrug))
-		for _, r := range s.cell.replicas[:3] {
-			r.setClock(100 * time.Second)
-		}
-		s.wait(time.Second)
-		s.cell.stopFor(35 * time.Hour)
+		o := s.wholeDay()
+		s.expectAnswer(o, s.cell.leader(), http.StatusOK)
+		s.cell.stopFor(day - 10*time.Minute)
+		setClocks(s.cell.replicas[:3], 20*time.Minute)
 		s.start()
-		s.await("the time has slewed all the way", func() bool { return s.cell.time.lead > 90*time.Second })
+		s.await("the cell has followed its clocks", func() bool { return s.cell.time.lead > 19*time.Minute })
+		s.await("it serves", func() bool { return s.cell.leader() != nil && s.cell.leader().status().Serving })
+		s.expectStillCounts(o, s.cell.leader())
 	})
 }
 

@@ -31,7 +31,7 @@ func (p punctualProgram) Same(other engine.Program) bool {
 func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	node, core := p.rules.node, p.rules.core
 	decisive, known := node.w.decisive()
-	if !known || core == nil || node.tampered || node.cell.time.confirmed {
+	if !known || core == nil || node.tampered {
 		return p.Program.Run(task)
 	}
 	// While a snapshot is restored, the core still shows its old engine. That one's time is
@@ -41,7 +41,7 @@ func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	outcome := p.Program.Run(task)
 	// A task that has committed to a deferred call has no deadline, but no call in a lane is deferred.
 	deferred := task.Committed && p.Plan().Lanes[decisive] == ""
-	if !madeBefore && made(call) && !deferred && e.NowMS() >= task.AdmittedMs+e.Settings().GetDeadlineMs() {
+	if !madeBefore && made(call) && !deferred && e.NowMS() >= task.AdmittedMs+task.SteppedMs+e.Settings().GetDeadlineMs() {
 		node.w.fail("task %s made its decisive call after its deadline", task.Id)
 	}
 	return outcome

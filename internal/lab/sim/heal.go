@@ -27,7 +27,7 @@ func (w *world) healThree() (left []*replicaNode) {
 			return nil
 		}
 		three := fit[:replica.Size/2+1]
-		if len(c.time.wrong) > 2 || w.longOff() || c.count(func(r *replicaNode) bool { return r.hasServed }) == 0 {
+		if c.mostWereWrong() || !c.uptimesAreSound() || w.longOff() || c.count(func(r *replicaNode) bool { return r.hasServed }) == 0 {
 			// Two wrong clocks stay wrong, unless three must agree on the time.
 			for _, r := range three {
 				r.mendClocks()

@@ -44,7 +44,7 @@ var habitats = map[string]func(setup) bool{
 	"a late offer restarts a move that was undone":                           movesOften,
 	"a frozen hospital still admits orders":                                  movesOften,
 	"the leader's uptime alone measures the time":                            func(s setup) bool { return s.dwellsOn(counterGoesWrong.name) },
-	"the cell's time jumps with three clocks":                                func(s setup) bool { return s.dwellsOn(clocksJump.name) },
+	"a step of three clocks ages doses":                                      func(s setup) bool { return s.dwellsOn(clocksJump.name) },
 	"a dose counts twice when its proof comes in time":                       func(s setup) bool { return s.guessing },
 	"a reply that differs in its ref is an incident":                         func(s setup) bool { return s.guessing },
 	"only the latest shim that was asked to settle is believed": func(s setup) bool {

@@ -20,7 +20,7 @@ func (s setup) restoresAmidMoves() bool {
 // owners, each must move again, and only tasks that the cell forgot before they had acted may be missing.
 func (w *world) restoreAmidMoves() {
 	s := w.setup
-	if w.err != nil || !s.restoresAmidMoves() || w.timeWasCorrected() || w.anyCellMayLag() {
+	if w.err != nil || !s.restoresAmidMoves() || w.anyCellMayLag() {
 		return
 	}
 	c := w.anyCell()

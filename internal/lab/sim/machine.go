@@ -16,6 +16,8 @@ type machine struct {
 	// gained that share of the time.
 	gained, gainedAt time.Duration
 	share            float64
+	// fastest and slowest are the most that its wall clock has been ahead and behind.
+	fastest, slowest time.Duration
 }
 
 // counter brings the machine's clocks up to date, and reads the monotonic one.
@@ -29,6 +31,7 @@ func (r *replicaNode) counter() time.Duration {
 func (r *replicaNode) gain(by time.Duration) {
 	r.machine.gained += by
 	r.clockError += by
+	r.noteClockError()
 }
 
 func (r *replicaNode) bootName() uint64 { return r.id<<32 | r.machine.boots }
@@ -36,12 +39,13 @@ func (r *replicaNode) bootName() uint64 { return r.id<<32 | r.machine.boots }
 // resetUptime is all that a reboot does to the clocks.
 func (r *replicaNode) resetUptime() {
 	r.machine.boots, r.machine.bootedAt = r.machine.boots+1, r.counter()
+	r.cell.time.anyReboot = true
 }
 
 func (r *replicaNode) jumpCounter(by time.Duration) {
 	r.w.logf("the counter of %s jumps by %v", r, by)
 	r.gain(by)
-	r.noteWrongCounter(true)
+	r.noteWrongCounter()
 }
 
 // setRate makes the counter run that many times as fast as it should.
@@ -49,14 +53,18 @@ func (r *replicaNode) setRate(rate float64) {
 	r.counter()
 	if r.machine.share = rate - 1; rate != 1 {
 		r.w.logf("the counter of %s runs at %.2f", r, rate)
-		r.noteWrongCounter(rate > 1)
+		r.noteWrongCounter()
 	}
 }
 
-func (r *replicaNode) noteWrongCounter(fast bool) {
-	t := &r.cell.time
-	t.anyWrongCounter, t.anySlowCounter = true, t.anySlowCounter || !fast
-	r.noteWrongClock(fast)
+func (r *replicaNode) noteWrongCounter() {
+	r.cell.time.anyWrongCounter = true
+	r.noteWrongClock()
+}
+
+func (r *replicaNode) noteClockError() {
+	m := &r.machine
+	m.fastest, m.slowest = max(m.fastest, r.clockError), max(m.slowest, -r.clockError)
 }
 
 // counterGoesWrong strikes at most two machines of a cell. Three could not be told from the truth.

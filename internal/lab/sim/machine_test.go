@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 func TestAJumpOfTheLeadersCounterExpiresNothingWhileTwoReplicasAreDown(t *testing.T) {
@@ -15,11 +17,11 @@ func TestAJumpOfTheLeadersCounterExpiresNothingWhileTwoReplicasAreDown(t *testin
 		replicas[4].crash()
 		s.wait(time.Second)
 		replicas[0].jumpCounter(8 * day)
-		s.wait(time.Second)
-		s.expectTrueTime()
-		s.expectStillCounts(o, replicas[1])
+		s.expectHalted()
 
 		s.start()
+		s.expectTrueTime()
+		s.expectStillCounts(o, replicas[1])
 		replicas[0].jumpCounter(8 * day) // With the two that return, it makes no three.
 		s.wait(time.Second)
 		s.expectTrueTime()
@@ -87,25 +89,20 @@ func TestJumpsOfTheLeadersCounterThatAreShorterThanItsTimeoutDoNotAddUp(t *testi
 	})
 }
 
-func TestACellThatThreeClocksSlewedAstrayWhileItWasOffTakesTheOperatorsWord(t *testing.T) {
+func TestACellThatThreeClocksLedAstrayTakesTheOperatorsWordAgainstThem(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		s.awaitDispensed(s.placed(plainDrug))
-		for _, r := range s.cell.replicas[:3] {
-			r.setClock(100 * time.Second)
-		}
-		s.wait(time.Second)
-		// The cell stops with a tick in its logs that no replica has applied.
-		leader := s.cell.leader()
-		mend := s.cut(s.allBut(leader.process), []*process{leader.process})
-		s.wait(250 * ms)
+		setClocks(s.cell.replicas[:3], 20*time.Minute)
+		s.await("the cell has followed its clocks", func() bool { return s.cell.time.lead > 19*time.Minute })
+		s.expectConfirmed(s.clock(), engine.Accepted)
+		s.expectTrueTime()
 		s.cell.stopFor(5 * time.Hour)
-		mend()
 		s.start()
-		s.await("the time has slewed", func() bool { return s.cell.time.lead > clocksAgree })
+		s.expectTrueTime()
+		s.awaitDispensed(s.placed(plainDrug))
 	})
 }
 
-// The simulator's own check of corrections judges these. It excuses only what the fast machine hid by leaving.
 func TestAFastCounterAmongTheOnlyThreeDoesNotHoldTheTimeBackWhenOthersReturn(t *testing.T) {
 	t.Parallel()
 	for name, leaves := range map[string]int{"it stays": 2, "it leaves": 1} {
@@ -122,7 +119,7 @@ func TestAFastCounterAmongTheOnlyThreeDoesNotHoldTheTimeBackWhenOthersReturn(t *
 				replicas[3].start()
 				s.wait(2 * time.Second)
 				s.expectTrueTime()
-				s.expect(leaves == 1 || len(s.cell.time.corrections) == 0, "the cell made the corrections %v", s.cell.time.corrections)
+				s.expect(s.cell.furthest().Timekeeping().Corrections == nil, "the cell made a correction")
 			})
 		})
 	}

@@ -121,8 +121,6 @@ func (w *world) demandMove(tenant, to string) {
 	w.runMover(&moverRun{}, tenant, func(m mover.Mover) error { return m.Move(context.Background(), to) }, func(err error) {
 		switch {
 		case err == nil:
-		case errors.Is(err, mover.ErrTimesDiffer) && w.timeWasCorrected():
-			// A tenant rightly stays, for a day, in a cell whose time was corrected.
 		case (errors.Is(err, mover.ErrTimesDiffer) || errors.Is(err, mover.ErrOutOfStep)) && source.mayLag(w.cell(to)):
 			w.reached["move refused because the times differ"]++
 		case errors.Is(err, mover.ErrOutOfStep) && incidents() > before:

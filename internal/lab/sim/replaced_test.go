@@ -230,6 +230,7 @@ func TestWhatACopiedMachineMadeItsCellForgetIsKeptByTheOtherTwoAndComesBackWhole
 		r.disk, r.diskLost, r.passedAsCurrent = blankDisk(), true, false
 	}
 	s.cell.forget()
+	s.wait(time.Second) // A message that is still on its way would tell a shim of the lost history again.
 	s.loseEveryShimsMemory()
 	for _, r := range s.cell.replicas {
 		r.outlived = false

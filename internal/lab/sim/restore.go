@@ -208,7 +208,8 @@ func (c *cell) inherit(old *disk) {
 // numbers for other entries and ticks.
 func (c *cell) forget() {
 	c.restored, c.forgetful = true, true
-	c.digests, c.applied, c.time.applied = map[uint64]uint64{}, 0, 0
+	c.digests, c.applied = map[uint64]uint64{}, 0
+	c.forgetDates()
 	c.silences, c.checkedTick = map[*system]*silence{}, 0
 }
 

@@ -5,6 +5,7 @@ import "errors"
 // from11 converts format 11 to format 12.
 var from11 = []func(*disk) error{
 	refuseFenced,
+	convertTime,
 }
 
 // refuseFenced leaves a recovery to the build that began it.

@@ -22,17 +22,22 @@ func (p *Program) newConfirmTimeCommand() *cobra.Command {
 		Long: `A cell halts when three of its clocks are over an hour from its own time. That happens
 when a time server goes wrong, and when the cell starts after being off for over an hour.
 
-State the time by a clock that does not depend on the replicas' time servers. A cell
-takes it if it is within an hour of its own time, or within five minutes of three of its
-clocks, and records who said so and why.
+State the time by a clock that does not depend on the replicas' time servers. That only
+chooses between the time of three wall clocks and the time that three uptimes have kept.
+The cell takes the nearer if it is within five minutes, and records who said so and why.
 
-A later time ages histories and records only by as long as the cell was off. An earlier time
-fails the {task}s in flight that have changed nothing outside, and brings back nothing that has expired.`,
-		Example: `  {name} confirm-time run --time 2027-01-04T08:30:00Z --why "back on after the move"`,
+A later time ages no history and no record, since the cell may have been behind when it last
+served. What is recent then counts for up to a whole window from now. If you know that the cell
+has done nothing outside since its time was last right, add --passed, and it ages as it should.
+
+Any step fails the {task}s in flight that have changed nothing outside. An earlier time brings
+back nothing that has expired.`,
+		Example: `  {name} confirm-time run --time 2027-01-04T08:30:00Z --passed --why "back on after the move"`,
 		Args:    cobra.ExactArgs(1),
 	}
 	stated := cmd.Flags().Time("time", time.Time{}, []string{time.RFC3339}, "the time now, such as 2027-01-04T08:30:00Z (required)")
 	cobra.CheckErr(cmd.MarkFlagRequired("time"))
+	passed := cmd.Flags().Bool("passed", false, "attest that the cell has done nothing outside since its time was last right")
 	only := cmd.Flags().String("cell", "", "tell only this cell")
 	why := requireWhy(cmd)
 	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
@@ -45,7 +50,7 @@ fails the {task}s in flight that have changed nothing outside, and brings back n
 			cells = []config.Cell{*cell}
 		}
 		errs := inEachCell(cells, func(_ int, cell *config.Cell) error {
-			return confirmTime(ctx, *stated, *why, func(ctx context.Context, act *wire.Act) error { return operator.Act(ctx, replicas, cell, act) })
+			return confirmTime(ctx, *stated, *passed, *why, func(ctx context.Context, act *wire.Act) error { return operator.Act(ctx, replicas, cell, act) })
 		})
 		for i, cell := range cells {
 			if errs[i] == nil {
@@ -62,9 +67,9 @@ const restateAfter = 20 * time.Second
 
 // confirmTime lets the stated time run on while the cell is away, since a stale one would set the
 // cell back. All its statements are one act, so the cell takes at most one of them.
-func confirmTime(ctx context.Context, stated time.Time, why string, give func(context.Context, *wire.Act) error) error {
+func confirmTime(ctx context.Context, stated time.Time, passed bool, why string, give func(context.Context, *wire.Act) error) error {
 	for id, started := rand.Uint64()|1, time.Now(); ; {
-		confirm := &wire.ConfirmTime{TimeMs: stated.Add(time.Since(started)).UnixMilli()}
+		confirm := &wire.ConfirmTime{TimeMs: stated.Add(time.Since(started)).UnixMilli(), Passed: passed}
 		attempt, cancel := context.WithTimeout(ctx, restateAfter)
 		err := give(attempt, &wire.Act{Id: id, Why: why, Kind: &wire.Act_ConfirmTime{ConfirmTime: confirm}})
 		stale := attempt.Err() != nil

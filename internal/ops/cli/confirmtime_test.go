@@ -13,7 +13,7 @@ import (
 func TestTheStatedTimeRunsOnWhileACellIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back, ids := time.After(6*time.Minute), map[uint64]bool{}
-		err := confirmTime(t.Context(), time.Now(), "checked", func(ctx context.Context, act *wire.Act) error {
+		err := confirmTime(t.Context(), time.Now(), false, "checked", func(ctx context.Context, act *wire.Act) error {
 			ids[act.Id] = true
 			select {
 			case <-ctx.Done():
@@ -36,11 +36,11 @@ func TestConfirmingTheTimeEndsWithARefusalOrWithThePatience(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		refusal := errors.New("declined")
-		if err := confirmTime(ctx, time.Now(), "", func(context.Context, *wire.Act) error { return refusal }); err != refusal {
+		if err := confirmTime(ctx, time.Now(), false, "", func(context.Context, *wire.Act) error { return refusal }); err != refusal {
 			t.Errorf("a refusal ended as %v", err)
 		}
 		silent := func(ctx context.Context, _ *wire.Act) error { <-ctx.Done(); return ctx.Err() }
-		if err := confirmTime(ctx, time.Now(), "", silent); !errors.Is(err, context.DeadlineExceeded) {
+		if err := confirmTime(ctx, time.Now(), false, "", silent); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("silence ended as %v", err)
 		}
 	})

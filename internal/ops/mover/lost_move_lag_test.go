@@ -2,7 +2,7 @@ package mover_test
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/pharmacy"
@@ -20,7 +21,7 @@ import (
 // A lostMove is a deployment whose hospital moved from cell a to cell b in ten hours that both then lost.
 type lostMove struct{ *busyDeployment }
 
-// Pause lets no tick pass, since a cell takes a correction back only while it hears three clocks.
+// Pause lets no tick pass.
 func (lostMove) Pause(context.Context, time.Duration) error { return nil }
 
 // resumeAfterAMove resumes both cells with their memory. Each of those hospitals had a dose from cell a
@@ -51,7 +52,7 @@ func resumeAfterAMove(t *testing.T, hospitals []string, systems ...string) lostM
 	}
 	for _, resumed := range snapshots {
 		d.restore(resumed)
-		confirmTime(resumed)
+		confirmTime(resumed, len(systems) == 0)
 	}
 	return d
 }
@@ -83,20 +84,12 @@ func (d lostMove) wantCountedAfter(by time.Duration, patient string, doses int) 
 	}
 }
 
-// wantBobsDoseNotToEndEarly allows cell b to wait for its copy until the dose's day is over.
 func (d lostMove) wantBobsDoseNotToEndEarly() {
 	d.t.Helper()
 	d.wantReplayed("a")
-	if err := d.replay("b"); err == nil {
-		d.wantCountedAfter(24*time.Hour-time.Minute, "bob", 1)
-		return
-	} else if !errors.Is(err, mover.ErrTimesDiffer) {
-		d.t.Fatal(err)
-	}
-	for _, c := range d.byName {
-		c.Tick(24*time.Hour + time.Minute)
-	}
 	d.wantReplayed("b")
+	d.wantCountedAfter(24*time.Hour-time.Minute, "bob", 1)
+	d.wantCountedAfter(2*time.Minute, "bob", 0)
 }
 
 func TestADoseThatACellGaveWhileBehindToAHospitalThatHadLeftDoesNotEndEarlyInItsNewCell(t *testing.T) {
@@ -120,7 +113,7 @@ func TestAnUnbilledDoseThatACellGaveWhileBehindToAHospitalThatHadLeftDoesNotEndE
 	resumeAfterAMove(t, []string{et.Hospital, "h2"}, "formulary", "cabinet").wantBobsDoseNotToEndEarly()
 }
 
-// An order whose release had no reply yet has stored nothing, and so leaves no copy to show the lag.
+// An order whose release had no reply yet has stored nothing, and so leaves no copy.
 func TestAnUnbilledDoseDoesNotEndEarlyThoughALaterReleaseLeftNoCopy(t *testing.T) {
 	d := resumeAfterAMove(t, []string{et.Hospital, "h2"}, "formulary", "cabinet")
 	for _, system := range []string{"formulary", "cabinet"} {
@@ -128,4 +121,60 @@ func TestAnUnbilledDoseDoesNotEndEarlyThoughALaterReleaseLeftNoCopy(t *testing.T
 		d.logs[system] += strings.NewReplacer("behind", "later", "bob", "cy").Replace(lines[len(lines)-1])
 	}
 	d.wantBobsDoseNotToEndEarly()
+}
+
+func TestAnUnbilledDoseDoesNotEndEarlyThoughAThousandLaterReleasesLeftNoCopy(t *testing.T) {
+	d := resumeAfterAMove(t, []string{et.Hospital, "h2"}, "formulary", "cabinet")
+	for _, system := range []string{"formulary", "cabinet"} {
+		lines := slices.Collect(strings.Lines(d.logs[system]))
+		for i := range 1024 {
+			d.logs[system] += strings.NewReplacer("behind", fmt.Sprint("later", i), "bob", fmt.Sprint("cy", i)).Replace(lines[len(lines)-1])
+		}
+	}
+	d.wantBobsDoseNotToEndEarly()
+}
+
+// Cell c remembers both moves. Each of the others has had its time corrected.
+func TestTwoCellsThatSwappedHospitalsInTheLostTimeCanBothBeginTheirReplays(t *testing.T) {
+	d := deploy(t)
+	moverOf := func(hospital string) mover.Mover {
+		return mover.Mover{App: pharmacy.Definition, Cells: d, Tenant: hospital, Say: t.Logf, Copied: func(mover.Progress) {}, Untold: func(string, error) {}}
+	}
+	move := func(hospital, to string) {
+		if err := moverOf(hospital).Move(t.Context(), to); err != nil {
+			t.Fatal(err)
+		}
+	}
+	d.dispense("a", "kept")
+	move("h2", "b")
+	order := d.byName["b"].Order("other", "bob", "saline")
+	order.Hospital = "h2"
+	d.byName["b"].Offer(order)
+	for _, cell := range d.byName {
+		cell.Tick(time.Minute)
+	}
+	snapshots := []*et.Cell{d.byName["a"].Backup(), d.byName["b"].Backup()}
+	move("h1", "b")
+	move("h2", "a")
+	d.byName["c"].Tick(10 * time.Hour)
+	now := d.byName["c"].Now
+	for _, resumed := range snapshots {
+		resumed.Now, resumed.MonotonicError = now, resumed.Now.Sub(now)
+		d.restore(resumed)
+		resumed.TickWith(time.Second, make(et.Clocks, 5))
+		confirm := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: resumed.Now.UnixMilli()}}
+		resumed.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 77, Kind: confirm}}})
+	}
+	begin := func(cell, awaited string) error {
+		fence, err := mover.RecallHomes(t.Context(), d, cell)
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.begin(cell, fence)
+		return moverOf(awaited).CopyAgain(t.Context(), cell)
+	}
+	_ = begin("b", "h1") // Cell a has yet to learn of the moves.
+	if errA, errB := begin("a", "h2"), begin("b", "h1"); errA != nil || errB != nil {
+		t.Errorf("a copy is refused:\n%v\n%v", errA, errB)
+	}
 }

@@ -34,7 +34,7 @@ var ErrUnplanned = errors.New("this build's rules can't plan it, and what it did
 var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
 
 // ErrTimesDiffer is why a tenant may not go to a cell that would age its histories.
-var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, or the source's was corrected within the last day, so what is recent would stop counting early")
+var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, so what is recent would stop counting early")
 
 // Cells reaches each cell by name. Every method resends until it has an answer.
 type Cells interface {
@@ -169,13 +169,13 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return err
 	}
 	move := source.Tenant.Move
-	if engine.TooFarAhead(destination.PlainWindowStartMs, source.WindowStartMs) {
+	if engine.TooFarAhead(destination.NowMs, source.NowMs) {
 		// The destination may only have been slow to answer.
 		later, err := m.Cells.Standing(ctx, source.Cell, m.Tenant)
 		if err != nil {
 			return err
 		}
-		source.WindowStartMs = later.WindowStartMs
+		source.NowMs = later.NowMs
 	}
 	switch {
 	case move != nil && move.To != to:
@@ -184,7 +184,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return m.giveUp(ctx, move, m.errInDoubt(source))
 	case len(destination.ClosedSystems) > 0:
 		return m.giveUp(ctx, move, fmt.Errorf("cell %s has no shim for %s, so %ss would fail there", to, strings.Join(destination.ClosedSystems, ", "), m.App.Words.Task))
-	case engine.TooFarAhead(destination.PlainWindowStartMs, source.WindowStartMs):
+	case engine.TooFarAhead(destination.NowMs, source.NowMs):
 		return m.giveUp(ctx, move, ErrTimesDiffer)
 	case move == nil:
 		move = &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}

@@ -159,7 +159,7 @@ func (m Mover) copyAgain(ctx context.Context, destination *wire.Standing) error 
 	if err != nil {
 		return err
 	}
-	if engine.TooFarAhead(destination.PlainWindowStartMs, source.WindowStartMs) {
+	if engine.TooFarAhead(destination.NowMs, source.NowMs) {
 		return ErrTimesDiffer
 	}
 	c := m.beginCopy(engine.MoveInto(home, source.Cell), source, destination)

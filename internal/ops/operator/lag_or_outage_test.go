@@ -24,7 +24,7 @@ func (w *ward) releaseAndReboot(lag, off time.Duration, beforeTheReboot func()) 
 	beforeTheReboot()
 	w.MonotonicError = 0 // A new boot's uptime may begin anywhere.
 	w.Outage(off, make(et.Clocks, 5))
-	w.confirm(w.Now)
+	w.confirm(w.Now, false)
 	return left
 }
 
@@ -50,7 +50,7 @@ func TestADoseCountsForAWholeDayIfTheTimeIsConfirmedBeforeAResumedCellIsRebooted
 		w := newWard(t)
 		left := w.releaseAndReboot(lost, time.Minute, func() {
 			w.TickWith(time.Second, make(et.Clocks, 5))
-			w.confirm(w.Now)
+			w.confirm(w.Now, false)
 		})
 		w.wantCountsFor("bob", left.Add(24*time.Hour).Sub(w.Now))
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
-	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 )
 
@@ -32,7 +31,7 @@ func TestTheLostTimeAgesADoseThoughABillWasLateAndAnotherOrdersLineIsMissing(t *
 			w.Tick(100 * time.Millisecond)
 			w.answer("billing", billed)
 			w.resume(snapshot)
-			w.confirmAndUnfence(w.lacking(system, 0, "a:1:h1:other:"+system+":1"))
+			w.attestAndUnfence(w.lacking(system, 0, "a:1:h1:other:"+system+":1"))
 			w.Tick(13*time.Hour + 29*time.Minute)
 			w.wantCounted("bob", 1, 0)
 			w.Tick(2 * time.Minute)
@@ -75,13 +74,13 @@ func TestAFreeDoseWhoseLineIsMissingCountsForAWholeDayThoughAnEarlierLeadersCloc
 	w.wantCounted("bob", 1, 0)
 }
 
-func TestAPromptBillShowsThatADoseWhoseLineIsMissingLeftBeforeTheLostTime(t *testing.T) {
+func TestTheLostTimeAgesADoseWhoseLineIsMissing(t *testing.T) {
 	w := newWard(t)
 	w.dispense("kept", "bob", et.Priced)
 	snapshot := w.Backup()
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
-	w.confirmAndUnfence(w.lacking("cabinet", 0, "a:1:h1:kept:cabinet:1"))
+	w.attestAndUnfence(w.lacking("cabinet", 0, "a:1:h1:kept:cabinet:1"))
 	w.Tick(13*time.Hour + 29*time.Minute)
 	w.wantCounted("bob", 1, 0)
 	w.Tick(2 * time.Minute)
@@ -92,7 +91,6 @@ func TestTheLostTimeAgesADoseThoughTheCellRemembersNoCall(t *testing.T) {
 	wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall(t, et.Deadline+time.Second)
 }
 
-// The snapshot's only order is in flight, and no line shows how far behind the cell was when it came.
 func TestTheLostTimeAgesADoseThoughTheSnapshotsOnlyOrderWasWaiting(t *testing.T) {
 	wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall(t, 0)
 }
@@ -109,11 +107,11 @@ func wantLostTimeAgesADoseAfterAnOrderThatMadeNoCall(t *testing.T, waited time.D
 	w.dispense("lost", "ann", et.Free)
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
-	w.confirmAndUnfence()
+	w.attestAndUnfence()
 	w.wantCountsFor("ann", 13*time.Hour+30*time.Minute)
 }
 
-func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCellIsShownNoLineOfItsOwn(t *testing.T) {
+func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughItWasTheCellsFirst(t *testing.T) {
 	w := newWard(t)
 	snapshot, early := w.Backup(), w.Order("early", "bob", "saline")
 	w.dispense("lost", "ann", et.Free)
@@ -122,10 +120,6 @@ func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCellI
 	w.Offer(early) // No witness has spoken yet.
 	w.answer("formulary", et.Free)
 	w.finish()
-	w.beforeStep = func(step *wire.ReplayStep) error {
-		step.Latest = nil
-		return nil
-	}
 	w.confirmAndUnfence()
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
@@ -164,13 +158,12 @@ func TestALoggedDoseIsWithinItsLimitThoughTheTimeWasConfirmedOverTheLostTimeAndT
 	w.dispense("lost", "bob", et.Free)
 	state := w.Lookup("lost").State
 	w.resume(snapshot)
-	w.confirmAndUnfence()
+	w.attestAndUnfence()
 	if now := w.Lookup("lost").State; now != state || w.OpenIncidents() != 0 {
 		t.Errorf("it was %s, and is now %s, with the incidents %v", state, now, w.Incidents())
 	}
 }
 
-// The last line is the later resend's, which shows less lag than the earlier one needs.
 func TestTheEarlierOfTwoResendsThatCameWhileTheCellsTimeWasBehindCountsForAWholeDay(t *testing.T) {
 	w := newWard(t)
 	w.dispense("kept", "ann", et.Free)
@@ -192,4 +185,31 @@ func TestTheEarlierOfTwoResendsThatCameWhileTheCellsTimeWasBehindCountsForAWhole
 	w.confirmAndUnfence()
 	w.Tick(23*time.Hour + 30*time.Minute - 21*time.Second)
 	w.wantCounted("bob", 1, 0)
+}
+
+// The machines are resumed with their memory, ten hours behind, and take an order that had been waiting at its sender.
+// They are then rebooted, which puts their clocks right. In the control, the cell hears right clocks before that.
+func TestADoseCountsForAWholeDayThoughItsResumedCellIsRebootedWhileBehind(t *testing.T) {
+	const lost = 10 * time.Hour
+	play := func(t *testing.T, beforeTheReboot func(*ward)) {
+		w := newWard(t)
+		snapshot, order := w.Backup(), w.Order("o", "bob", "saline")
+		w.Tick(lost)
+		w.resume(snapshot)
+		w.Stamps = false
+		w.TickWith(time.Second, et.Clocks{-lost, -lost, -lost, -lost, -lost})
+		w.Dispense(order)
+		left := w.Now
+		beforeTheReboot(w)
+		w.Outage(time.Minute, make(et.Clocks, 5))
+		w.confirm(w.Now, false)
+		for w.Now.Sub(left) < 24*time.Hour {
+			if len(w.Doses("bob", w.LastPosition()).Doses) == 0 {
+				t.Fatalf("the dose no longer counts after %v", w.Now.Sub(left))
+			}
+			w.Tick(time.Hour)
+		}
+	}
+	t.Run("control", func(t *testing.T) { play(t, func(w *ward) { w.TickWith(time.Second, make(et.Clocks, 5)) }) })
+	t.Run("rebooted first", func(t *testing.T) { play(t, func(*ward) {}) })
 }

@@ -81,15 +81,20 @@ func (w *ward) resume(snapshot *et.Cell) {
 }
 
 // confirmAndUnfence has the clocks halt the cell and a witness fence it. The operator comes half an hour later.
-func (w *ward) confirmAndUnfence(edits ...func(*operator.Replay)) {
+func (w *ward) confirmAndUnfence(edits ...func(*operator.Replay)) { w.confirmThen(false, edits...) }
+
+// attestAndUnfence is for an operator who knows that the cell has done nothing since its time was right.
+func (w *ward) attestAndUnfence(edits ...func(*operator.Replay)) { w.confirmThen(true, edits...) }
+
+func (w *ward) confirmThen(passed bool, edits ...func(*operator.Replay)) {
 	w.restore(w.Cell)
 	w.TickWith(30*time.Minute, make(et.Clocks, 5))
-	w.confirm(w.Now)
+	w.confirm(w.Now, passed)
 	w.unfence(edits...)
 }
 
-func (w *ward) confirm(stated time.Time) {
-	confirm := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: stated.UnixMilli()}}
+func (w *ward) confirm(stated time.Time, passed bool) {
+	confirm := &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{TimeMs: stated.UnixMilli(), Passed: passed}}
 	w.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: confirm}}})
 }
 
@@ -101,7 +106,7 @@ func TestADoseCountsFromItsReleaseThoughTheTimeWasConfirmedOverTheLostTime(t *te
 	w.dispense("lost", "ann", et.Free)
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
-	w.confirmAndUnfence()
+	w.attestAndUnfence()
 	w.Tick(13*time.Hour + 29*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
 	w.Tick(time.Minute)
@@ -146,7 +151,7 @@ func TestTheLostTimeAgesADoseThoughThereIsNothingToReplay(t *testing.T) {
 	snapshot := w.Backup()
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
-	w.confirmAndUnfence()
+	w.attestAndUnfence()
 	w.wantCountsFor("bob", 13*time.Hour+30*time.Minute)
 }
 
@@ -166,7 +171,7 @@ func TestADoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughItsLineH
 }
 
 func TestLostTimeOfUnderAnHourAgesADoseAsFarAsThreeClocksBearItOut(t *testing.T) {
-	for name, tooFar := range map[string]time.Duration{"the step is right": 0, "it goes too far": 8 * time.Minute} {
+	for name, tooFar := range map[string]time.Duration{"the step is right": 0, "the typed time is too late": 4 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			w := newWard(t)
 			w.dispense("kept", "bob", et.Free)
@@ -175,7 +180,7 @@ func TestLostTimeOfUnderAnHourAgesADoseAsFarAsThreeClocksBearItOut(t *testing.T)
 			w.resume(snapshot)
 			w.restore(w.Cell)
 			w.TickWith(0, et.Clocks{0, 0, 0, tooFar, tooFar})
-			w.confirm(w.Now.Add(tooFar))
+			w.confirm(w.Now.Add(tooFar), true)
 			w.unfence()
 			w.TickWith(23*time.Hour+38*time.Minute, make(et.Clocks, 5))
 			w.wantCounted("bob", 1, 0)
@@ -195,14 +200,14 @@ func TestTheLostTimeAgesADoseThoughABillWasMadeLateInIt(t *testing.T) {
 	w.Tick(100 * time.Millisecond)
 	w.answer("billing", billed)
 	w.resume(snapshot)
-	w.confirmAndUnfence()
+	w.attestAndUnfence()
 	w.Tick(13*time.Hour + 29*time.Minute)
 	w.wantCounted("bob", 1, 0)
 	w.Tick(2 * time.Minute)
 	w.wantCounted("bob", 0, 0)
 }
 
-func TestABillShowsThatADoseLeftWhileTheCellsTimeWasBehindIfTheCabinetsLogLacksIt(t *testing.T) {
+func TestABilledDoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTheCabinetsLogLacksIt(t *testing.T) {
 	w := newWard(t)
 	w.Offer(w.Order("waiting", "bob", "saline"))
 	w.answer("formulary", et.Priced)
@@ -222,7 +227,7 @@ func TestTheLostTimeAgesADoseThoughTheSnapshotHadNoOrder(t *testing.T) {
 	w.dispense("lost", "ann", et.Free)
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
-	w.confirmAndUnfence()
+	w.attestAndUnfence()
 	w.wantCountsFor("ann", 13*time.Hour+30*time.Minute)
 }
 
@@ -277,7 +282,7 @@ func TestAForgottenDoseCountsForAWholeDayThoughTheStepOverTheLostTimeWentTooFar(
 			w.resume(snapshot)
 			w.restore(w.Cell)
 			w.TickWith(0, et.Clocks{0, 0, 0, tooFar, tooFar})
-			w.confirm(w.Now.Add(tooFar))
+			w.confirm(w.Now.Add(tooFar), false)
 			w.unfence()
 			w.TickWith(24*time.Hour-time.Second, make(et.Clocks, 5))
 			w.wantCounted("ann", 1, 0)

@@ -36,7 +36,7 @@ func TestTheLostTimeAgesADoseThoughTheReplayIsRunTwice(t *testing.T) {
 	w.dispense("lost", "cyd", et.Free)
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
-	w.confirmAndUnfence(w.afterAFirstRun)
+	w.attestAndUnfence(w.afterAFirstRun)
 	w.wantCountsFor("bob", 13*time.Hour+29*time.Minute)
 }
 

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"maps"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,10 +74,8 @@ type Machine struct {
 	Boot  uint64
 	Error time.Duration
 	Down  bool
-	// Delay is how long its link to the leader takes each way. Its uptime is read that much too low.
+	// Delay is how long its link to the leader takes each way. Its clocks are read that much too low.
 	Delay time.Duration
-	// Waited is how long its last heartbeat took beyond that. Its wall clock is read that much too low.
-	Waited time.Duration
 }
 
 // New returns a cell in which each system has an open epoch, with both abilities.
@@ -97,7 +96,7 @@ func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*w
 	}
 	c := &Cell{t: t, name: name, Disk: Disk{}, Now: time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)}
 	c.Engine = c.restore()
-	c.commit(&wire.Entry{Settings: settings, Placement: founding, TickMs: c.Now.UnixMilli()})
+	c.commit(&wire.Entry{Settings: settings, Placement: founding, TickMs: 1, Clocks: Readings(c.Now.UnixMilli())})
 	for _, system := range engine.Systems(pharmacytest.Rules) {
 		c.Open(system, Ordered|Settle)
 	}
@@ -124,31 +123,34 @@ func (c *Cell) Found(founding *wire.Placement) {
 	c.commit(&wire.Entry{Placement: founding})
 }
 
+// Readings are those of five right machines at that time.
+func Readings(nowMS int64) []*wire.ClockReading {
+	return slices.Repeat([]*wire.ClockReading{{WallMs: nowMS, UptimeMs: nowMS}}, 5)
+}
+
 // Tick applies an entry that moves the time on.
 func (c *Cell) Tick(by time.Duration) {
 	c.t.Helper()
-	c.TickWith(by, nil)
+	c.TickWith(by, make(Clocks, 5))
 }
 
 // Clocks says how far each replica's wall clock is ahead of Now. Those that it leaves
 // out are not heard.
 type Clocks []time.Duration
 
-// TickWith is Tick from a leader that also gives the wall clocks.
+// TickWith is Tick with wall clocks that may be wrong.
 func (c *Cell) TickWith(by time.Duration, clocks Clocks) {
 	c.t.Helper()
 	c.Now = c.Now.Add(by)
-	entry := &wire.Entry{TickMs: c.Now.Add(c.MonotonicError).UnixMilli()}
-	for i, machine := range c.Machines {
-		entry.Uptimes = append(entry.Uptimes, &wire.Uptime{
-			Boot: machine.Boot, LeadMs: (machine.Error - machine.Delay).Milliseconds(), DoubtMs: 2 * machine.Delay.Milliseconds(),
-			UnvouchedMs: machine.Waited.Milliseconds(),
-		})
-		if i < len(clocks) && machine.Down {
-			entry.ClocksMs = append(entry.ClocksMs, 0)
-		} else if i < len(clocks) {
-			entry.ClocksMs = append(entry.ClocksMs, c.Now.Add(clocks[i]+machine.Error-machine.Waited).UnixMilli())
+	entry := &wire.Entry{TickMs: 1}
+	for i, ahead := range clocks {
+		machine, reading := c.Machines[i], &wire.ClockReading{}
+		if said := c.Now.Add(machine.Error - machine.Delay); !machine.Down {
+			reading = &wire.ClockReading{
+				WallMs: said.Add(ahead).UnixMilli(), Boot: machine.Boot, UptimeMs: said.Add(c.MonotonicError).UnixMilli(), DoubtMs: 2 * machine.Delay.Milliseconds(),
+			}
 		}
+		entry.Clocks = append(entry.Clocks, reading)
 	}
 	c.commit(entry)
 }

@@ -1,0 +1,124 @@
+package celltime
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A date can look older than it is, and then an entry would stop counting early. A shelter makes up for that:
+//
+//   - A correction follows a step forward in which no time is known to have passed. Corrections add up.
+//   - The margin follows a tick whose time may have been behind, because its readings were late or far apart.
+//   - A move brings one shelter that stands for all of its source's.
+//
+// A step back needs none. What was dated before it lasts longer.
+
+const (
+	// minMarginMS keeps the window exact in a healthy cell.
+	minMarginMS = 1000
+	// maxCorrections bounds the state, however often the clocks step.
+	maxCorrections = 64
+)
+
+// allowFor notes that the time may be lagMS behind the true one.
+func (c Clock) allowFor(lagMS, nowMS int64) {
+	if lagMS > minMarginMS {
+		c.Margin = Cover(c.Margin, &wire.Shelter{LengthMs: lagMS, ThroughMs: nowMS + lagMS})
+	}
+}
+
+// correct notes a step of the time to nowMS.
+func (c Clock) correct(stepMS, nowMS int64) {
+	if stepMS > 0 {
+		c.Corrections = append(c.Corrections, &wire.Shelter{LengthMs: stepMS, ThroughMs: nowMS})
+		if len(c.Corrections) > maxCorrections {
+			c.Corrections[1].LengthMs += c.Corrections[0].LengthMs
+			c.Corrections = slices.Delete(c.Corrections, 0, 1)
+		}
+		return
+	}
+	// Clocks that step and are mended leave the earlier dates as old as they look.
+	c.takeBack(min(-stepMS, c.SteppedMs))
+	for _, correction := range c.Corrections {
+		shorten(correction, correction.ThroughMs-nowMS)
+	}
+	c.dropEmpty()
+}
+
+// takeBack shortens the corrections by that much in all, from the latest on.
+func (c Clock) takeBack(byMS int64) {
+	for _, correction := range slices.Backward(c.Corrections) {
+		byMS -= shorten(correction, byMS)
+	}
+	c.dropEmpty()
+}
+
+// shorten takes up to byMS off the end of a correction, and returns how much that was.
+func shorten(correction *wire.Shelter, byMS int64) int64 {
+	byMS = min(max(byMS, 0), correction.LengthMs)
+	correction.LengthMs, correction.ThroughMs = correction.LengthMs-byMS, correction.ThroughMs-byMS
+	return byMS
+}
+
+func (c Clock) dropEmpty() {
+	c.Corrections = slices.DeleteFunc(c.Corrections, func(s *wire.Shelter) bool { return s.LengthMs == 0 })
+}
+
+// Before returns the latest date that was surely durationMS old when the time was atMS.
+func (c Clock) Before(atMS, durationMS int64) int64 {
+	return shelter(c.corrected(0, atMS, durationMS), c.Margin)
+}
+
+// BeforeArrival is Before for the dates that another cell gave, and that came with a shelter when
+// this cell's time was arrivedMS. The corrections until then are not theirs.
+func (c Clock) BeforeArrival(atMS, durationMS int64, brought *wire.Shelter, arrivedMS int64) int64 {
+	return shelter(c.corrected(arrivedMS, atMS, durationMS), brought)
+}
+
+// corrected goes back through the corrections that were made between two times.
+func (c Clock) corrected(sinceMS, atMS, durationMS int64) int64 {
+	thenMS := atMS - durationMS
+	for _, correction := range slices.Backward(c.Corrections) {
+		if sinceMS < correction.ThroughMs && correction.ThroughMs <= atMS {
+			thenMS = shelter(thenMS, correction)
+		}
+	}
+	return thenMS
+}
+
+// shelter returns the latest date that is surely no later than thenMS in truth.
+func shelter(thenMS int64, s *wire.Shelter) int64 {
+	if s != nil && thenMS < s.ThroughMs {
+		return thenMS - s.LengthMs
+	}
+	return thenMS
+}
+
+// Cover returns a shelter that does the work of both. Either may be nil.
+func Cover(a, b *wire.Shelter) *wire.Shelter {
+	if a == nil && b == nil {
+		return nil
+	}
+	return &wire.Shelter{LengthMs: max(a.GetLengthMs(), b.GetLengthMs()), ThroughMs: max(a.GetThroughMs(), b.GetThroughMs())}
+}
+
+// LastSheltered returns the latest date that has a shelter of this cell's own.
+func (c Clock) LastSheltered() (throughMS int64) {
+	for _, correction := range c.Corrections {
+		throughMS = max(throughMS, correction.ThroughMs)
+	}
+	return max(throughMS, c.Margin.GetThroughMs())
+}
+
+// Forget drops the margin once nothing that it shelters is in a window, and the other shelters once
+// nothing that they shelter is kept.
+func (c Clock) Forget(outlivedMS, expiredMS int64) {
+	if c.Margin.GetThroughMs() <= outlivedMS {
+		c.Margin = nil
+	}
+	if c.Brought.GetThroughMs() <= expiredMS {
+		c.Brought = nil
+	}
+	c.Corrections = slices.DeleteFunc(c.Corrections, func(s *wire.Shelter) bool { return s.ThroughMs <= expiredMS })
+}

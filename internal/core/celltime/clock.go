@@ -1,0 +1,145 @@
+// Package celltime turns the clocks of a cell's five machines into the cell's time.
+//
+// The time dates what the cell admits. It is what three wall clocks agree on, found afresh at each
+// tick, so no error adds up. While they disagree it goes on by three uptimes. If those disagree too,
+// the cell halts until either kind agrees again.
+//
+// How old a date is, is another matter. A step of the wall clocks that the uptimes deny moves the
+// time, and ages nothing: see age.go. docs/guarantees.md has the bounds, and search_test.go holds
+// them against the true time.
+package celltime
+
+import "larchfield.example/unidose/internal/core/wire"
+
+const (
+	cellSize = 5
+	majority = 3
+	// toleranceMS is how far apart clocks may be and still agree.
+	toleranceMS = 4000
+	// MaxStepMS is how far the wall clocks may move the time without an operator's word.
+	MaxStepMS = 3_600_000
+	// wrongMS is how far a wall clock is off before an operator is told. A late reading is never that late.
+	wrongMS = 10_000
+	// doubtedForMS is how long a step that nobody has confirmed may have been a wrong one.
+	doubtedForMS = 24 * 3_600_000
+	// maxClockMS, in the year 2109, keeps a time within an int64 of nanoseconds.
+	maxClockMS = 1 << 42
+)
+
+// A Clock is what a cell knows of the time. Its owner keeps the time itself, and passes that in.
+type Clock struct{ *wire.Timekeeping }
+
+// Halted reports whether the cell can't tell the time.
+func (c Clock) Halted() bool {
+	return c.State != wire.Timekeeping_BY_WALLS && c.State != wire.Timekeeping_BY_UPTIMES
+}
+
+// Tick takes the readings of the five machines, and returns the new time. stepMS is the part
+// of the change in which no time passed. It is negative if the time was set back.
+func (c Clock) Tick(lastMS int64, readings []*wire.ClockReading) (nowMS, stepMS int64) {
+	var space [cellSize]machine
+	heard := c.hear(space[:0], readings)
+	walls, holdover := agree(heard, machine.wall), agree(heard, machine.holdover)
+	if holdover.latestMS < lastMS-toleranceMS {
+		holdover = agreement{} // No counter runs back.
+	}
+	c.State, nowMS = c.judge(lastMS, walls, holdover), lastMS
+	switch c.State {
+	case wire.Timekeeping_BY_WALLS:
+		nowMS, stepMS = c.followWalls(lastMS, walls, heard)
+		c.allowFor(walls.latestMS-nowMS, nowMS)
+	case wire.Timekeeping_BY_UPTIMES, wire.Timekeeping_LONG_STEP:
+		nowMS = max(lastMS, holdover.earliestMS)
+		c.setMachines(heard, holdover, false)
+		c.allowFor(holdover.latestMS-nowMS, nowMS)
+	}
+	c.noteReadings(nowMS, walls, heard)
+	if nowMS > c.SteppedAtMs+doubtedForMS {
+		c.SteppedMs, c.SteppedAtMs = 0, 0
+	}
+	return nowMS, stepMS
+}
+
+// judge returns the state for a tick.
+func (c Clock) judge(lastMS int64, walls, holdover agreement) wire.Timekeeping_State {
+	founding := c.State == wire.Timekeeping_FOUNDING
+	switch {
+	case founding && walls.found:
+		return wire.Timekeeping_BY_WALLS
+	case founding:
+		return wire.Timekeeping_FOUNDING
+	case !walls.found && !holdover.found:
+		return wire.Timekeeping_NO_AGREEMENT
+	case !walls.found, c.overrules(walls, holdover):
+		return wire.Timekeeping_BY_UPTIMES
+	case abs(walls.earliestMS-lastMS) <= MaxStepMS:
+		return wire.Timekeeping_BY_WALLS
+	case !holdover.found:
+		return wire.Timekeeping_LONG_OUTAGE
+	case abs(walls.earliestMS-holdover.earliestMS) <= MaxStepMS:
+		return wire.Timekeeping_BY_WALLS
+	}
+	return wire.Timekeeping_LONG_STEP
+}
+
+// overrules reports whether the wall clocks are still about as wrong as when an operator overruled them.
+func (c Clock) overrules(walls, holdover agreement) bool {
+	return holdover.found && abs(walls.earliestMS-holdover.earliestMS-c.OverruledMs) < abs(c.OverruledMs)/2
+}
+
+// followWalls takes the time from the wall clocks, and notes whether they have stepped.
+func (c Clock) followWalls(lastMS int64, walls agreement, heard []machine) (nowMS, stepMS int64) {
+	nowMS = max(lastMS, walls.earliestMS)
+	if walls.latestMS < lastMS-toleranceMS {
+		nowMS, stepMS = walls.earliestMS, walls.earliestMS-lastMS
+	}
+	if leadMS := c.setMachines(heard, walls, true); leadMS > 0 && stepMS == 0 {
+		// A longer lead is the uptimes' error, since the last tick had none beyond the tolerance.
+		stepMS = min(leadMS, nowMS-lastMS+toleranceMS)
+	}
+	if c.OverruledMs = 0; stepMS != 0 {
+		c.correct(stepMS, nowMS)
+		c.SteppedMs, c.SteppedAtMs = c.SteppedMs+stepMS, nowMS
+	}
+	return nowMS, stepMS
+}
+
+func (c Clock) noteReadings(nowMS int64, walls agreement, heard []machine) {
+	doubts := make([]int64, 0, cellSize)
+	for _, m := range heard {
+		m.OffsetMs, doubts = m.wallMS-nowMS, append(doubts, m.doubtMS)
+	}
+	if len(doubts) > 0 {
+		c.WaitMs = median(doubts) / 2 // A doubt is a round trip.
+	}
+	if c.WallsOffsetMs = nil; walls.found {
+		offsetMS := walls.earliestMS - nowMS
+		c.WallsOffsetMs = &offsetMS
+	}
+}
+
+// Range holds both the time, and what that would be without the recent steps. Either may be the true one.
+func (c Clock) Range(nowMS int64) (earliestMS, latestMS int64) {
+	return min(nowMS, nowMS-c.SteppedMs), max(nowMS, nowMS-c.SteppedMs)
+}
+
+// Offset returns how far a machine's wall clock was ahead of the time when it was last heard, and
+// whether it needs mending. It is measured against the time without the steps that nobody has confirmed.
+func (c Clock) Offset(machine int) (offsetMS int64, wrong bool) {
+	if machine >= len(c.Machines) {
+		return 0, false
+	}
+	offsetMS = c.Machines[machine].OffsetMs + c.SteppedMs
+	return offsetMS, abs(offsetMS) > wrongMS
+}
+
+// At returns the time at the moment when a machine has that uptime, which is after the last tick.
+// It lags as the ticks do, or a task on slow links would lose that much of its deadline.
+func (c Clock) At(nowMS int64, machine int, boot uint64, uptimeMS int64) int64 {
+	if machine >= len(c.Machines) || !isSet(c.Machines[machine], boot) {
+		return nowMS
+	}
+	return max(nowMS, c.Machines[machine].HoldoverBaseMs+uptimeMS-c.WaitMs)
+}
+
+func abs(n int64) int64 { return max(n, -n) }

@@ -1,0 +1,99 @@
+package celltime_test
+
+import (
+	"testing"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	second = 1000
+	minute = 60 * second
+	hour   = 60 * minute
+	day    = 24 * hour
+)
+
+// A move is one tick of a script.
+type move struct {
+	after int64
+	// walls and counters say how far ahead each machine's clocks are from now on.
+	walls, counters [5]int64
+	down            []int
+	reboot          bool
+}
+
+func all(ms int64) [5]int64 { return [5]int64{ms, ms, ms, ms, ms} }
+
+func (w *world) play(m move) {
+	for i := range w.machines {
+		w.machines[i].wallMS, w.machines[i].counterMS = m.walls[i], m.counters[i]
+	}
+	if w.onlyDown(m.down...); m.reboot {
+		w.rebootAll()
+	}
+	w.tick(m.after)
+}
+
+func TestWhatTheCellMakesOfItsClocks(t *testing.T) {
+	const walls, uptimes = wire.Timekeeping_BY_WALLS, wire.Timekeeping_BY_UPTIMES
+	two, outage := []int{3, 4}, int64(20*minute)
+	for name, test := range map[string]struct {
+		moves []move
+		state wire.Timekeeping_State
+		// lead is how far the time is ahead in the end, and early how much older than it is the first date looks.
+		lead, early int64
+	}{
+		"two walls are fast":                   {[]move{{walls: [5]int64{day, day}}}, walls, 0, 0},
+		"two of the only three are":            {[]move{{after: minute, walls: [5]int64{day, day}, down: two}}, uptimes, 0, 0},
+		"one of the only three is 5 s slow":    {[]move{{after: minute, walls: [5]int64{-5 * second}, down: two}}, uptimes, 0, 0},
+		"so is its counter":                    {[]move{{after: minute, walls: [5]int64{-5 * second}, counters: [5]int64{-5 * second}, down: two}}, wire.Timekeeping_NO_AGREEMENT, -minute, -minute},
+		"all walls step":                       {[]move{{after: second, walls: all(50 * minute)}}, walls, 50 * minute, 0},
+		"and are mended":                       {[]move{{walls: all(50 * minute)}, {after: hour, walls: all(50 * minute)}, {}}, walls, 0, 0},
+		"they step back":                       {[]move{{walls: all(-50 * minute)}}, walls, -50 * minute, -50 * minute},
+		"they step by over an hour":            {[]move{{after: minute, walls: all(61 * minute)}}, wire.Timekeeping_LONG_STEP, 0, 0},
+		"and that is mended":                   {[]move{{after: minute, walls: all(61 * minute)}, {after: day}}, walls, 0, 0},
+		"all counters jump":                    {[]move{{after: second, counters: all(8 * day)}, {after: day, counters: all(8 * day)}}, walls, 0, 0},
+		"a stop of days":                       {[]move{{after: 3 * day}}, walls, 0, 0},
+		"an outage":                            {[]move{{after: outage, reboot: true}}, walls, 0, 0},
+		"an outage of over an hour":            {[]move{{after: 2 * hour, reboot: true}}, wire.Timekeeping_LONG_OUTAGE, -2 * hour, -2 * hour},
+		"an outage, and two of three fast":     {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}}, wire.Timekeeping_NO_AGREEMENT, -outage, -outage},
+		"and then the other two return":        {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}, {walls: [5]int64{hour, hour}}}, walls, 0, 0},
+		"an outage, and all fast":              {[]move{{after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, 30 * minute},
+		"an outage, and all fast till mended":  {[]move{{after: outage, reboot: true, walls: all(30 * minute)}, {}}, walls, 0, 0},
+		"an outage, and all as fast as before": {[]move{{walls: all(30 * minute)}, {after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld()
+			firstMS := w.nowMS
+			w.tick(second)
+			for _, m := range test.moves {
+				w.play(m)
+			}
+			early := w.Before(w.nowMS, w.trueMS-firstMS) - firstMS
+			if w.State != test.state || w.nowMS-w.trueMS != test.lead || early != test.early {
+				t.Errorf("it is %v and %d ms ahead, and the first date looks %d ms older than it is", w.State, w.nowMS-w.trueMS, early)
+			}
+		})
+	}
+}
+
+func TestANewCellWaitsForThreeWallClocksThatAgree(t *testing.T) {
+	w := blankWorld()
+	if w.play(move{walls: [5]int64{day, day}, down: []int{4}}); !w.Halted() {
+		t.Errorf("it took the time %d", w.nowMS)
+	}
+	if w.play(move{walls: [5]int64{day, day}}); w.Halted() || w.nowMS != w.trueMS {
+		t.Errorf("it is %v, and %d ms ahead", w.State, w.nowMS-w.trueMS)
+	}
+}
+
+func TestEndlessStepsKeepTheStateSmallAndAgeNothing(t *testing.T) {
+	w := newWorld()
+	firstMS := w.nowMS
+	for i := range int64(1000) {
+		w.play(move{after: second, walls: all(i * minute)})
+	}
+	if len(w.Corrections) > 64 || w.Before(w.nowMS, w.trueMS-firstMS) != firstMS {
+		t.Errorf("there are %d corrections, and the first date looks %d ms older than it is", len(w.Corrections), w.Before(w.nowMS, w.trueMS-firstMS)-firstMS)
+	}
+}

@@ -1,0 +1,69 @@
+package celltime
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// typingMS is how far the time that an operator states may be from the one that it confirms.
+const typingMS = 5 * 60_000
+
+// Choose returns the step to the time that an operator means. A typed time is never exact, so it only
+// chooses among the times that three clocks bear out. Neither a mistyped year nor a bad time server
+// can then make a long step alone.
+func (c Clock) Choose(nowMS, statedMS int64) (stepMS int64, err error) {
+	var steps []int64
+	if !c.Halted() || c.State == wire.Timekeeping_LONG_STEP {
+		steps = append(steps, 0, -c.SteppedMs)
+	}
+	if c.WallsOffsetMs != nil {
+		steps = append(steps, *c.WallsOffsetMs)
+	}
+	if len(steps) == 0 {
+		return 0, errors.New("no three of the cell's clocks agree; set them, and it goes on by itself or can be told the time")
+	}
+	typedMS := min(max(statedMS, 0), maxClockMS) - nowMS
+	stepMS = slices.MinFunc(steps, func(a, b int64) int { return cmp.Compare(abs(a-typedMS), abs(b-typedMS)) })
+	if abs(stepMS-typedMS) > typingMS {
+		return 0, fmt.Errorf("that is over five minutes from any time that three of the cell's clocks bear out, of which the nearest is %s; set the clocks first if they are wrong",
+			Format(nowMS+stepMS))
+	}
+	if abs(stepMS) <= toleranceMS {
+		return 0, nil
+	}
+	return stepMS, nil
+}
+
+// Confirm takes a step that Choose has returned, and ends a halt. A step forward ages nothing, since the
+// cell may have been behind when it gave its last dates. passed is the operator's word that it was not,
+// and covers the recent steps that the cell has taken by itself.
+func (c Clock) Confirm(nowMS, stepMS int64, passed bool) {
+	if stepMS < 0 || stepMS > 0 && !passed {
+		c.correct(stepMS, nowMS+stepMS)
+	}
+	if passed && stepMS >= 0 {
+		c.takeBack(c.SteppedMs)
+	}
+	for _, m := range c.Machines {
+		m.HoldoverBaseMs, m.SteadyBaseMs, m.OffsetMs = m.HoldoverBaseMs+stepMS, m.SteadyBaseMs+stepMS, m.OffsetMs-stepMS
+		// They have not measured the outage, so the step is not theirs.
+		m.Set = m.Set && c.State != wire.Timekeeping_LONG_OUTAGE
+	}
+	c.State, c.OverruledMs, c.SteppedMs, c.SteppedAtMs = wire.Timekeeping_BY_UPTIMES, 0, 0, 0
+	if c.WallsOffsetMs == nil {
+		return
+	}
+	if *c.WallsOffsetMs -= stepMS; abs(*c.WallsOffsetMs) > toleranceMS {
+		c.OverruledMs = *c.WallsOffsetMs
+	} else {
+		c.State = wire.Timekeeping_BY_WALLS
+	}
+}
+
+// Format writes a time for an operator.
+func Format(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

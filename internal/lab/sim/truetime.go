@@ -1,0 +1,259 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/celltime"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/workload"
+)
+
+// These are the bounds of docs/guarantees.md on how long an entry of a history counts.
+const (
+	mostEarly          = time.Second
+	mostEarlyAfterStep = 30 * time.Second
+	mostLate           = 45 * time.Second
+)
+
+// timeWatch holds a cell's time against the true one, which only the simulator knows.
+type timeWatch struct {
+	// unsteady are the replicas whose clocks may go wrong, and wrong those that have.
+	unsteady []*replicaNode
+	wrong    map[*replicaNode]bool
+	// byUnsteadiness has all five, the unsteady ones first.
+	byUnsteadiness []*replicaNode
+	// Both clocks of a machine are read from its counter.
+	anyWrongCounter, anyReboot bool
+	// misfounded says that three clocks were wrong before every replica had the time.
+	misfounded bool
+	// hadGap says that a tick may have heard no machine whose uptime the cell knew. boots are those that it last knew.
+	hadGap bool
+	boots  [replica.Size]uint64
+	// told says that the operator has tried to set the time.
+	told bool
+
+	// applied is the furthest entry that was checked, and lead is how far the cell's time was ahead of the true one then.
+	applied uint64
+	lead    time.Duration
+	// tick is the latest of those entries that is one.
+	tick *wire.Entry
+	// worstError is the most that it was off, either way, while the cell was not halted.
+	worstError time.Duration
+	// sheltered is the most by which its shelters could have lengthened a window.
+	sheltered time.Duration
+	// sent has, for each admitted_at that the cell has given since restoredAt, the latest first sending of such a task.
+	sent       map[int64]time.Time
+	restoredAt time.Time
+}
+
+func (c *cell) mostWereWrong() bool { return len(c.time.wrong) > 2 }
+
+// uptimesAreSound reports whether the cell has known every machine's uptime all along, and none has been wrong.
+func (c *cell) uptimesAreSound() bool {
+	t := &c.time
+	return !t.anyReboot && !t.anyWrongCounter && !slices.Contains(t.boots[:], 0)
+}
+
+// byThree returns the most that three of the cell's wall clocks have each been off, by some measure.
+func (c *cell) byThree(measure func(*machine) time.Duration) time.Duration {
+	var errors []time.Duration
+	for _, r := range c.replicas {
+		r.counter()
+		errors = append(errors, measure(&r.machine))
+	}
+	slices.Sort(errors)
+	return errors[len(errors)-3]
+}
+
+// forgetDates follows a restore, after which the cell knows nothing of the dates that it gave in the lost time.
+func (c *cell) forgetDates() { c.time.applied, c.time.sent, c.time.restoredAt = 0, nil, c.w.clock() }
+
+// checkTime follows each entry that a replica is the first to apply.
+func (c *cell) checkTime(r *replicaNode) {
+	w, t, e := c.w, &c.time, r.core.Engine()
+	if r.last.Applied <= t.applied || r.tampered || e.AllTicks() == 0 {
+		return
+	}
+	ticked := c.noteTick(r.last.Applied)
+	t.applied, t.lead = r.last.Applied, time.UnixMilli(e.NowMS()).Sub(w.clock())
+	c.noteBoots(e.Timekeeping())
+	c.checkShelters(e.Timekeeping())
+	if e.Halt() == engine.HaltClock {
+		w.reached["entries applied while halted for the clock"]++
+		if ticked && c.faulty() <= 2 && !c.mayNeedItsOperator() {
+			w.fail("cell %s is halted, though only %d of its machines are faulty", c.name, c.faulty())
+		}
+		return
+	}
+	t.worstError = max(t.worstError, t.lead.Abs())
+	if t.lead > c.byThree(func(m *machine) time.Duration { return m.fastest })+500*ms {
+		w.fail("the time of cell %s is %v ahead, which no three of its clocks have been", c.name, t.lead)
+	}
+	if ticked {
+		c.checkAges(e)
+	}
+}
+
+// noteTick finds the last tick among the entries that are new, and reports whether there is one.
+func (c *cell) noteTick(through uint64) bool {
+	for index := through; index > c.time.applied; index-- {
+		if entry := c.committed(index); entry.TickMs != 0 {
+			c.time.tick = entry
+			return true
+		}
+	}
+	return false
+}
+
+// committed returns the entry that most disks have at an index.
+func (c *cell) committed(index uint64) *wire.Entry {
+	entry, most := &wire.Entry{}, 0
+	for _, r := range c.replicas {
+		term := r.disk.term(index)
+		if holders := c.count(func(other *replicaNode) bool { return other.disk.term(index) == term }); term != 0 && holders > most {
+			entry, most = &wire.Entry{}, holders
+			if entry.UnmarshalVT(r.disk.entries[index-r.disk.head.GetBaseIndex()-1].Data) != nil {
+				entry.Reset()
+			}
+		}
+	}
+	return entry
+}
+
+// faulty counts the machines that the last tick did not hear, or that have had a wrong clock.
+func (c *cell) faulty() int {
+	return c.count(func(r *replicaNode) bool { return c.time.wrong[r] || c.time.tick.Clocks[r.id-1].WallMs == 0 })
+}
+
+func (c *cell) noteBoots(k *wire.Timekeeping) {
+	t, unknown := &c.time, 0
+	for i, m := range k.Machines {
+		if t.boots[i] != m.Boot {
+			unknown++
+		}
+		if t.boots[i] = m.Boot; !m.Set {
+			t.boots[i] = 0
+		}
+	}
+	t.hadGap = t.hadGap || t.anyReboot && unknown > 2
+}
+
+// misled reports whether the cell may have had nothing but wrong clocks to go by.
+func (c *cell) misled() bool {
+	return c.time.misfounded || c.mostWereWrong() && (c.time.hadGap || c.time.anyWrongCounter)
+}
+
+// checkAges fails if the cell takes a task to be older than it truly is, and so would end its entries early.
+func (c *cell) checkAges(e *engine.Engine) {
+	allowed := mostEarly
+	if c.mostWereWrong() {
+		allowed = mostEarlyAfterStep
+	}
+	if c.misled() {
+		allowed += c.byThree(func(m *machine) time.Duration { return m.fastest }) + c.byThree(func(m *machine) time.Duration { return m.slowest })
+	}
+	clock, worst := celltime.Clock{Timekeeping: e.Timekeeping()}, int64(0)
+	for admittedMS, sentAt := range c.time.sent {
+		if age := c.w.clock().Sub(sentAt) + allowed; age <= c.w.setup.window {
+			worst = max(worst, clock.Before(e.NowMS(), age.Milliseconds())-admittedMS)
+		}
+	}
+	if worst > 0 {
+		c.w.fail("cell %s takes a task to be %v older than it is", c.name, allowed+time.Duration(worst)*ms)
+	}
+}
+
+// checkShelters fails if entries would count for longer than the clocks' faults excuse. The audit then holds the cell to its shelters.
+func (c *cell) checkShelters(k *wire.Timekeeping) {
+	t := &c.time
+	margin, corrected := time.Duration(k.Margin.GetLengthMs())*ms, time.Duration(0)
+	if margin > 0 {
+		c.w.reached["window widened for late readings"]++
+	}
+	if margin > mostLate {
+		c.w.fail("cell %s widens its window by %v", c.name, margin)
+	}
+	swing := c.byThree(func(m *machine) time.Duration { return m.fastest + m.slowest })
+	if t.anyWrongCounter && len(t.wrong) > 1 {
+		swing += c.w.now // Two slow counters among the only three look like a step.
+	}
+	for _, made := range k.Corrections {
+		c.w.reached["time corrected"]++
+		length := time.Duration(made.LengthMs) * ms
+		if corrected += length; !t.told && (swing == 0 || length > 2*swing+2*clocksAgree) {
+			c.w.fail("cell %s lets %v age nothing, though it could tell that they had passed", c.name, length)
+		}
+	}
+	t.sheltered = max(t.sheltered, margin+corrected)
+}
+
+// noteAdmission is told of every record that a client gets.
+func (w *world) noteAdmission(j *job) {
+	t := &w.cell(j.record.Cell).time
+	if t.sent == nil {
+		t.sent = map[int64]time.Time{}
+	}
+	if j.sentAt.After(t.restoredAt) && j.sentAt.After(t.sent[j.record.AdmittedMs]) {
+		t.sent[j.record.AdmittedMs] = j.sentAt
+	}
+}
+
+// checkRefusedDate fails if a task got a final refusal for a date that was right.
+// A majority of wrong clocks is an excuse only if the cell had nothing else to go by.
+func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal, sentAt time.Time) {
+	datedAt := time.Unix(0, j.program.Plan().DatedNS)
+	// A replica whose own clock is wrong goes by its peers', whose readings come too late
+	// for a limit of under a second.
+	unaided := r.cell.time.wrong[r] && refusal == engine.TooNew && w.setup.ahead < time.Second
+	if unaided || r.cell.misled() {
+		return
+	}
+	if refusal == engine.TooNew && datedAt.Before(sentAt.Add(w.setup.ahead)) {
+		w.fail("%s refused task %s as too new, and it is not", r, j.ID)
+	}
+	if refusal == engine.TooOld && w.clock().Sub(datedAt) < w.setup.window-2*clocksAgree && w.setup.retention > day {
+		w.fail("%s refused task %s as too old, and it is not", r, j.ID)
+	}
+}
+
+// unheardClock names a healed replica whose clock, as it is now, the last tick did not carry.
+// Until there is none, a cell that was misled can rightly refuse a new task.
+func (w *world) unheardClock(broken []*replicaNode) string {
+	for _, c := range w.cells {
+		if !c.misled() {
+			continue
+		}
+		machines := c.furthest().Timekeeping().Machines
+		for i, r := range c.replicas {
+			heard := i < len(machines) && c.time.tick.GetClocks()[i].GetWallMs() > 0 &&
+				(time.Duration(machines[i].OffsetMs)*ms+c.time.lead-r.clockError).Abs() < 500*ms
+			if !heard && !slices.Contains(broken, r) {
+				return "no tick carries the clock of " + r.name
+			}
+		}
+	}
+	return ""
+}
+
+// allowForWrongTime relaxes the audit by the shelters that the cells had. If most of a cell's clocks
+// were wrong, it also does by as much as its time was seen to be off.
+func (w *world) allowForWrongTime(evidence *workload.Evidence) {
+	for _, c := range w.cells {
+		evidence.Longer += c.time.sheltered
+		if c.mostWereWrong() {
+			evidence.WrongBy = max(evidence.WrongBy, c.time.worstError)
+		}
+	}
+	// An entry may have been judged by another time than the one that admitted it.
+	evidence.Longer, evidence.Shorter = evidence.Longer+2*evidence.WrongBy, 2*evidence.WrongBy
+}
+
+// mayLag reports whether the cell is behind the other by about all that a move allows.
+func (c *cell) mayLag(other *cell) bool { return other.time.lead-c.time.lead > 9*time.Second }
+
+func (w *world) anyCellMayLag() bool {
+	return slices.ContainsFunc(w.cells, func(c *cell) bool { return slices.ContainsFunc(w.cells, c.mayLag) })
+}
