@@ -28,14 +28,15 @@ func grantCharters(d *config.Deployment, cells ...config.Cell) error {
 }
 
 // TakeCharter brings a replica its charter from the deployment's own folder, if its data folder is
-// elsewhere. It is spent there first, so there are never two.
+// elsewhere. It is spent there first, so none is left there, even if the data folder began as a copy.
 func TakeCharter(d *config.Deployment, replica config.Replica) error {
 	from := dataFolder(d.Dir, replica.Name)
 	if held, err := charter.Held(from, d.ID, replica.Name); !held {
 		return err
 	}
-	if here, _ := charter.Held(replica.Data, d.ID, replica.Name); here {
-		return nil
+	first, err := os.Stat(from)
+	if own, _ := os.Stat(replica.Data); err != nil || os.SameFile(first, own) {
+		return err
 	}
 	if err := charter.Spend(from); err != nil {
 		return err
