@@ -33,10 +33,10 @@ Seeds now seldom catch the planted bug "one clock's word for an outage ages dose
 **Was still open:** while a slow machine is among the only three, an order can outlast its deadline by a true clock (`slow_machine_test.go`). The ticks are the same
 as with two fast machines, when the order must not fail, so no rule is right for both.
 
-**Reviewed.** A second engineer ran a random search of the engine, with one or two wrong machines, changing sets of three, reboots and confirmed times, and read
+**Reviewed.** A second model ran a random search of the engine, with one or two wrong machines, changing sets of three, reboots and confirmed times, and read
 how the leader's readings meet the longer timeouts. That found [N53](N53-lag-taken-for-an-outage.md), [N54](N54-short-jumps-add-up.md) and
 [N55](N55-false-debt-hides-a-true-one.md). The replaced planted bug and the simulator's excuse for gaps were read, and are as strict. The old planted bug's scenario still runs.
 
-Another engineer judged what is still open, by reading, and agrees. Say that the formulary answers when two of the three machines have counted past the deadline, and the third has not. If the third is slow, the order must not
+Another model judged what is still open, by reading, and agrees. Say that the formulary answers when two of the three machines have counted past the deadline, and the third has not. If the third is slow, the order must not
 call the cabinet. If the two are fast, it must, or two wrong clocks have cost an order. To hold it back until a fourth returns is wrong in the second case too. Only a fourth machine could tell, and a shim's may be one of those three.
 The cell could take the other side, since one wrong machine is likelier than two, but would then break the promise that nothing expires early.

@@ -47,7 +47,7 @@ That search reads a machine 1.8 s lower from one tick to the next, while two oth
   and took the other 2 s for new time when the silent machines returned. That dose lost 2 s of its true day, though it counted for 58 s more than a day from its `admitted_at`. Real readings are that low after a stop, as above,
   but this was not played with them either.
 
-**Reviewed.** A second engineer found by reading that a debt which is left to the slew can't fail `checkTime`, which allows a thousandth of the time for which the cell has run.
+**Reviewed.** A second model found by reading that a debt which is left to the slew can't fail `checkTime`, which allows a thousandth of the time for which the cell has run.
 
 Another read the fourth attempt's code and the account of the other three, ran none of them, and sees no small fix left. The newer doses can't be mended, as the two histories show. The older ones can be only by a correction that
 shelters some doses and not others, which is the fourth attempt, and every reader of corrections would have to learn of it. The error is a second or two on the safe side.

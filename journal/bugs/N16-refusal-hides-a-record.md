@@ -25,7 +25,7 @@ rebuilt record of drug `d1`, and a message under its id with the code `4711`, wh
 AR would stop the sender's queue for good. The same holds for a ward, a patient's authority, a unit or a phrase that is no longer listed. To list it again ends the doubt.
 
 **Reviewed.** At first an unlisted ward was left out of the comparison, which gave a false AA: [N110](N110-unlisted-ward-passes-for-a-resend.md). Six subjects with another authority, type or number were each refused.
-The replaced test is as strict about the warning. The proof holds for what is kept today, and a second engineer weighed keeping more. To keep old tables does not say under which
+The replaced test is as strict about the warning. The proof holds for what is kept today, and a second model weighed keeping more. To keep old tables does not say under which
 of them a forgotten message was read. To put the digest in the cabinet's request breaks the contract, whose requests are checked field by field. To put it in each call's id would
 change what every shim, log and reconciliation goes by, and do nothing for another door's record. That risks more than a refusal which warns, so none of them was built.
 

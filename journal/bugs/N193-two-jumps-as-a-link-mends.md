@@ -17,6 +17,6 @@ And the search still ended a dose early in 47 of its 2,000 histories, where it h
 No rule is right in both. Say that the third's round trip was all on the way out, so that its reading was exact, and that the cell then stood still for 1.8 s with every clock right. The ticks are those of two machines
 that jump by 1.8 s as a link mends that was slow both ways. The error is the delay that mends, and takes two wrong counters among the only three, in the very tick in which it does.
 
-**Reviewed.** A second engineer saw the known test fail, and tried what the argument above leaves out, the wall clocks: a machine bears a rise out only as far as both of its clocks have moved. The known test passed,
+**Reviewed.** A second model saw the known test fail, and tried what the argument above leaves out, the wall clocks: a machine bears a rise out only as far as both of its clocks have moved. The known test passed,
 but failed as before, by 1.8 s, once the two wall clocks jumped with their counters, as they do where one counter drives both. The two histories are then alike in every reading, so a rule can only choose which of them to get wrong.
-The attempt would also let one wall clock that is set back hold the cell's time back, so it was left out. That engineer sees no fix left to try.
+The attempt would also let one wall clock that is set back hold the cell's time back, so it was left out. That model sees no fix left to try.

@@ -32,7 +32,7 @@ That has since been mended, and the attempt has not been played again. It would 
 **A way out** is `unfence --risk-two-owners` for one cell, which goes on without its copy. With the engine's steps of that played for cell a, cell b's copy was then taken. The hospital that a awaits gets 503
 until `move` is run for it, which fences a again, as the runbook says. That last step was not played here.
 
-**Reviewed.** A second engineer read the test and the copy's checks, and sees no small, safe fix. Three were weighed before those attempts:
+**Reviewed.** A second model read the test and the copy's checks, and sees no small, safe fix. Three were weighed before those attempts:
 
 - To compare with the destination's corrected window would let this test's copy through, as both cells have the same correction. But the destination's replay then cuts that by its own lines, and a dose that the source dated while it was behind would end early.
 - To let through only what the source dated before it was resumed needs the moment of that, which no entry shows ([N197](N197-reboot-while-behind.md)).

@@ -53,6 +53,6 @@ were the same. A jump of all the systems at once is unlikely, unless they share 
 **To avoid it,** restore disks and not memory, and boot with right clocks. If machines were resumed with their memory, set their clocks while the replicas run, and run `confirm-time` before any reboot. The [runbook](../../docs/operating/clocks.md#machines-restored-with-their-memory) has the steps, and
 `TestADoseCountsForAWholeDayIfTheTimeIsConfirmedBeforeAResumedCellIsRebooted` plays them.
 
-**Reviewed.** A second engineer ran the proof's test, read it against what an entry carries, and made the attempts. The proof holds: an entry's stamp, wall clocks and uptimes are all the replicas' own, and those were resumed together.
+**Reviewed.** A second model ran the proof's test, read it against what an entry carries, and made the attempts. The proof holds: an entry's stamp, wall clocks and uptimes are all the replicas' own, and those were resumed together.
 It is about the entries as they are. A shim that ran on through the lost time could show the lag by its monotonic clock, which it tells the replicas, but which is in no entry. That was not tried. It would put a new kind of clock
 into the log and the timekeeping, with no majority to check it, and would say nothing if the shims were resumed too. No small fix is left.

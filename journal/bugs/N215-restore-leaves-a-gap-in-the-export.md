@@ -3,7 +3,7 @@
 **Showed.** On real processes. An order was dispensed in cell a after its backup, and its hospital moved to b. Cell a was restored and unfenced. Cell b had the record, but neither cell's export did, and the trail did not say who had placed it.
 In a random run with 9 restores, that befell 86 of 1,078 orders.
 
-**Found by** the tester of the operator's tools.
+**Found by** the model that tested the operator's tools.
 
 **Cause.** An export and the trail leave out the records that came with a move, since the cell that ran those orders gives them. A restored cell has forgotten them, and its replay passes over a hospital that it no longer owns.
 Its own orders that are copied back to it count as copies too.
@@ -21,7 +21,7 @@ That left the ordinary export of every cell lacking such an order, with exit 0.
 **Cost.** A flag, and the parameter `copies` on two routes. After a restore an order may be exported more than once, as it could before, and the promise now says so. An archive that was up to date at the loss has had these orders all along.
 Any other lacks them until step 6 is taken.
 
-**Reviewed.** A second tester saw the test fail without the fix. In the first case the trail now has its line, and the ordinary export still lacks the order. On real processes, after moves both ways with a deferred order and a restore of each cell,
+**Reviewed.** A second model saw the test fail without the fix. In the first case the trail now has its line, and the ordinary export still lacks the order. On real processes, after moves both ways with a deferred order and a restore of each cell,
 the trail had one `placed` line for each order. After two random runs, one of them with restores, `export --copies` of all cells had just the orders that the cabinet had released as dispensed, and none of those in another state.
 
 **The fix.** A hospital's home has `forgotten_move`, which only rises. A cell exports its copies of the orders from before that move. The restored cell sets it when its replay brings a departure that it lacks,

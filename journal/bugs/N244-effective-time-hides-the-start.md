@@ -3,7 +3,7 @@
 **Showed.** With ORC-15 set to now, a week's course of 7 tablets left as one dose, and so did a dose whose TQ1-7 was 3 days old. Both were refused without ORC-15.
 FHIR released an old `timing.event` beside a `boundsPeriod.start` of now.
 
-**Found by** the tester of the doors, with real processes.
+**Found by** the model that tested the doors, with real processes.
 
 **Cause.** Only the latest start was kept, and both the length of the course and the lateness were measured from it.
 
@@ -12,7 +12,7 @@ An order is refused if that start is over a day before it took effect or was wri
 the pharmacist may put a dose off. These refusals stop only a new order: it is read to its end, with the same period and occurrence as before, so a resend gets its record even with no digest.
 
 **Test.** `TestALaterEffectiveTimeHidesNeitherACourseNorAnOverdueDose` and `TestLaterBoundsDoNotHideAnOverdueEvent` fail without the fix. Their neighbours show that good orders and resends pass.
-The tester's script now sees both orders refused.
+The testing model's script now sees both orders refused.
 
 **Tests replaced.** A case of `TestEveryStartAndEndIsCarriedToAdmission` had an ORC-15 that was 24½ hours after TQ1-7, which is the bug. It is now 24 hours, and the old case must be refused.
 
@@ -23,7 +23,7 @@ effect, which is at most 48 after it was due. To end the period sooner is one li
 had dispensed would then be refused as `taken` if its resend's text differed at all, and its sender might order it again. To change that comparison, or to keep a second end, would let two builds
 decide one admission differently. The door's own clock would refuse good orders when it is wrong.
 
-**Reviewed.** A tester who did not write the fix saw its tests and the first case fail without it, and pass with it. On real processes, 432 HL7 and FHIR timings were sent before and after an upgrade.
+**Reviewed.** A model that did not write the fix saw its tests and the first case fail without it, and pass with it. On real processes, 432 HL7 and FHIR timings were sent before and after an upgrade.
 Each order that had left got its record when it was resent, also with a changed text, and each that is newly refused is also refused without its effective time. The replaced case is as strict:
 it wants the same period, which only ORC-15 can give, and the old case is now among the refusals.
 One gap remains, as before the fix: the later of two timings holds even if it is not the pharmacist's. With a start of now in ORC-7, both orders of the first case were still released.

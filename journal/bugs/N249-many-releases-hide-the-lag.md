@@ -5,7 +5,7 @@
 **Showed.** With real engines and the real `unfence`, and not with processes. It is the second part of [N200](N200-dose-of-a-hospital-that-left.md), but 1,024 later releases for the hospital that had left were performed,
 and had no reply when the cell was fenced. The dose before them ended its day early in the new cell, in 6 sequences of 6. With 1,023 it did not.
 
-**Found by** the tester of N200's second fix, which did not cause it.
+**Found by** the model that tested N200's second fix, which did not cause it.
 
 **Cause.** `unfence` sends the last 1,024 such lines (`maxUnlisted` in operator/lag.go). Orders with no reply leave no copy, and push out the one line that has one. Up to 8,192 calls may be out by default.
 

@@ -3,7 +3,7 @@
 **Showed.** On real processes. A cabinet released a dose twice. Its second reply had another ref and a sound `released`, but its count of the bin was `many`, or was withdrawn by an OBX-11 of X.
 No incident was raised, and the patient got 12 units against a limit of 8. The case with the X dates from [N231](N231-ref-cut-at-a-delimiter.md)'s fix. That stays, since to believe a withdrawn value in a first reply takes only one fault.
 
-**Found by** the tester of N241's fix.
+**Found by** the model that tested N241's fix.
 
 **Cause.** A reply that the rules don't understand shows only that the call was performed (`readable` in engine/reply.go), and the cell knew that already.
 

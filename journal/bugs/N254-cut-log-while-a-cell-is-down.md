@@ -3,7 +3,7 @@
 **Showed.** On real processes. A call of cell a was in doubt, though performed, and the log lacked both that call and an answered call of cell c. With a current folder and c down, `reconcile --void-absent` voids a's call, names c and exits 1.
 The dose leaves twice, and the next `reconcile` with the whole log raises `voided_but_performed`. With the other cell up, the same log is refused.
 
-**Found by** the tester of the fix for [N227](N227-old-folder-takes-a-cut-log.md), from reading. The author of [N243](N243-stale-folder-with-as-many-cells.md)'s fix played it.
+**Found by** the model that tested the fix for [N227](N227-old-folder-takes-a-cut-log.md), from reading. The author of [N243](N243-stale-folder-with-as-many-cells.md)'s fix played it.
 
 **Cause.** Since [R8](R8-dead-cell-stops-reconcile.md)'s fix, `Run` (operator/reconcile.go) holds the log only against the cells in reach.
 
@@ -11,7 +11,7 @@ The dose leaves twice, and the next `reconcile` with the whole log raises `voide
 a whole one from a day on which c made no call. So a rule that refused it would refuse every true log too, and a's doses would wait for a dead cell, which is R8. An old folder is another matter, since the operator can mend that at once.
 The runbook now says that the signs come only from the cells in reach. The promise was narrowed to match, but that is no fix, so it has its old words again.
 
-**Reviewed.** A second engineer played it again, and agrees that no rule in `reconcile` alone can tell the two logs apart. But that does not show that no fix is possible. There are two ways, and neither was tried in code.
+**Reviewed.** A second model played it again, and agrees that no rule in `reconcile` alone can tell the two logs apart. But that does not show that no fix is possible. There are two ways, and neither was tried in code.
 
 - The command could void nothing for being absent while a cell of that system is missed. Calls that the log shows as performed or void would still be settled, so R8's own case would hold. But a call that never arrived
   would wait for the dead cell, or for a person's `resolve`, which checks no log at all. That is part of R8 again, and breaks the promise that a cell's failure stays with its own hospitals.

@@ -3,7 +3,7 @@
 **Showed.** On real processes. A cabinet answered with an AA whose count of the bin was marked as preliminary, and then with a second AA that had the same ref and another count.
 The one dose raised `performed_twice` and counted twice, so the patient's next order was rejected. By reading, a formulary's preliminary limit is believed too.
 
-**Found by** the tester of N246's fix, which did not cause it.
+**Found by** the model that tested N246's fix, which did not cause it.
 
 **Cause.** Only a no must be final ([N248](N248-preliminary-no-passes-for-final.md)), and two replies that differ are taken for two performances.
 

@@ -13,16 +13,16 @@ that have both been away since the vouch. Nothing that those three hold could te
 
 **Cost.** None.
 
-**Reviewed.** A second engineer read how the new life meets claims, messages in flight and a crash before the marker is written. In the simulator, three replicas
+**Reviewed.** A second model read how the new life meets claims, messages in flight and a crash before the marker is written. In the simulator, three replicas
 were vouched for five times over, in both ways, with power cuts 1 ms to 1 s after each but the last. They then served, and the other two rejoined. The older tests
 that were rearranged check all that they did.
 
-A third engineer played the case of two that were away since the vouch, and sees no fix. Those three hold and hear exactly what they would if the other two were merely
+A third model played the case of two that were away since the vouch, and sees no fix. Those three hold and hear exactly what they would if the other two were merely
 cut off, and then they must serve. A shim has seen the lost history, so the cell is fenced and no second dose leaves:
 `TestAMachineThatMeetsOnlyReplicasWhichMissedTheVouchForItsCopyReleasesNoSecondDose`.
 
 **What that left open:** in that case the cell does forget an acknowledged order, and waits for a person to replay the logs. Every vouch was true and only one disk went back, so it is within the
-faults that the cell is meant to survive. A fourth engineer played it again, and agrees that no rule can tell it from a partition: to refuse it, either a vouch would have to wait for
+faults that the cell is meant to survive. A fourth model played it again, and agrees that no rule can tell it from a partition: to refuse it, either a vouch would have to wait for
 three peers, which is what it exists to avoid, or three trusted replicas could not serve.
 
 **Why no protocol can fix it.** Call the copy's machine 3', and its two peers 1 and 2. Machine 3 comes back to 4 and 5. If the shims are cut off or have lost their disks, which is always allowed:
@@ -30,7 +30,7 @@ three peers, which is what it exists to avoid, or three trusted replicas could n
 - 1, 2 and 3' hold and hear what they would if 3's disk had been moved, and 3, 4 and 5 were gone for good. That is what a vouch is for, so they must serve.
 - 3, 4 and 5 hold and hear what they would if 3 had only crashed, and 1 and 2 were gone for good. They are three trusted replicas, so they must serve.
 
-No message passes between the two sides, so one of those promises has to yield. A fifth engineer weighed each way to make one yield, by reading, and wrote none of them into the product:
+No message passes between the two sides, so one of those promises has to yield. A fifth model weighed each way to make one yield, by reading, and wrote none of them into the product:
 
 | Way | Why it is worse |
 | --- | --- |
@@ -43,7 +43,7 @@ When 1 and 2 returned in the simulator, with the order in their checkpoints, not
 answered 503 until the other three were started on empty disks, as the runbook now says. The order then came back whole, with no replay:
 `TestWhatACopiedMachineMadeItsCellForgetIsKeptByTheOtherTwoAndComesBackWhole`.
 
-A sixth engineer finds the proof sound: each side is exactly a case that must serve. The runbook's step also worked in the simulator with the shims' disks kept. But it released a second dose if
+A sixth model finds the proof sound: each side is exactly a case that must serve. The runbook's step also worked in the simulator with the shims' disks kept. But it released a second dose if
 3, 4 and 5 had served meanwhile: [N158](N158-newer-disks-lack-what-was-served.md). The standstill above is one outcome among several. If the three have run for longer, 1 and 2 stop as witnesses do.
 Since [N157](N157-fenced-side-wins-by-time.md), the first machine may stop after 10 s.
 

@@ -50,7 +50,7 @@ and handed the hospital over. Every listed line then showed no lag, and that dos
 Incidents could be checked as well, and by reading so must the tasks that moved while they were parked. Each kind that is overlooked ends a dose early, and every `reconcile` would be sent every moved call.
 That is too much for a restore that falls between a move and the cell's first call, and errs on the safe side.
 
-**Reviewed.** A second engineer read it against a second page, a second replay, several corrections and calls made between the restore and the fence. One of the last
+**Reviewed.** A second model read it against a second page, a second replay, several corrections and calls made between the restore and the fence. One of the last
 ended a dose's day early: see [N65](N65-unheard-dose-ends-its-day-early.md), which is fixed. No test was replaced.
 
 Another fixed the step of under an hour, which had been left alone because it may have gone too far: three clocks can say how far.
@@ -59,13 +59,13 @@ A fourth read `showsLag` against calls resolved by hand, moved orders and repeat
 
 Another read those two against a second replay, a dose that left before the fence and a call that follows a harmless one. A step that had gone too far ended a replayed dose early: see [N156](N156-step-too-far-ages-a-replayed-dose.md).
 
-**Reviewed again.** Another engineer saw the tests of the last two cases fail with each fix taken out, and the trap's test fail without `hasDatedNoEntry`. Those tests restore the engine from its saved state before every entry.
+**Reviewed again.** Another model saw the tests of the last two cases fail with each fix taken out, and the trap's test fail without `hasDatedNoEntry`. Those tests restore the engine from its saved state before every entry.
 By reading, whether `table.keys` finds a key does not depend on which writes have reached the disk, and no other key begins as a history's part does, so the replicas agree. A second run of `unfence` ended doses early
 ([N191](N191-second-replay-hides-the-lag.md)), and so did a fast leader's stamps ([N192](N192-fast-stamp-hides-a-missing-line.md)). Both came from the first fix, and are fixed.
 
-That engineer read the second attempt at the moved dose, did not run it, and sees no small fix left. Only the source knew how far behind it was when it dated each entry, and a move does not carry that. To carry it changes what a move sends
+That model read the second attempt at the moved dose, did not run it, and sees no small fix left. Only the source knew how far behind it was when it dated each entry, and a move does not carry that. To carry it changes what a move sends
 and what a cell keeps. To work it out from the logs takes a line for every kind of entry, and one that is overlooked lets an overdose through. What is open errs on the safe side.
 
-**Reviewed for missing lines.** Another engineer played a resend that came while the cell was behind, with its formulary's line, its cabinet's, both or all missing from the logs, here and at fb4d109. The snapshot had no order,
+**Reviewed for missing lines.** Another model played a resend that came while the cell was behind, with its formulary's line, its cabinet's, both or all missing from the logs, here and at fb4d109. The snapshot had no order,
 a failed one or a dose, and the resend had failed, was waiting or had got as far as the cabinet. In some 1,900 such histories, no dose ended early after one run of `unfence` and a `reconcile`, or after two runs with the same logs.
 But if the first run died and the second had whole logs, `hasDatedNoEntry` ended a dose ten hours early, which fb4d109 did not. The cut now waits for the fence to be lifted: see [N194](N194-first-run-lacks-a-resend.md).

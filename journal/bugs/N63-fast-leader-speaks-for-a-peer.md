@@ -28,12 +28,12 @@ Within one round trip, a leader whose counter gains sees just what it would see 
 
 Both are worse than the bug, which takes a wrong counter on the leader and slow links together.
 
-**Reviewed.** A second engineer tried the above, and found that the fix missed a peer that is deaf and has not said so: see [N87](N87-fast-leader-speaks-for-a-deaf-peer.md).
+**Reviewed.** A second model tried the above, and found that the fix missed a peer that is deaf and has not said so: see [N87](N87-fast-leader-speaks-for-a-deaf-peer.md).
 
 Another tried a third rule: to let the lead pass a peer's word by only as much as the round trip has grown. It passed the known test, whose leader was fast from the start, but not once the leader turns fast midway.
 The test now does that. The leader's own clock measures the round trip, so that grows with its gain.
 
-A third engineer checked the changed known test. Its bound of 500 ms and its link are as before, only the leader turns fast later, and it still fails.
+A third model checked the changed known test. Its bound of 500 ms and its link are as before, only the leader turns fast later, and it still fails.
 
 A fourth saw that the case of a leader that is fast from the start had thereby been dropped. The known test now plays both.
 
@@ -48,6 +48,6 @@ A fourth saw that the case of a leader that is fast from the start had thereby b
 **How far it goes.** That search played the real readings and the real engine under a made-up Raft, with counters that went wrong several times a second. A tick that is too far ahead takes a round trip to commit, which hides much of the error.
 What is left adds to a lag that a slow counter has caused and that is then regained. So the two together can pass half a second on links of only 0.3 s, which the simulator draws. With links of 0.9 s the worst was 1.4 s.
 
-**Reviewed again.** Another engineer read the five attempts, ran none of them, and agrees that each fails. Within a round trip a gain and a delay give the same ticks, so no rule on the readings can tell them apart.
+**Reviewed again.** Another model read the five attempts, ran none of them, and agrees that each fails. Within a round trip a gain and a delay give the same ticks, so no rule on the readings can tell them apart.
 One design has not been tried. The leader could hold each admission until three machines' own word has passed the time that is to date it, and give the deadlines a second time that is not held. That would add
 a heartbeat's delay to every order, and put a second time into the engine and the shims' votes. It is too large a mechanism for an error of about a second that takes a wrong leader and slow links together.

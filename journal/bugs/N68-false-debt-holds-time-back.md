@@ -25,12 +25,12 @@ A correction may pass that by 500 ms, for readings that came late. `false_debt_t
 The ticks are the same if that machine was right, its two companions stood still for X, and those of them that stayed have now jumped. No time has then passed since the last tick, and to count any would end a dose early.
 `TestAFastMachineThatLeavesLooksLikeTwoSlowOnesOfWhichOneJumps` plays both, and `fast_machine_leaves_test.go` is expected to fail.
 
-**Reviewed.** A second engineer tried drift, and one wrong machine then ended a dose early: see [N114](N114-drift-writes-off-a-true-debt.md). The cost of three wrong machines was understated, and is corrected above.
+**Reviewed.** A second model tried drift, and one wrong machine then ended a dose early: see [N114](N114-drift-writes-off-a-true-debt.md). The cost of three wrong machines was understated, and is corrected above.
 The check of corrections excused any gain of a machine that two ticks did not share. It now excuses only a gain among the only three, by a machine that has left, and not if the stop was far shorter:
 `TestOnlyAGainThatCouldBeADebtExcusesACorrection`. It passed 120 runs in which one or two fast machines came and went, of which 36 made a correction. Apart from that excuse it is as it was before N68 was found.
 
 The proof holds. It does not cover a fast machine whose wall clock is mended before it leaves. To cut each account to what three wall clocks bear out was tried for that, and put the cell's time two hours ahead:
 they also deny a true debt once it has been paid, and the silent machines have still counted it.
 
-A third engineer checked the narrowed excuse by reading, and ran its test. With no fast machine it excuses nothing, and the check is stricter than it was while N68 was open, when any fast counter excused any length.
+A third model checked the narrowed excuse by reading, and ran its test. With no fast machine it excuses nothing, and the check is stricter than it was while N68 was open, when any fast counter excused any length.
 It also excuses what two fast machines gain among four, since those and the silent one might be the right three.
