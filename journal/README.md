@@ -67,6 +67,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | The proving ground | |
 | --- | --- |
 | [audit](audit.md), [simulator](simulator.md), [chaos](chaos.md) | How the promises are attacked and checked |
+| [quick tests](quick-tests.md) | What the quick run leaves to CI, and seeds from a hash of the sources |
 | [storm](storm.md) | The independent check, and what it found at 4d6f7d2 |
 | [test-kit](test-kit.md) | One simulator for any application, a serial run as the judge, and rules that are not deterministic |
 | [any-application](any-application.md) | The client, the operator's commands and chaos, without the pharmacy |

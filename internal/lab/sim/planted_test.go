@@ -181,7 +181,7 @@ var plantedBugs = []plantedBug{
 	{"the last of two fields wins", "once/strictjson/strictjson.go",
 		"values[i] != nil || string(name) != wanted", "string(name) != wanted"},
 	{"a late reply is dropped", "internal/core/engine/reply.go",
-		"e.weigh(attempt, body, informant{shim: reply.Shim})", ""},
+		"e.weigh(attempt, body, from)\n", "\n"},
 	{"a call with a long reply may be voided", "internal/core/engine/doubt.go",
 		"call.contradicts(body)", "false"},
 	{"a second reply is dropped once its epoch is over", "internal/core/engine/reply.go",
