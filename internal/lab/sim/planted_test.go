@@ -183,7 +183,7 @@ var plantedBugs = []plantedBug{
 	{"a late reply is dropped", "internal/core/engine/reply.go",
 		"e.weigh(attempt, body, from)\n", "\n"},
 	{"a call with a long reply may be voided", "internal/core/engine/doubt.go",
-		"call.contradicts(body)", "false"},
+		"call.contradicts(body, resolve.Logged)", "false"},
 	{"a second reply is dropped once its epoch is over", "internal/core/engine/reply.go",
 		"!attempt.secondReply(reply)", "!attempt.secondReply(reply) || attempt.call().Epoch != attempt.spec.system.Number"},
 	{"a second reply is not relayed as one", "internal/core/engine/incident_move.go",
