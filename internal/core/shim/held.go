@@ -20,8 +20,8 @@ const (
 // owed counts the calls of which something may still come.
 func (conn *connection) owed() int { return len(conn.unanswered) + len(conn.awaited) }
 
-// stopBlocking follows the silence of the current connection. If the system has answered only on an
-// old one, it may serve one at a time. That one must not then be kept for calls that have had an answer.
+// stopBlocking follows the silence, refusal or end of the current connection. If the system has answered only
+// on an old one, it may serve one at a time. That one must not then be kept for calls that have had an answer.
 func (s *Shim) stopBlocking() {
 	if old := s.outside.lastHeard; old != nil && s.Sockets == 0 {
 		clear(old.awaited)

@@ -165,3 +165,21 @@ func TestAVoidedCallDoesNotBlockASystemThatServesOneConnectionAtATime(t *testing
 		t.Error("it still holds the only connection that the system serves")
 	}
 }
+
+func TestAVoidedCallDoesNotBlockASystemThatRefusesASecondConnection(t *testing.T) {
+	for _, accepts := range []bool{false, true} {
+		r := newRig(t)
+		old := r.voidOnItsConnection(slowCall)
+		r.vote(3, "late", 1, 2, 3)
+		r.Worn(old)
+		r.wait(heartbeat)
+		r.FromOutside(old, &wire.Reply{Call: "late", Body: []byte("{}")})
+		if accepts {
+			r.Connected(r.connection)
+		}
+		r.Disconnected(r.connection)
+		if r.wait(heartbeat); !slices.Contains(r.hungUp, old) {
+			t.Errorf("it still holds the only connection that the system allows (accepted first: %t)", accepts)
+		}
+	}
+}

@@ -112,6 +112,7 @@ func (s *Shim) Disconnected(number uint64) (current bool) {
 	if current {
 		o.dialing, o.dialAt = false, s.now+s.heartbeatInterval()
 		s.retireCurrent(false)
+		s.stopBlocking()
 	}
 	o.connections = slices.DeleteFunc(o.connections, func(conn *connection) bool { return conn.number == number })
 	return current
