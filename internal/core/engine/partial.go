@@ -79,6 +79,19 @@ func (e *Engine) correctIncidents(a attempt, reply []byte) {
 	}
 }
 
+// correctByLog passes over lines that share a ref, since an incident may be of any of them.
+func (e *Engine) correctByLog(a attempt, lines [][]byte) {
+	uses := map[string]int{}
+	for _, line := range lines {
+		uses[RefOf(line)]++
+	}
+	for _, line := range lines {
+		if uses[RefOf(line)] == 1 {
+			e.correctIncidents(a, line)
+		}
+	}
+}
+
 // retakeProof ends the doubt that takeProof began because it had only that partial reply.
 func (c *call) retakeProof(partial []byte) {
 	if c.Binding.GetStopped() && c.Binding.Nonce == 0 && bytes.Equal(c.Binding.Heard, partial) {

@@ -45,19 +45,26 @@ func TestEachRefIsOnePerformanceHoweverPartialItsReplies(t *testing.T) {
 		units int64
 		kinds []string
 	}{
-		"a second reply with a bad count":         {[]step{says(final1), adds(badCount2)}, 8, []string{twice}},
-		"a second reply with no count":            {[]step{says(final1), adds(`{"ref":"r2","released":true}`)}, 8, []string{twice}},
-		"a bad count, then its copy and the log":  {[]step{says(final1), adds(badCount2), adds(final2), logs(final1, final2)}, 8, []string{twice}},
-		"a first reply with a bad count":          {[]step{says(badCount1), says(final2)}, 8, []string{twice}},
-		"two bad counts, and a person":            {[]step{says(badCount1), adds(badCount2), person(counted)}, 8, []string{twice}},
-		"a bad count of the same performance":     {[]step{says(badCount1), says(final1), adds(badCount1)}, 4, nil},
-		"a bad count with no ref":                 {[]step{says(final1), adds(`{"released":true,"remaining":"many"}`)}, 4, nil},
-		"a garbled yes, and the log's no":         {[]step{says(garbled), copies(empty1), says(garbled)}, 0, nil},
-		"a garbled yes, and a whole no":           {[]step{says(garbled), says(empty1)}, 0, nil},
-		"a bad count, and another ref's no":       {[]step{says(badCount1), says(empty2)}, 4, []string{twice}},
-		"a bad count after a void":                {[]step{person(et.Void), says(badCount1), says(final1)}, 4, []string{voided}},
-		"a void, preliminary and final":           {[]step{person(et.Void), flags(preliminary1), says(final1)}, 4, []string{voided}},
-		"a void, preliminary and a person":        {[]step{person(et.Void), flags(preliminary1), countsTheNext, says(final1)}, 4, []string{voided}},
+		"a second reply with a bad count":        {[]step{says(final1), adds(badCount2)}, 8, []string{twice}},
+		"a second reply with no count":           {[]step{says(final1), adds(`{"ref":"r2","released":true}`)}, 8, []string{twice}},
+		"a bad count, then its copy and the log": {[]step{says(final1), adds(badCount2), adds(final2), logs(final1, final2)}, 8, []string{twice}},
+		"a first reply with a bad count":         {[]step{says(badCount1), says(final2)}, 8, []string{twice}},
+		"two bad counts, and a person":           {[]step{says(badCount1), adds(badCount2), person(counted)}, 8, []string{twice}},
+		"a bad count of the same performance":    {[]step{says(badCount1), says(final1), adds(badCount1)}, 4, nil},
+		"a bad count with no ref":                {[]step{says(final1), adds(`{"released":true,"remaining":"many"}`)}, 4, nil},
+		"a garbled yes, and the log's no":        {[]step{says(garbled), copies(empty1), says(garbled)}, 0, nil},
+		"a garbled yes, and a whole no":          {[]step{says(garbled), says(empty1)}, 0, nil},
+		"a bad count, and another ref's no":      {[]step{says(badCount1), says(empty2)}, 4, []string{twice}},
+		"a bad count after a void":               {[]step{person(et.Void), says(badCount1), says(final1)}, 4, []string{voided}},
+		"a void, preliminary and final":          {[]step{person(et.Void), flags(preliminary1), says(final1)}, 4, []string{voided}},
+		"a void, preliminary and a person":       {[]step{person(et.Void), flags(preliminary1), countsTheNext, says(final1)}, 4, []string{voided}},
+		"a void, a bad count and the log":        {[]step{person(et.Void), says(badCount1), logs(final1), logs(final1)}, 4, []string{voided}},
+		"a void, a bad yes and the log's no":     {[]step{person(et.Void), says(badCount1), logs(empty1)}, 0, []string{voided}},
+		"a second whose no the log corrects":     {[]step{says(final1), adds(empty2), logs(final1, final2), logs(final1, final2)}, 8, []string{twice}},
+		"a log whose yes and no have one ref":    {[]step{says(final1), logs(final1, empty1), logs(final1, empty1)}, 4, []string{twice}},
+		"a ref that is used again, and the log": {
+			[]step{says(final1), adds(`{"ref":"r1","released":true,"remaining":92}`), logs(final1, `{"ref":"r1","released":true,"remaining":92}`)}, 8, []string{different, twice},
+		},
 		"a bad count after a person's":            {[]step{person(counted), says(badCount1)}, 4, nil},
 		"a bad count after a person's empty bin":  {[]step{person(et.Empty), says(badCount1)}, 4, []string{different}},
 		"preliminary, then final":                 {[]step{flags(preliminary1), says(final1), logs(final1)}, 4, nil},
@@ -102,4 +109,23 @@ func TestAPartialReplyAnswersNothingAndNobodyMayDenyItsDose(t *testing.T) {
 			}
 		}
 	}
+}
+
+// No log has the attempt that waits for a person's count, so it must not pass for one that was performed.
+func TestAnEarlierAttemptsPartialReplyIsNoProofOfOneThatWasNeverSent(t *testing.T) {
+	c := et.New(t)
+	call := doubtFour(c)
+	resolveAs(t, c, call, et.Void)
+	c.ReplyTo(call, badCount1)
+	if doubts := c.Doubts(); len(doubts) != 1 || doubts[0].Reply != nil || doubts[0].IfVoid != engine.EarlierStands {
+		t.Fatalf("the doubts are %+v", doubts)
+	}
+	resolveAs(t, c, c.Call("cabinet", "o1", 2), et.Void)
+	c.Want("o1", "in_doubt")
+	denial := &wire.Resolve{Reply: &wire.Reply{Call: c.Call("cabinet", "o1", 3), Body: []byte(et.Empty)}, By: "pat"}
+	if got := c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: denial}}); got.Refusal != engine.Replied {
+		t.Fatalf("a denial of the dose met %+v", got)
+	}
+	showLog(c, call, false, final1)
+	wantIncidents(t, c, 4, engine.VoidedButPerformed)
 }

@@ -260,6 +260,7 @@ const MaxEvidenceReplies = 16
 // cell has the reply of, or else the first. Any other is a repeat.
 func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 	from := informant{person: evidence.By}
+	e.correctByLog(a, evidence.Replies)
 	believed, _ := a.believed()
 	own := slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) })
 	if known := RefOf(e.firstReply(a, &wire.Reply{Unasked: true})); own < 0 {

@@ -134,7 +134,7 @@ func (e *Engine) Doubts() []Doubt {
 				continue
 			}
 			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
-			doubt.Reply, doubt.NeedsNobody = call.Binding.Heard, call.spec.Harmless && task.canFail()
+			doubt.Reply, doubt.NeedsNobody = ProofOf(call.Binding), call.spec.Harmless && task.canFail()
 			doubt.IfVoid, doubt.DeadlineMS = call.ifVoid()
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Tenant == task.Tenant {

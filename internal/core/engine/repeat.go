@@ -30,6 +30,15 @@ func (c *call) keepAsProof(reply []byte, shim string) {
 	}
 }
 
+// ProofOf returns the reply which shows that the bound attempt was performed, if one was kept.
+// An attempt that takeProof never sent holds an earlier one's, which shows nothing of itself.
+func ProofOf(b *wire.Binding) []byte {
+	if !b.GetPerformed() {
+		return nil
+	}
+	return b.Heard
+}
+
 // contradicts reports whether a reply, or with no body a void, goes against the proof that was
 // kept of the attempt which is out. bySystem is false for a person's word, whose ref may be made up.
 func (c *call) contradicts(body []byte, bySystem bool) bool {
@@ -37,7 +46,7 @@ func (c *call) contradicts(body []byte, bySystem bool) bool {
 	case len(heard) == 0:
 		return false
 	case len(body) == 0:
-		return true
+		return len(ProofOf(c.Binding)) > 0
 	case c.reader().isPartial(heard):
 		return !bySystem && c.reader().amends(body, heard)
 	case bySystem && c.yields(body):

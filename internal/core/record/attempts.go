@@ -54,7 +54,7 @@ func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attem
 	}
 	latest := Attempt{
 		Call: engine.AttemptID(task, name, call.Voids+1), Stage: stages[call.Stage],
-		Performed: len(call.Binding.GetHeard()) > 0, Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
+		Performed: len(engine.ProofOf(call.Binding)) > 0, Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
 	}
 	if call.Stage == wire.Call_ANSWERED {
 		latest.AnsweredUS = task.StampUs + call.AnsweredAfterUs
