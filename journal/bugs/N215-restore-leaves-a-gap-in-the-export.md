@@ -38,3 +38,6 @@ That looked like an old bug, until 1,500 runs of the old build had none. The lis
 but takes a scan of the whole week. So such an archive must read the other cell again from the start, and `unfence` names the cell. That matters only if the archive was behind the restored cell at the loss.
 
 **Cost.** After such a restore, that hospital's earlier orders can be in more than one export until they pass retention. The trail takes an export's page that had one copy for one that had all.
+
+**A second model's review.** It read the fix, and played 250 new seeds in each of the search's four modes. No order was lacking, and none was exported twice without a restore. The changed test of real processes keeps its check of `--copies`,
+and adds three of the plain export. By reading, a cell that `unfence` is told to leave unasked does not hear of the forgotten move then, so its copies may still need `--copies`.

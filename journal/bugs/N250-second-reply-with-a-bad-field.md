@@ -13,3 +13,11 @@ That took the number of the first repeat, so a true second release which `reconc
 **Fix.** See [One ref, one performance](../refs.md). A reply that the rules don't understand is weighed as it stands if it leaves something to count. That holds for a first reply too, which had the same gap.
 
 **Test.** `TestEachRefIsOnePerformanceHoweverPartialItsReplies`. The test of an error with a ref holds unchanged.
+
+**A second model's review.** On real processes, the builds of formats 7 and 11 each stored 11 incidents, from second replies, a false void, and logs whose repeats came first or were equal. After the upgrade, `reconcile` of the same log
+counted no dose again, and one more line counted once. The review found [N391](N391-log-corrects-no-incident.md) and [N392](N392-unsent-attempt-passes-for-performed.md).
+
+It judged the two costs of the rule to be no wrong answers. A malformed second reply with nothing to count can't be told from an error, and a bad reply is never acted on. A system that uses a ref twice breaks its documented duty.
+Even so, other values raise `different_reply` at once, and `reconcile` counts the dose, which a row of the test now holds.
+
+The fix had left two planted bugs with patterns that no longer applied, so the simulator's package failed. They follow the code again. Those two and "a bad reply is taken for a void" are still caught.

@@ -14,3 +14,6 @@ The one dose raised `performed_twice` and counted twice, so the patient's next o
 
 **Test.** `TestAValueThatIsNotFinalIsProofAndNotTheAnswer`, `TestEachRefIsOnePerformanceHoweverPartialItsReplies` and `TestAPartialReplyAnswersNothingAndNobodyMayDenyItsDose`.
 Three rows of the connector's tests asserted the old reading, and now assert this one.
+
+**A second model's review.** The three changed rows are as strict as before. Each still demands one exact result, and a test beside them holds the value and its mark.
+A final value that came only in the log corrected nothing: see [N391](N391-log-corrects-no-incident.md).

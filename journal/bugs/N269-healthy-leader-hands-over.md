@@ -23,3 +23,6 @@ Those passed, because the second move came within the 5 s that the simulator all
 The seed is kept in `internal/lab/sim/testdata/failed-seeds.txt`. The simulator's demand is unchanged.
 
 **Cost.** Proposals pause while the successor fetches up to a heartbeat's worth of entries more, which is 25 ms of the log by default. A slow leader may stay up to 250 ms longer if its best peer has just begun to trail.
+
+**A second model's review.** By reading, the wait for a peer that trails ends within 250 ms either way. In the simulator, three kinds of slow leader met five troubles: the best peer's disk hung or wavered, it was cut off or lost packets, or all disks were slow.
+In all 90 runs the lead moved, with the old code and the new. The longest delay that the fix added was about 170 ms, when the best peer was cut off just as it was due. With the old code, the kept seed and 10 runs of the new test fail.

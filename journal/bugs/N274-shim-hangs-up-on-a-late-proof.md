@@ -16,3 +16,6 @@ To keep every old connection for ten minutes would let idle ones crowd out those
 Over HTTP that is not needed: a set of sockets ends by itself when its requests have their responses.
 
 **Test.** `TestAVoidedCallsOwnReplyIsListenedForUntilItIsTenMinutesLate`, and the two after it for the bounds. On real processes the case now raises the incident, and the chart has both doses.
+
+**A second model's review.** Mock cabinets over `lines` and `mllp` called a 14 s call void and then performed it, with and without a pause that replaced the connection. Each run raised the incident and charted both doses.
+New orders flowed, and at most three sockets were open. The bound of 64 was not reached on real processes. A cabinet that refuses a second connection was locked out: see [N390](N390-kept-connection-locks-a-system-out.md).

@@ -12,3 +12,7 @@ A line ends in LF, CRLF or CR, and may begin with a mark, as it does where files
 with patients' data, in a temporary folder. It is refused with a message that names the cause.
 
 **Test.** Those of `textfile`, and `TestReconcileSaysHowMuchOfALogItReadHoweverThatWasSaved`. Of 22 resaved forms of a log and 13 of a list of doubts, none was misread. Those that are not JSON, such as one with a comment, are refused.
+
+**A second model's review.** On real processes, some twenty forms of a file went to each of `reconcile --void-absent`, `unfence` and `load`: UTF-16 with and without its mark, gzip, indented JSON, arrays, objects with no line end between them,
+trailing zeros, another system's log, an empty file, and a mix of marks, CR and blank lines. The last was read whole, and no dose left twice. Each of the others was refused with its cause, except that `load` says "no orders" of an empty trace.
+Seven forms went to `submit`, which read the two that were JSON and refused the rest.

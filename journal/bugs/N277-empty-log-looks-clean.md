@@ -11,3 +11,6 @@
 Calls that are answered while the command runs are not counted, or even the system's own file would be warned of.
 
 **Test.** `TestReconcileSaysHowMuchOfALogItReadHoweverThatWasSaved`.
+
+**A second model's review.** An empty log, and one of blank lines, were refused by `reconcile --void-absent` and by `unfence`, which named a call that the log lacked.
+No test held `unfence`'s counts, so `TestAReplaySaysHowMuchOfALogItReadHoweverThatWasSaved` now does.
