@@ -19,11 +19,25 @@ class Spares:
     def lost_without_witness(self):
         """Cell b loses its disks along with every shim's, and must be fenced all the same. Its hospital is then moved there again."""
         orders = [self._stay("a"), self._stay("b")]
-        self._machine.kill(*self._shims)
-        self._machine.wipe(*self._shims)
-        self._lose("b", "wipe", also_start=self._shims)
+        self._lose_with_witnesses("wipe")
         if (halts := [self._status(name).get("halt") for name in self._members("b")]) != ["fenced"] * 5:
             self._found("fenced", f"five blank disks with no witness have the halts {halts}")
+        self._move_there_again(orders)
+
+    def old_without_witness(self) -> None:
+        """Cell b goes back to before the hospital's stay, and the shims lose their disks, so nothing fences it. The hospital is then moved there again."""
+        orders = [self._stay("a")]
+        self._machine.back_up(*self._members("b"))
+        orders.append(self._stay("b"))
+        self._lose_with_witnesses("rollback")
+        self._move_there_again(orders)
+
+    def _lose_with_witnesses(self, damage: str) -> None:
+        self._machine.kill(*self._shims)
+        self._machine.wipe(*self._shims)
+        self._lose("b", damage, also_start=self._shims)
+
+    def _move_there_again(self, orders: list[dict[str, object]]) -> None:
         self._resend(orders)
         self._try("move", ODD, "b", "--patience", "10s")
         self._resend(orders)
