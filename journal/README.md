@@ -84,7 +84,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | --- | --- |
 | What the documents admitted | [A1](bugs/A1-record-that-cannot-be-planned.md), [A2](bugs/A2-resend-after-a-vocabulary-changes.md), [A3](bugs/A3-unpaid-http2-requests.md), [A4](bugs/A4-unpaid-hl7-messages.md), [A5](bugs/A5-shim-hangs-up.md), [A7](bugs/A7-dose-that-never-left.md), [A8](bugs/A8-full-cell-fails-orders-early.md), [A9](bugs/A9-long-stop.md), [A10](bugs/A10-long-reply-never-asked-for.md), [A11](bugs/A11-double-charge.md), [A12](bugs/A12-move-ahead.md), [A13](bugs/A13-two-senders-one-resend.md), [A14](bugs/A14-early-deadline.md), [A15](bugs/A15-very-slow-disks.md), [A16](bugs/A16-restored-with-memory.md), [A17](bugs/A17-memory-in-the-soak.md), [A18](bugs/A18-one-dose-in-two-wordings.md) |
 | Outside calls | [C1](bugs/C1-voided-call-stops-every-dose.md), [C3](bugs/C3-stray-replies-stop-a-shim.md), [C4](bugs/C4-second-mllp-ack.md), [C5](bugs/C5-voided-fault-crashes-replicas.md), [C6](bugs/C6-stuck-probe-stops-controlled-doses.md), [C7](bugs/C7-reconcile-overlooks-parked.md), [C8](bugs/C8-void-against-a-long-reply.md), [C9](bugs/C9-second-reply-after-resolution.md), [C10](bugs/C10-short-formulary-outage.md), [C11](bugs/C11-late-backlog-freezes-replicas.md), [C12](bugs/C12-one-long-chart.md), [C13](bugs/C13-woken-shim.md), [C14](bugs/C14-endless-line.md) |
-| Disks and trust | [N41](bugs/N41-vouched-copy-shares-a-life.md), [N270](bugs/N270-blank-cell-is-founded-again.md), [N275](bugs/N275-failed-sync-is-trusted.md), [D1](bugs/D1-flipped-bit.md), [D2](bugs/D2-replaced-machine-comes-back.md), [D3](bugs/D3-diverged-leader.md), [D4](bugs/D4-full-disks.md), [D5](bugs/D5-damaged-leader.md), [D6](bugs/D6-hung-leader.md), [D7](bugs/D7-snapshots-cancel-each-other.md), [D8](bugs/D8-no-room-for-two-states.md), [D9](bugs/D9-smaller-kept-log.md), [D10](bugs/D10-failed-install.md), [D11](bugs/D11-vouch-reuses-a-term.md), [D12](bugs/D12-stop-for-a-build.md) |
+| Disks and trust | [N41](bugs/N41-vouched-copy-shares-a-life.md), [N270](bugs/N270-blank-cell-is-founded-again.md), [N275](bugs/N275-failed-sync-is-trusted.md), [N370](bugs/N370-copied-data-folder-leaves-a-charter.md), [D1](bugs/D1-flipped-bit.md), [D2](bugs/D2-replaced-machine-comes-back.md), [D3](bugs/D3-diverged-leader.md), [D4](bugs/D4-full-disks.md), [D5](bugs/D5-damaged-leader.md), [D6](bugs/D6-hung-leader.md), [D7](bugs/D7-snapshots-cancel-each-other.md), [D8](bugs/D8-no-room-for-two-states.md), [D9](bugs/D9-smaller-kept-log.md), [D10](bugs/D10-failed-install.md), [D11](bugs/D11-vouch-reuses-a-term.md), [D12](bugs/D12-stop-for-a-build.md) |
 | Front doors | [F1](bugs/F1-undated-resend.md), [F2](bugs/F2-facility-skips-its-site.md), [F3](bugs/F3-foreign-patient-id.md), [F4](bugs/F4-fhir-shows-another-patient.md), [F5](bugs/F5-undated-passes-for-dated.md), [F6](bugs/F6-clocks-go-back.md), [F7](bugs/F7-refused-though-dispensed.md), [F8](bugs/F8-dead-connection.md), [F9](bugs/F9-refused-stream.md), [F10](bugs/F10-lower-case-date.md), [F11](bugs/F11-console-blames-network.md) |
 | One clock, one dead cell | [H2](bugs/H2-client-clings.md), [H3](bugs/H3-dead-cell-hides-others.md) |
 | The library | [L2](bugs/L2-json-changes-values.md), [L3](bugs/L3-time-zone-in-the-rules.md), [L4](bugs/L4-long-calls.md), [L5](bugs/L5-loop-that-overlooks-not-yet.md), [L6](bugs/L6-history-and-a-slow-task.md), [L7](bugs/L7-one-tenants-faults-halt-the-cell.md), [L8](bugs/L8-expect-and-undo.md), [L9](bugs/L9-disagreement-with-a-zone-down.md), [L10](bugs/L10-lone-deferrable-call.md), [L11](bugs/L11-test-kit-passes-io.md) |

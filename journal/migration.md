@@ -82,4 +82,24 @@ only one year. So the test sets the replicas' wall clocks to a minute after the 
 
 Each old build took 3,000 orders a second for 45 s, and was stopped under that load. The upgraded cell then took 3,000 a second for 20 s, and its leader was killed
 meanwhile. Both audits were clean, over 194,000 orders each, and no order failed. With format 7, all five replicas were also killed three times as they converted.
-A conversion took 1.0 s from format 7 and 0.7 s from format 11, on a machine that was overloaded with other work. No larger disk was tried, and no power cut.
+A conversion took 1.0 s from format 7 and 0.7 s from format 11, on a machine that was overloaded with other work. No power cut was tried.
+
+## A second model's review
+
+It tried these on real processes, from both formats unless one is named. None gave a wrong answer or lost anything.
+
+| Tried | Seen |
+| --- | --- |
+| A million orders, the upgrade, and 3,000 a second for 40 s through a SIGKILL of the leader | Clean audits over 1,118,000 orders each, and no order failed. The first doses still counted toward a limit and an interaction. |
+| The time that took | 1.1 s from format 11. 3.7 s from format 7, with a line of progress each second over 215,000 charts. Two replicas were killed in the midst of that. |
+| A stop of 10 hours, with false wall clocks and uptimes | Format 11 with no reboot served at once. Otherwise the cell waited for `confirm-time`. A dose counted 25 s before its day's end, and not 50 s after. Without `--passed` it counted for the 10 hours more, as documented. |
+| Orders in flight or ended that today's doors refuse: no date, an undeclared coding system, an end with no zone | Each went on, was released once, and its resend was acknowledged. |
+| The payments example, with payments that owed the ledger, and format 7's payers whose names are now refused | Records were equal, the ledger was posted once, and the limit held. |
+| Two cells from bundles on four hosts, stopped host by host and rebooted | They served, and a hospital moved there and back. |
+| Idle cells whose mover was killed as it copied, held and handed over | `move` and `move --undo` went on, and sampled records were equal. |
+| Format 11: two old copies, one hot and one cold, put back after the upgrade, with and without a reboot of all | Both caught up. |
+
+One thing needs a person. After a stop one by one, only three disks convert. If one of those is then lost, the other two replicas wait for a third upgraded peer for good, and the previous build
+is no way back. Emptying them worked and lost nothing, and the runbook now says so. They could do it by themselves, but that would empty disks while only two have the cell's data.
+
+The change to `takeTrace` is sound: a task is suspended only while it is in flight, and the mark is cleared before it ends. The two tests of an unknown format check all that they did, against the new numbers and advice.

@@ -9,3 +9,12 @@
 **Test.** `TestACellIsFoundedOnceAndBlankDisksAreThenFenced` on real processes, and `TestBlankDisksAreFencedThoughEveryWitnessIsLost` in the simulator.
 
 **Cost.** A new cell whose replicas run from bundles needs one more command, `found`.
+
+**Reviewed** by a second model, on real processes. These starts all served: any order and pace, up to two folders emptied before or after, 28 runs that killed all five up to three times in their first 1.6 s,
+`--cells 2`, `grow`, and bundles with `found`. Three replicas alone wait for the other two, as they did before. Blank disks were fenced after `grow`, after bundles were handed out again, after a folder made with `--data` was redeployed, and after an upgrade.
+
+It found one way through, [N370](N370-copied-data-folder-leaves-a-charter.md). It also saw the limit that [Founding](../founding.md#what-is-left) states: the dose left again when a copy of `data` from before the founding came back, with the markers and the shims' disks lost.
+That is so even if the replicas' own folders are elsewhere, and the whole deployment's folder is redeployed. The guarantees now say it.
+
+The changed tests and the simulator's restore are as strict as they were. But `spare-unwitnessed` no longer reached the move that finds a serving cell without its records, since its blank cell is now fenced first.
+`spare-old-unwitnessed` plays that with old disks.

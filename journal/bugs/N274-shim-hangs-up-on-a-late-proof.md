@@ -19,3 +19,7 @@ Over HTTP that is not needed: a set of sockets ends by itself when its requests 
 
 **A second model's review.** Mock cabinets over `lines` and `mllp` called a 14 s call void and then performed it, with and without a pause that replaced the connection. Each run raised the incident and charted both doses.
 New orders flowed, and at most three sockets were open. The bound of 64 was not reached on real processes. A cabinet that refuses a second connection was locked out: see [N390](N390-kept-connection-locks-a-system-out.md).
+
+**A suspicion that was not borne out.** Once, on a build with this fix, a cabinet stand-in was paused and resumed, and then stayed out of reach and never logged its call. No logs were kept.
+A second model played 308 such pauses of 1 to 40 s, with and without `settle`. In 88 the shim was paused too, as in that run. Each time the cabinet was in use again within 3 s, and no call was lost.
+A stand-in that had died while it was paused would look just like that run, but nothing shows that it did.

@@ -28,3 +28,5 @@ their sync has succeeded. The shim's memory is written whole each time, and no p
 
 **Not tried.** No test loses the bytes for real, which takes a block device that fails on demand. A folder's entries can't be written again. For those we rely on
 the file system, which stops taking writes when its own journal fails.
+
+**Reviewed.** A second model failed a sync under strace again, and the restarted replica's first write was at that frame. It read how the rewrite meets a new segment, a reused one and an upgrade, and found nothing.

@@ -9,3 +9,5 @@ this order, and none will be", and a resend got 424 with "released nothing". Ano
 See [the decision](../what-is-now-known.md). The Incidents page also took a repeat that the cabinet refused for a dose that never left, and no longer does.
 
 **Tests.** `TestAnOrdersPageSaysWhatItsIncidentsProve`, `TestNobodyIsMisledAboutAnOrderThatFailedOnAWrongWord`, and the scene `tooLate` in Chromium.
+
+**Reviewed.** A second model played the wrong void on a real cell, in Chromium. The page said that one dose had left, to a token that may only read too. It and the 424 still said so after the hospital had moved, and after the incident was closed. Markup in a note stayed text.

@@ -10,3 +10,5 @@ The dialog asks again each second. Before the deadline it gives both outcomes an
 `reconcile --void-absent` failed orders just as quietly, and now names them.
 
 **Tests.** `TestADoubtForetellsWhatItsVoidDoes` holds each forecast against what then happens. `TestNobodyIsMisledAboutAnOrderThatFailedOnAWrongWord` and the scene `tooLate` have the command and the dialog.
+
+**Reviewed.** A second model let a doubt pass its deadline on a real cell. The console's list and `resolve` both said that nothing would be sent, and the order failed as they said.

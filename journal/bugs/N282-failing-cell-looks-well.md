@@ -9,3 +9,5 @@ The alert's counter saw none of the 152 failures that `status` reported.
 
 **Tests.** `TestEachEndIsCountedOnceWhoeverAsksAndThroughARestart`, `TestOrdersThatFailAtOnceDoNotShortenTheWait`, `TestAFailureIsNotCountedAsAShortWait`,
 `TestACellThatServesStillShowsItsTroubleOnEveryPage`, and a case in `deploy/alerts_test.yml`.
+
+**Reviewed.** A second model killed the formulary's shim under load, in a second cell. The console showed 0 served and 26 failed a second, and its banner named the formulary.

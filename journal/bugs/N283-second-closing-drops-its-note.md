@@ -8,3 +8,5 @@
 Over several cells, it succeeds if any cell kept it. `resolve` had the same fault for a second person with the same finding, and now says that the note was not kept.
 
 **Tests.** `TestAClosureIsAcceptedOnlyIfItsNoteIsKept`, `TestAClosureThatNoCellKeepsSaysWhoCameFirst`, and the scene `tooLate`.
+
+**Reviewed.** A second model closed an incident twice after its hospital had moved. The second closing exited 1, with who had closed it and the first note.

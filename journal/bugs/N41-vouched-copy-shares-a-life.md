@@ -68,3 +68,6 @@ then vouch for it, so that file would name the new machine already. A disk of an
 
 **Test.** The reproduction expected the copy to be vouched for while the old machine kept its marker. `TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff` replaces it. It plays the same faults
 twice: once the vouch is refused, and once the old machine was off. Both times the cell must go on with no person's help, and release the dose once.
+
+**Reviewed.** A second model gave a replica another host name, on a new cell and on one upgraded from format 11. The vouch was refused while it ran, while it was stopped, and after a restart there. With the flag the cell served.
+After that the new name needed no flag, and the old one did. A plain reboot needed none. The test that replaces the reproduction keeps its faults and its assertions, and also counts the releases.
