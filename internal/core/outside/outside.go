@@ -12,7 +12,8 @@ import (
 // is deterministic, so that a stand-in can rebuild that state from its action log.
 //
 // It reads a request without acting on it, since a call is performed some time after it
-// arrives. An error means that the system can't understand the request.
+// arrives. An error means that the system can't understand the request. The request's bytes
+// must not change before it is performed.
 type Model func(request []byte) (Request, error)
 
 // Request is a request that a Model has understood.
@@ -44,7 +45,7 @@ type Action struct {
 // WithRef begins a reply with a reference of its own, as a real system's receipt has. It
 // tells two performances of one call apart.
 func WithRef(reply []byte, ref string) []byte {
-	if bytes.Contains(bytes.ToLower(reply), []byte(`"ref":`)) {
+	if hasRef(reply) {
 		return reply
 	}
 	members := reply[len("{"):]
@@ -53,4 +54,14 @@ func WithRef(reply []byte, ref string) []byte {
 		out = append(out, ',')
 	}
 	return append(out, members...)
+}
+
+func hasRef(reply []byte) bool {
+	const key = `"ref":`
+	for end := len(key); end <= len(reply); end++ {
+		if reply[end-1] == ':' && bytes.EqualFold(reply[end-len(key):end], []byte(key)) {
+			return true
+		}
+	}
+	return false
 }

@@ -3,9 +3,12 @@
 package systems
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/segmentio/encoding/json"
 
@@ -16,20 +19,21 @@ import (
 var Models = map[string]func(outside.Settings) outside.Model{
 	"formulary": func(outside.Settings) outside.Model { return model(formulary{}) },
 	"cabinet": func(s outside.Settings) outside.Model {
-		return model(cabinet{stock: s["stock"], remaining: map[bin]int{}})
+		return model(cabinet{stock: s["stock"], remaining: newBins()})
 	},
 	"billing":  func(outside.Settings) outside.Model { return model(billing{}) },
-	"register": func(outside.Settings) outside.Model { return model(register{entries: map[bin]int{}}) },
+	"register": func(outside.Settings) outside.Model { return model(register{entries: newBins()}) },
 }
 
 // system is what one kind of outside system does with a request.
 type system interface {
-	perform(r *request) (reply any)
+	perform(r *request) (reply []byte)
 	// restore repeats the effect of a logged action.
 	restore(r *request, reply []byte) error
 }
 
-// request holds the fields that some system acts on. The rest is only logged.
+// request holds the fields that some system acts on. The rest is only logged. Its strings
+// point into the text that was read.
 type request struct {
 	Hospital string `json:"hospital"`
 	OrderID  string `json:"order_id"`
@@ -41,26 +45,21 @@ type request struct {
 func model(s system) outside.Model {
 	return func(text []byte) (outside.Request, error) {
 		r := new(request)
-		if err := json.Unmarshal(text, r); err != nil {
-			return outside.Request{}, err
+		if rest, err := json.Parse(text, r, json.ZeroCopy); err != nil || len(rest) > 0 {
+			return outside.Request{}, cmp.Or(err, errors.New("it is not one JSON value"))
 		}
 		if r.Hospital == "" || r.OrderID == "" {
 			return outside.Request{}, errors.New(`it lacks "hospital" or "order_id"`)
 		}
 		return outside.Request{
-			Name: r.Hospital + "/" + r.OrderID,
-			Perform: func() []byte {
-				reply, _ := json.Marshal(s.perform(r)) // A reply has only text, numbers and booleans.
-				return reply
-			},
+			Name:    r.Hospital + "/" + r.OrderID,
+			Perform: func() []byte { return s.perform(r) },
 			Restore: func(reply []byte) error { return s.restore(r, reply) },
 		}, nil
 	}
 }
 
-type bin struct{ hospital, cabinet, drug string }
-
-func (r *request) bin() bin { return bin{r.Hospital, r.Cabinet, r.Drug} }
+const drugs = 2000
 
 type formulary struct{}
 
@@ -72,10 +71,20 @@ type formularyReply struct {
 	PriceCents int      `json:"price_cents"`
 }
 
-func (formulary) perform(r *request) any {
+// formularyReplies has the reply for each drug's number, and last the one for any other drug.
+var formularyReplies = sync.OnceValue(func() (replies [][]byte) {
+	for n := range drugs + 1 {
+		reply, _ := json.Marshal(describe(n)) // It has only text, numbers and booleans.
+		replies = append(replies, slices.Clip(reply))
+	}
+	return replies
+})
+
+func (formulary) perform(r *request) []byte { return formularyReplies()[drugNumber(r.Drug)] }
+
+func describe(n int) formularyReply {
 	reply := formularyReply{Interacts: []string{}}
-	n, known := drugNumber(r.Drug)
-	if !known {
+	if n == drugs {
 		return reply
 	}
 	reply.Listed = n%100 != 99
@@ -92,27 +101,26 @@ func (formulary) perform(r *request) any {
 
 func (formulary) restore(*request, []byte) error { return nil }
 
-// drugNumber reads d0000 to d1999.
-func drugNumber(drug string) (n int, known bool) {
+// drugNumber reads d0000 to d1999, and returns drugs for any other name.
+func drugNumber(drug string) int {
 	if len(drug) != 5 || drug[0] != 'd' {
-		return 0, false
+		return drugs
 	}
 	number, err := strconv.ParseUint(drug[1:], 10, 16)
-	return int(number), err == nil && number < 2000
+	if err != nil {
+		return drugs
+	}
+	return min(int(number), drugs)
 }
 
 type cabinet struct {
 	stock     int
-	remaining map[bin]int
+	remaining bins
 }
 
-type cabinetReply struct {
-	Released  bool `json:"released"`
-	Remaining int  `json:"remaining"`
-}
-
-func (c cabinet) perform(r *request) any {
-	remaining, used := c.remaining[r.bin()]
+func (c cabinet) perform(r *request) []byte {
+	bin := c.remaining.of(r)
+	remaining, used := c.remaining.counts[bin]
 	if !used {
 		remaining = c.stock
 	}
@@ -120,35 +128,40 @@ func (c cabinet) perform(r *request) any {
 	if released {
 		remaining -= r.Quantity
 	}
-	c.remaining[r.bin()] = remaining
-	return cabinetReply{Released: released, Remaining: remaining}
+	c.remaining.counts[bin] = remaining
+	reply := strconv.AppendBool(append(make([]byte, 0, 48), `{"released":`...), released)
+	return endWith(append(reply, `,"remaining":`...), remaining)
 }
 
 func (c cabinet) restore(r *request, text []byte) error {
-	var reply cabinetReply
+	var reply struct {
+		Remaining int `json:"remaining"`
+	}
 	err := json.Unmarshal(text, &reply)
-	c.remaining[r.bin()] = reply.Remaining
+	c.remaining.counts[c.remaining.of(r)] = reply.Remaining
 	return err
 }
 
 type billing struct{}
 
-func (billing) perform(*request) any { return struct{}{} }
+func (billing) perform(*request) []byte { return []byte("{}") }
 
 func (billing) restore(*request, []byte) error { return nil }
 
-type register struct{ entries map[bin]int }
+type register struct{ entries bins }
 
-type registerReply struct {
-	Entry int `json:"entry"`
-}
-
-func (g register) perform(r *request) any {
-	g.entries[r.bin()]++
-	return registerReply{Entry: g.entries[r.bin()]}
+func (g register) perform(r *request) []byte {
+	bin := g.entries.of(r)
+	g.entries.counts[bin]++
+	return endWith(append(make([]byte, 0, 24), `{"entry":`...), g.entries.counts[bin])
 }
 
 func (g register) restore(r *request, _ []byte) error {
-	g.entries[r.bin()]++
+	g.entries.counts[g.entries.of(r)]++
 	return nil
+}
+
+// endWith appends the value of an object's last member.
+func endWith(reply []byte, value int) []byte {
+	return append(strconv.AppendInt(reply, int64(value), 10), '}')
 }

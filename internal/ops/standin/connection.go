@@ -3,6 +3,7 @@ package standin
 import (
 	"net"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -10,54 +11,78 @@ const (
 	maxUnsentBytes  = 32 << 20
 )
 
-// connection buffers the answers for one caller, so that a caller who stops
-// reading delays nobody else.
+// connection gathers a turn's answers for one caller, and writes them at once. What the socket
+// can't take without waiting goes to a goroutine, so a caller who stops reading delays nobody else.
 type connection struct {
-	socket net.Conn
-	wake   chan struct{}
-	done   chan struct{} // closed when the caller has stopped sending
+	socket   net.Conn
+	raw      syscall.RawConn // nil over TLS, whose writes may always wait
+	schedule *schedule
+	hangUp   sync.Once
 
-	mu     sync.Mutex
-	unsent []byte
+	// These are touched only in a turn.
+	unsent   []byte
+	answered bool // it is in schedule.answered
+	draining bool // a goroutine has the socket
 }
 
-func newConnection(socket net.Conn) *connection {
-	return &connection{socket: socket, wake: make(chan struct{}, 1), done: make(chan struct{})}
+func newConnection(socket net.Conn, schedule *schedule) *connection {
+	c := &connection{socket: socket, schedule: schedule}
+	if plain, ok := socket.(*net.TCPConn); ok {
+		c.raw, _ = plain.SyscallConn() // It fails only for a socket that was never open.
+	}
+	return c
 }
 
-// send never blocks. It hangs up on a caller who is too far behind.
-func (c *connection) send(answer []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// deliver is called in a turn. It hangs up on a caller who is too far behind.
+func (c *connection) deliver(answer []byte) {
 	if len(c.unsent) > maxUnsentBytes {
-		c.socket.Close()
+		c.hangUp.Do(func() { go c.socket.Close() }) // Closing TLS may wait.
 		return
 	}
 	c.unsent = append(c.unsent, answer...)
-	signal(c.wake)
-}
-
-func (c *connection) writeAnswers() {
-	var batch []byte
-	for {
-		select {
-		case <-c.wake:
-		case <-c.done:
-			return
-		}
-		c.mu.Lock()
-		batch, c.unsent = c.unsent, batch[:0]
-		c.mu.Unlock()
-		if _, err := c.socket.Write(batch); err != nil {
-			c.socket.Close()
-			return
-		}
+	if !c.answered {
+		c.answered = true
+		c.schedule.answered = append(c.schedule.answered, c)
 	}
 }
 
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
+// flush ends the connection's part in a turn.
+func (c *connection) flush() {
+	c.answered = false
+	if c.draining {
+		return
+	}
+	c.unsent = c.unsent[:copy(c.unsent, c.unsent[c.writeWhatFits():])]
+	if len(c.unsent) > 0 {
+		c.draining = true
+		go c.drain()
+	}
+}
+
+// writeWhatFits passes over errors, which drain will meet again.
+func (c *connection) writeWhatFits() (written int) {
+	if c.raw != nil {
+		_ = c.raw.Write(func(fd uintptr) (done bool) {
+			written, _ = syscall.Write(int(fd), c.unsent)
+			return true
+		})
+	}
+	return max(written, 0)
+}
+
+func (c *connection) drain() {
+	var batch []byte
+	for {
+		c.schedule.begin()
+		if c.draining = len(c.unsent) > 0; !c.draining {
+			c.unsent = batch[:0]
+			c.schedule.end()
+			return
+		}
+		batch, c.unsent = c.unsent, batch[:0]
+		c.schedule.end()
+		if _, err := c.socket.Write(batch); err != nil {
+			c.socket.Close()
+		}
 	}
 }

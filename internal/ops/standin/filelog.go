@@ -66,7 +66,7 @@ func (l *fileLog) end() int64 { return l.synced + int64(len(l.tail)) }
 // Append implements Log.
 func (l *fileLog) Append(action outside.Action) int64 {
 	offset := l.end()
-	l.tail = append(appendJSON(l.tail, &action), '\n')
+	l.tail = append(appendAction(l.tail, action), '\n')
 	return offset
 }
 

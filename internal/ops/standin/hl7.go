@@ -18,13 +18,13 @@ type hl7Asker struct {
 	header er7.Segment
 }
 
-func (c hl7Asker) answer(a Answer) {
+func (c hl7Asker) encode(text []byte, a Answer) []byte {
 	ack, err := zcall.EncodeAnswer(c.header, a.Call, a.Reply)
 	if err != nil {
 		slog.Error("HL7 can only carry a reply that is a JSON object", "call", a.Call, "error", err)
-		return
+		return text
 	}
-	c.send(mllp.Append(nil, ack))
+	return mllp.Append(text, ack)
 }
 
 func (s *server) readHL7(ctx context.Context, from *connection) error {
@@ -36,10 +36,12 @@ func (s *server) readHL7(ctx context.Context, from *connection) error {
 		}
 		header, message, err := parseHL7(frame)
 		if err == nil {
-			err = s.receive(ctx, hl7Asker{from, header}, message)
+			err = s.receiveOne(ctx, hl7Asker{from, header}, message)
 		}
 		if err != nil {
-			from.send(mllp.Append(nil, er7.Acknowledge(header, er7.AE, err.Error())))
+			s.schedule.begin()
+			from.deliver(mllp.Append(nil, er7.Acknowledge(header, er7.AE, err.Error())))
+			s.schedule.end()
 		}
 	}
 }

@@ -10,9 +10,11 @@ import (
 )
 
 // httpAsker is one request, which waits for its one answer.
-type httpAsker chan Answer
+type httpAsker chan []byte
 
-func (c httpAsker) answer(a Answer) { c <- a }
+func (httpAsker) encode(text []byte, a Answer) []byte { return a.appendTo(text) }
+
+func (c httpAsker) deliver(answer []byte) { c <- answer }
 
 // serveHTTP sets no timeouts, like the other protocols. One that ran out while the process was paused
 // would close sockets whose calls had come and were still unread.
@@ -38,7 +40,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		message, err = ParseMessage(body)
 	}
 	if err == nil {
-		err = s.receive(r.Context(), asker, message)
+		err = s.receiveOne(r.Context(), asker, message)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -47,7 +49,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	select {
 	case answer := <-asker:
 		w.Header().Set("Content-Type", "application/json")
-		_, _ = w.Write(encode(answer)) // A caller who has gone has lost its reply.
+		_, _ = w.Write(answer) // A caller who has gone has lost its reply.
 	case <-r.Context().Done():
 		panic(http.ErrAbortHandler) // To return would send a 200.
 	}

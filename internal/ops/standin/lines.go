@@ -2,27 +2,52 @@ package standin
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
+	"io"
 )
 
 // lineAsker is a caller in the contract's protocol.
 type lineAsker struct{ *connection }
 
-func (c lineAsker) answer(a Answer) { c.send(append(encode(a), '\n')) }
+func (lineAsker) encode(text []byte, a Answer) []byte { return append(a.appendTo(text), '\n') }
 
+// readLines acts on all the whole lines that a read brings in one turn.
 func (s *server) readLines(ctx context.Context, from *connection) error {
-	reader := bufio.NewReaderSize(from.socket, maxMessageBytes)
-	for {
-		line, err := reader.ReadSlice('\n')
-		if err != nil {
-			return err
-		}
-		message, err := ParseMessage(line)
-		if err != nil {
-			return err
-		}
-		if err := s.receive(ctx, lineAsker{from}, message); err != nil {
+	reads := bufio.NewScanner(from.socket)
+	reads.Buffer(make([]byte, maxMessageBytes), maxMessageBytes)
+	reads.Split(wholeLines)
+	for reads.Scan() {
+		batch, badLine := s.understandLines(lineAsker{from}, bytes.Clone(reads.Bytes()))
+		if err := cmp.Or(s.receive(ctx, batch), badLine); err != nil {
 			return err
 		}
 	}
+	return cmp.Or(reads.Err(), io.EOF)
+}
+
+// wholeLines is a bufio.SplitFunc. A last line with no end is no message.
+func wholeLines(data []byte, _ bool) (advance int, lines []byte, err error) {
+	if length := bytes.LastIndexByte(data, '\n') + 1; length > 0 {
+		return length, data[:length], nil
+	}
+	return 0, nil, nil
+}
+
+// understandLines returns the messages before the first bad line, which point into text.
+func (s *server) understandLines(from asker, text []byte) ([]exchange, error) {
+	batch := make([]exchange, 0, min(bytes.Count(text, []byte("\n")), len(text)/len(`{"settle":"a"}`)))
+	for line := range bytes.Lines(text) {
+		message, err := ParseMessage(line)
+		if err != nil {
+			return batch, err
+		}
+		e, err := s.understand(from, message)
+		if err != nil {
+			return batch, err
+		}
+		batch = append(batch, e)
+	}
+	return batch, nil
 }

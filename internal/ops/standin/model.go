@@ -7,6 +7,8 @@ package standin
 
 import (
 	"errors"
+	"math/rand/v2"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/outside"
@@ -27,9 +29,13 @@ type Model struct {
 	log             Log
 	newRef          func() string
 
-	underway  map[string]int // calls that arrived and are not yet performed
+	underway  map[string]int // calls that arrived and are not yet performed, kept only for settling
+	performed *index         // likewise
 	voided    map[string]bool
-	performed index // kept only for settling
+
+	// These are the room in which plan works.
+	drawnFrom []byte
+	source    rand.PCG
 }
 
 // NewModel returns the system that spec describes, before its first action.
@@ -71,13 +77,17 @@ func (m *Model) Arrive(call Call) (plan Plan, accepted bool) {
 		m.log.Append(outside.Action{Call: call.ID, Ignored: true})
 		return Plan{}, false
 	}
-	m.underway[call.ID]++
+	if m.settle {
+		m.underway[call.ID]++
+	}
 	return m.plan(call.request.Name), true
 }
 
 // Perform acts on a call that Arrive accepted, and logs the action.
 func (m *Model) Perform(call Call, plan Plan, atUS int64) outside.Action {
-	if m.underway[call.ID]--; m.underway[call.ID] <= 0 {
+	if copies := m.underway[call.ID]; copies > 1 {
+		m.underway[call.ID] = copies - 1
+	} else {
 		delete(m.underway, call.ID)
 	}
 	action := outside.Action{
@@ -111,7 +121,7 @@ func (m *Model) Settle(id string) (answer Answer, underway bool, err error) {
 		return Answer{}, true, nil
 	}
 	if !m.voided[id] {
-		m.voided[id] = true
+		m.voided[strings.Clone(id)] = true // It may be a small part of a large read.
 		m.log.Append(outside.Action{Call: id, Void: true})
 	}
 	return Answer{Call: id, Void: true}, false, nil

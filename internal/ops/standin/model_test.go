@@ -3,11 +3,10 @@ package standin
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/systems"
@@ -62,7 +61,7 @@ func wantReply(t *testing.T, m *Model, call Call, want string) {
 func wantSettled(t *testing.T, m *Model, id, want string) {
 	t.Helper()
 	answer, underway, err := m.Settle(id)
-	if got := string(encode(answer)); got != want || underway || err != nil {
+	if got := string(answer.appendTo(nil)); got != want || underway || err != nil {
 		t.Errorf("settling %s gave %s, %v, %v; want %s", id, got, underway, err, want)
 	}
 }
@@ -119,8 +118,12 @@ func TestSettlingHoldsAcrossARestart(t *testing.T) {
 	if _, accepted := m.Arrive(callFor(m, "late", "d0001", 1)); accepted {
 		t.Error("a void call was accepted")
 	}
-	want := `[{"call":"late","void":true},{"call":"lost","void":true},{"call":"late","ignored":true}]`
-	if got := string(encode((*log)[1:])); got != want {
+	want := `{"call":"late","void":true}{"call":"lost","void":true}{"call":"late","ignored":true}`
+	var got []byte
+	for _, action := range (*log)[1:] {
+		got = appendAction(got, action)
+	}
+	if string(got) != want {
 		t.Errorf("the log ends in %s, want %s", got, want)
 	}
 }
@@ -135,13 +138,50 @@ func TestSettlingNeedsTheAbility(t *testing.T) {
 
 func TestIndexIsNotFooledByAnEqualHash(t *testing.T) {
 	log, x := &MemoryLog{}, newIndex()
-	x.byHash[xxhash.Sum64String("b")] = log.Append(outside.Action{Call: "a"})
+	x.hash = func(string) uint64 { return 7 }
+	x.add("a", log.Append(outside.Action{Call: "a"}))
 	if _, found, _ := x.find("b", log); found {
 		t.Error("found a call that was never performed")
 	}
 	x.add("b", log.Append(outside.Action{Call: "b"}))
 	if action, found, _ := x.find("b", log); !found || action.Call != "b" {
 		t.Errorf("found %+v", action)
+	}
+}
+
+func TestIndexFindsTheLatestActionAsItGrows(t *testing.T) {
+	log, x, latest := &MemoryLog{}, newIndex(), map[string]int64{}
+	random := rand.New(rand.NewPCG(1, 2))
+	for at := range int64(50_000) {
+		id := fmt.Sprint(random.IntN(30_000))
+		if at%97 == 0 {
+			if action, found, _ := x.find(id, log); found != (latest[id] > 0) || action.AtUS != latest[id] {
+				t.Fatalf("for %s it found %+v, want the action at %d", id, action, latest[id])
+			}
+		}
+		latest[id] = at + 1
+		x.add(id, log.Append(outside.Action{Call: id, AtUS: at + 1}))
+	}
+}
+
+// Runs of different builds are compared on one trace, so these numbers must never change.
+func TestASeedsLatenciesAndTheLogsLinesAreFixed(t *testing.T) {
+	for _, c := range []struct {
+		system, reply string
+		plan          Plan
+	}{
+		{"cabinet", `{"ref":"r0","released":true,"remaining":99999},"at_us":1234,"latency_ms":70.558`, Plan{Latency: 70558000}},
+		{"billing", `{"ref":"r0"},"at_us":1234,"latency_ms":60.635`, Plan{PerformAfter: 33643000, Latency: 60635000}},
+	} {
+		spec := specOf(c.system)
+		spec.Ordered = c.plan.PerformAfter == 0
+		m := start(t, spec, &MemoryLog{})
+		call := callFor(m, "a", "d0001", 1)
+		plan, _ := m.Arrive(call)
+		line := string(appendAction(nil, m.Perform(call, plan, 1234)))
+		if plan != c.plan || line != `{"call":"a","request":`+requestText("o-a", "d0001", 1)+`,"reply":`+c.reply+`}` {
+			t.Errorf("%s planned %+v, and logged %s", c.system, plan, line)
+		}
 	}
 }
 

@@ -20,7 +20,9 @@ type Plan struct {
 // plan depends on the seed, the system and the request's name alone, so that two
 // runs of one trace meet the same latencies whatever their calls are named.
 func (m *Model) plan(request string) Plan {
-	random := rand.New(rand.NewPCG(m.settings.Seed, xxhash.Sum64String(m.name+"/"+request)))
+	m.drawnFrom = append(append(append(m.drawnFrom[:0], m.name...), '/'), request...)
+	m.source.Seed(m.settings.Seed, xxhash.Sum64(m.drawnFrom))
+	random := rand.New(&m.source)
 	least, most := m.settings.MinLatency.Duration, m.settings.MaxLatency.Duration
 
 	plan := Plan{Latency: least + share(most-least, random.Float64())}

@@ -2,15 +2,20 @@ package standin
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/internal/core/outside"
 )
 
-var errNoCall = errors.New(`a message needs exactly one of "call" and "settle"`)
+var (
+	errNoCall    = errors.New(`a message needs exactly one of "call" and "settle"`)
+	errTwoValues = errors.New("something follows the message on its line")
+)
 
 // Message is a line sent to an outside system: a call, or a settle.
 type Message struct {
@@ -33,11 +38,11 @@ type Call struct {
 	text    json.RawMessage
 }
 
-// ParseMessage reads one line.
+// ParseMessage reads one line. The message points into it, so it must not change afterwards.
 func ParseMessage(line []byte) (Message, error) {
 	var m Message
-	if err := json.Unmarshal(line, &m); err != nil {
-		return Message{}, err
+	if rest, err := json.Parse(line, &m, json.ZeroCopy); err != nil || len(rest) > 0 {
+		return Message{}, cmp.Or(err, errTwoValues)
 	}
 	if (m.Call == "") == (m.Settle == "") {
 		return Message{}, errNoCall
@@ -59,14 +64,28 @@ func (m *Model) ParseCall(id string, text []byte) (Call, error) {
 	return Call{ID: id, request: request, text: text}, nil
 }
 
-// appendJSON marshals one of this package's own values. Their raw parts were parsed on the
-// way in or made by a model, so they are not checked again, and a failure is a bug.
-func appendJSON(to []byte, value any) []byte {
-	text, err := json.Append(to, value, json.TrustRawMessage)
-	if err != nil {
-		panic(err)
+// appendTo writes the answer as JSON. Raw parts, here and in the log, were parsed on the way in or
+// made by a model, so they are not checked again.
+func (a Answer) appendTo(text []byte) []byte {
+	text = json.AppendEscape(append(text, `{"call":`...), a.Call, 0)
+	if a.Void {
+		return append(text, `,"void":true}`...)
 	}
-	return text
+	return append(append(append(text, `,"reply":`...), a.Reply...), '}')
 }
 
-func encode(value any) []byte { return appendJSON(make([]byte, 0, 256), value) }
+// appendAction writes a line of the action log, without its end.
+func appendAction(text []byte, a outside.Action) []byte {
+	text = json.AppendEscape(append(text, `{"call":`...), a.Call, 0)
+	switch {
+	case a.Void:
+		return append(text, `,"void":true}`...)
+	case a.Ignored:
+		return append(text, `,"ignored":true}`...)
+	}
+	text = append(append(text, `,"request":`...), a.Request...)
+	text = append(append(text, `,"reply":`...), a.Reply...)
+	text = strconv.AppendInt(append(text, `,"at_us":`...), a.AtUS, 10)
+	text = strconv.AppendFloat(append(text, `,"latency_ms":`...), a.LatencyMS, 'f', -1, 64)
+	return append(text, '}')
+}

@@ -1,56 +1,82 @@
 package standin
 
 import (
-	"container/heap"
+	"math"
+	"sync"
 	"time"
 
 	"larchfield.example/unidose/internal/sys/alarm"
 )
 
-// batchWindow is the least time between two rings of the alarm. Under load it
-// lets several replies share one wake-up and one write.
-const batchWindow = 100 * time.Microsecond
+// A wake-up and a write cost as much as ten calls, so replies share them. The least time between two
+// rings of the alarm grows with the timers that wait, and is the most by which a reply is put off.
+// It is minWindow up to 5,000 calls a second, and maxWindow from 15,000. See journal/lean-standins.md.
+const (
+	minWindow, maxWindow      = 100 * time.Microsecond, 750 * time.Microsecond
+	fewTimers, windowPerTimer = 400, 600 * time.Nanosecond
+)
 
-// schedule runs steps at their times. Its owner serializes all calls.
+const never = time.Duration(math.MaxInt64)
+
+// schedule keeps the time and takes the turns of any number of servers, with one alarm and one
+// goroutine. Whoever touches a server does so in a turn, between begin and end.
 type schedule struct {
-	alarm *alarm.Alarm
-	steps steps
+	alarm  *alarm.Alarm
+	origin time.Time
+
+	mu       sync.Mutex
+	now      time.Time // when the turn began
+	wheel    wheel
+	ringsAt  time.Duration // what the alarm is set to
+	firstDue time.Duration // the earliest that it may have to ring
+	rangAt   time.Duration
+	answered []*connection // those that have been given answers in this turn
 }
 
-type step struct {
-	due time.Time
-	run func(now time.Time)
-}
-
-func (s *schedule) at(due time.Time, run func(now time.Time)) {
-	if len(s.steps) == 0 || due.Before(s.steps[0].due) {
-		s.alarm.Set(time.Until(due))
+func newSchedule() (*schedule, error) {
+	alarm, err := alarm.New()
+	if err != nil {
+		return nil, err
 	}
-	heap.Push(&s.steps, &step{due, run})
+	return &schedule{alarm: alarm, origin: time.Now(), ringsAt: never, firstDue: never}, nil
 }
 
-func (s *schedule) runDue() {
-	now := time.Now()
-	for len(s.steps) > 0 && !s.steps[0].due.After(now) {
-		heap.Pop(&s.steps).(*step).run(now)
-	}
-	if len(s.steps) > 0 {
-		s.alarm.Set(max(time.Until(s.steps[0].due), batchWindow))
-	}
+func (s *schedule) begin() {
+	s.mu.Lock()
+	s.now = time.Now()
 }
 
-// steps implements heap.Interface, earliest first.
-type steps []*step
+// end sets the alarm at most once, and writes once to each connection that has new answers.
+func (s *schedule) end() {
+	window := min(max(time.Duration(s.wheel.waiting-fewTimers)*windowPerTimer, minWindow), maxWindow)
+	if at := max(s.firstDue, s.rangAt+window); at < s.ringsAt {
+		s.ringsAt = at
+		s.alarm.Set(at - time.Since(s.origin))
+	}
+	for _, c := range s.answered {
+		c.flush()
+	}
+	clear(s.answered)
+	s.answered = s.answered[:0]
+	s.mu.Unlock()
+}
 
-func (s steps) Len() int           { return len(s) }
-func (s steps) Less(i, j int) bool { return s[i].due.Before(s[j].due) }
-func (s steps) Swap(i, j int)      { s[i], s[j] = s[j], s[i] }
-func (s *steps) Push(x any)        { *s = append(*s, x.(*step)) }
+// at runs the timer's step in a later turn, which is not before due.
+func (s *schedule) at(due time.Time, t *timer) {
+	s.firstDue = min(s.firstDue, s.wheel.set(t, due.Sub(s.origin)))
+}
 
-func (s *steps) Pop() any {
-	last := len(*s) - 1
-	popped := (*s)[last]
-	(*s)[last] = nil
-	*s = (*s)[:last]
-	return popped
+// keepTime returns once the alarm is closed.
+func (s *schedule) keepTime() error {
+	for s.alarm.Wait() {
+		s.begin()
+		s.rangAt = s.now.Sub(s.origin)
+		s.wheel.advance(s.rangAt)
+		s.ringsAt, s.firstDue = never, never
+		if s.wheel.waiting > 0 {
+			s.firstDue = s.wheel.nextLook()
+		}
+		s.end()
+	}
+	return nil
 }

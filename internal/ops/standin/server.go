@@ -2,25 +2,23 @@ package standin
 
 import (
 	"context"
-	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/internal/sys/alarm"
 )
 
 const (
-	// maxOwed bounds the messages that have been read and not yet answered. At
-	// the limit the server stops reading.
+	// The server stops reading while it owes maxOwed answers.
 	maxOwed        = 1 << 18
 	maxConnections = 4096
 	maxSyncGap     = 5 * time.Millisecond
@@ -28,15 +26,17 @@ const (
 
 // server is the shell around a Model: sockets, the clock and the log file.
 type server struct {
-	owed     chan struct{} // a semaphore of maxOwed
+	schedule *schedule
 	unsynced chan struct{} // wakes syncLog
 
-	mu       sync.Mutex
+	// These are touched only in a turn of the schedule.
 	model    *Model
 	log      *fileLog
-	schedule schedule
-	settlers map[string][]asker // who asked to settle a call under way
-	held     []outgoing         // answers that are due, but wait for the disk
+	owed     int                    // messages that have been read and not yet answered
+	room     chan struct{}          // if not nil, it is closed when owed falls below maxOwed
+	settlers map[string][]*exchange // who asked to settle a call under way
+	held     []*exchange            // answers that are due, but wait for the disk
+	scratch  []byte
 }
 
 // Serve runs the stand-in that spec describes, with its action log at logPath,
@@ -48,7 +48,12 @@ func Serve(ctx context.Context, listener net.Listener, spec *config.System, beha
 		return err
 	}
 	defer log.file.Close()
-	s, err := newServer(spec, behaviour, log)
+	schedule, err := newSchedule()
+	if err != nil {
+		return err
+	}
+	defer schedule.alarm.Close()
+	s, err := newServer(schedule, spec, behaviour, log)
 	if err != nil {
 		return err
 	}
@@ -56,50 +61,46 @@ func Serve(ctx context.Context, listener net.Listener, spec *config.System, beha
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() {
 		listener.Close()
-		s.schedule.alarm.Close()
+		schedule.alarm.Close()
 	})
 	group.Go(func() error {
 		switch spec.Protocol {
 		case config.ProtocolHTTP:
 			return s.serveHTTP(ctx, listener)
 		case config.ProtocolMLLP:
-			return accept(ctx, listener, s.readHL7)
+			return s.accept(ctx, listener, s.readHL7)
 		}
-		return accept(ctx, listener, s.readLines)
+		return s.accept(ctx, listener, s.readLines)
 	})
 	group.Go(func() error { return s.syncLog(ctx, min(spec.Standin.MinLatency.Duration/4, maxSyncGap)) })
-	group.Go(s.keepTime)
+	group.Go(schedule.keepTime)
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	return log.store(log.tail)
 }
 
-func newServer(spec *config.System, behaviour outside.Model, log *fileLog) (*server, error) {
+func newServer(schedule *schedule, spec *config.System, behaviour outside.Model, log *fileLog) (*server, error) {
 	model := NewModel(spec, behaviour, log, randomRef)
 	if err := log.replay(model.Restore); err != nil {
 		return nil, err
 	}
-	alarm, err := alarm.New()
-	if err != nil {
-		return nil, err
-	}
 	return &server{
-		owed: make(chan struct{}, maxOwed), unsynced: make(chan struct{}, 1),
-		model: model, log: log, schedule: schedule{alarm: alarm}, settlers: map[string][]asker{},
+		schedule: schedule, unsynced: make(chan struct{}, 1),
+		model: model, log: log, settlers: map[string][]*exchange{},
 	}, nil
 }
 
 func randomRef() string {
 	var ref [8]byte
-	rand.Read(ref[:])
+	binary.BigEndian.PutUint64(ref[:], rand.Uint64())
 	return hex.EncodeToString(ref[:])
 }
 
 // A reader acts on a connection's messages, and returns what ended them.
 type reader func(ctx context.Context, from *connection) error
 
-func accept(ctx context.Context, listener net.Listener, read reader) error {
+func (s *server) accept(ctx context.Context, listener net.Listener, read reader) error {
 	var connections errgroup.Group
 	connections.SetLimit(maxConnections)
 	defer connections.Wait()
@@ -107,7 +108,7 @@ func accept(ctx context.Context, listener net.Listener, read reader) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			if !connections.TryGo(func() error { attend(ctx, socket, read); return nil }) {
+			if !connections.TryGo(func() error { s.attend(ctx, socket, read); return nil }) {
 				socket.Close()
 			}
 		case ctx.Err() != nil:
@@ -121,24 +122,23 @@ func accept(ctx context.Context, listener net.Listener, read reader) error {
 
 // attend reads a connection until it ends or breaks the protocol. The calls that
 // it delivered are performed all the same.
-func attend(ctx context.Context, socket net.Conn, read reader) {
+func (s *server) attend(ctx context.Context, socket net.Conn, read reader) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	from := newConnection(socket)
-	defer close(from.done)
-	go from.writeAnswers()
-	if err := read(ctx, from); !errors.Is(err, io.EOF) && ctx.Err() == nil {
+	if err := read(ctx, newConnection(socket, s.schedule)); !errors.Is(err, io.EOF) && ctx.Err() == nil {
 		slog.Warn("closing a connection", "from", socket.RemoteAddr(), "error", err)
 	}
 }
 
-func (s *server) keepTime() error {
-	for s.schedule.alarm.Wait() {
-		s.mu.Lock()
-		s.schedule.runDue()
-		s.mu.Unlock()
+// wantSync wakes syncLog if there are lines for it.
+func (s *server) wantSync() {
+	if len(s.log.tail) == 0 {
+		return
 	}
-	return nil
+	select {
+	case s.unsynced <- struct{}{}:
+	default:
+	}
 }
 
 // syncLog stores the log in groups. The gap between them is a small part of the
@@ -150,9 +150,9 @@ func (s *server) syncLog(ctx context.Context, gap time.Duration) error {
 		case <-ctx.Done():
 			return nil
 		}
-		s.mu.Lock()
+		s.schedule.begin()
 		lines := s.log.tail
-		s.mu.Unlock()
+		s.schedule.end()
 		if len(lines) == 0 {
 			continue
 		}
@@ -160,10 +160,10 @@ func (s *server) syncLog(ctx context.Context, gap time.Duration) error {
 		if err := s.log.store(lines); err != nil {
 			return err
 		}
-		s.mu.Lock()
+		s.schedule.begin()
 		s.log.stored(len(lines))
 		s.releaseHeld()
-		s.mu.Unlock()
+		s.schedule.end()
 		time.Sleep(gap - time.Since(began))
 	}
 }

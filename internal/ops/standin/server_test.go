@@ -192,6 +192,50 @@ func TestABadLineClosesOnlyItsConnection(t *testing.T) {
 	}
 }
 
+func TestTheCallsOfAReadArePerformedUpToItsBadLine(t *testing.T) {
+	for _, bad := range []string{`{}`, `{"settle":"a"}`, `{"call":"x","request":` + requestText("x", "d0001", 1) + `} 1`} {
+		spec, path := specOf("cabinet"), logIn(t)
+		spec.Settle = false
+		standin := serve(t, spec, path)
+		shim := standin.dial()
+		call := `{"call":"a","request":` + requestText("o1", "d0001", 1) + "}\n"
+		fmt.Fprint(shim.socket, call+call+bad+"\n"+call)
+		for shim.lines.Scan() {
+		}
+		standin.stop()
+		if log := readLog(t, path); len(log) != 2 {
+			t.Errorf("around %s it logged %+v", bad, log)
+		}
+	}
+}
+
+func TestALineMayComeInPieces(t *testing.T) {
+	shim := serve(t, specOf("cabinet"), logIn(t)).dial()
+	fmt.Fprint(shim.socket, `{"settle":"a"}`+"\n"+`{"sett`)
+	first := shim.answer()
+	fmt.Fprint(shim.socket, `le":"b"}`+"\r\n")
+	if second := shim.answer(); first.Call != "a" || second.Call != "b" {
+		t.Errorf("got %+v and %+v", first, second)
+	}
+}
+
+func TestACallerWhoStopsReadingDelaysNobodyAndLosesNothing(t *testing.T) {
+	standin := serve(t, specOf("billing"), logIn(t))
+	stuck, other := standin.dial(), standin.dial()
+	const calls = 2000
+	padding := strings.Repeat("x", 8<<10) // The answers are more than the sockets hold.
+	for i := range calls {
+		fmt.Fprintf(stuck.socket, `{"call":"%d%s","request":%s}`+"\n", i, padding, requestText("o1", "d0001", 1))
+	}
+	other.call("o1")
+	other.answer()
+	for i := range calls {
+		if got := stuck.answer().Call; got != fmt.Sprint(i, padding) {
+			t.Fatalf("answer %d is for %.10s", i, got)
+		}
+	}
+}
+
 // FuzzMessage checks that whatever is accepted is logged as one line of JSON,
 // from which a restarted system finds the call again.
 func FuzzMessage(f *testing.F) {
@@ -215,7 +259,7 @@ func FuzzMessage(f *testing.F) {
 			} else {
 				return
 			}
-			text, reread := encode((*log)[0]), make(MemoryLog, 1)
+			text, reread := appendAction(nil, (*log)[0]), make(MemoryLog, 1)
 			if err := json.Unmarshal(text, &reread[0]); err != nil || bytes.Contains(text, []byte("\n")) {
 				t.Fatalf("logged %q: %v", text, err)
 			}
