@@ -89,15 +89,21 @@ type Dose struct {
 // not admitted by this request. After any other error the order's fate is
 // unknown: place the same order again.
 func (c *Client) Place(ctx context.Context, order Order) (Record, error) {
-	body := struct {
-		Patient   string    `json:"patient"`
-		Cabinet   string    `json:"cabinet"`
-		Drug      string    `json:"drug"`
-		Quantity  int       `json:"quantity"`
-		OrderedAt time.Time `json:"ordered_at"`
-	}{order.Patient, order.Cabinet, order.Drug, order.Quantity, order.OrderedAt}
-	record, err := onceclient.SubmitAs(ctx, c.generic, order.Hospital, order.OrderID, &body, stateOf)
+	record, err := onceclient.SubmitAs(ctx, c.generic, order.Hospital, order.OrderID, new(bodyOf(order)), stateOf)
 	return record, translate(err)
+}
+
+// An orderBody is an order without what its path says.
+type orderBody struct {
+	Patient   string    `json:"patient"`
+	Cabinet   string    `json:"cabinet"`
+	Drug      string    `json:"drug"`
+	Quantity  int       `json:"quantity"`
+	OrderedAt time.Time `json:"ordered_at"`
+}
+
+func bodyOf(o Order) orderBody {
+	return orderBody{o.Patient, o.Cabinet, o.Drug, o.Quantity, o.OrderedAt}
 }
 
 func stateOf(record *Record) onceclient.State { return onceclient.State(record.State) }

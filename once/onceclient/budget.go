@@ -43,6 +43,9 @@ func (b *budget) earn(answers int) {
 	b.debt = max(b.debt-answers, 0)
 }
 
+// holdsBack reports whether the tenant's new tasks must wait behind its overdue ones.
+func (b *budget) holdsBack(tenant string) bool { return b.queue.hasOverdue(line{tenant: tenant}) }
+
 // wait returns when an extra attempt may be made, or ctx or closed has ended.
 func (b *budget) wait(ctx, closed context.Context, own line, t ticket) error {
 	if err := b.queue.enter(ctx, own, t); err != nil {

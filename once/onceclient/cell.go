@@ -62,6 +62,16 @@ func (c *cell) add(address string, connections int) *replica {
 	return r
 }
 
+func (c *cell) beginWait() {
+	c.used.Store(true)
+	c.waiting.Add(1)
+}
+
+func (c *cell) endWait() { c.waiting.Add(-1) }
+
+// newLanding has room for a flight to each replica.
+func (c *cell) newLanding() chan *flight { return make(chan *flight, len(c.replicas)) }
+
 // pick returns the first of the choices that is connected. If there is none, the error says
 // why one is not connected, and is nil if there were no choices.
 func (c *cell) pick(tried []*replica, worst rank) (_ *replica, via *conn, err error) {

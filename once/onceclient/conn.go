@@ -107,16 +107,21 @@ func (c *conn) available() bool {
 	return !c.ended.Load() && c.web.Available() > 0 && !c.stream.Load().full()
 }
 
-// launch sends a message at most once, and lands the flight with what comes of it.
-func (c *conn) launch(ctx context.Context, m message, f *flight) {
-	if m.line != nil && ctx.Err() == nil && c.streamFor(m).add(m.line, f) {
-		return
+// launch sends a message at most once, and lands its flight with what comes of it.
+func (c *conn) launch(ctx context.Context, m message, to *replica, landed chan *flight) *flight {
+	f := &flight{to: to, start: time.Now(), landed: landed}
+	if m.line != nil && ctx.Err() == nil {
+		if s := c.streamFor(m.Authorization); s.add(m.line, f) {
+			s.flush()
+			return f
+		}
 	}
 	ctx, f.cancel = context.WithCancel(ctx)
 	go func() {
 		defer f.cancel()
-		f.land(c.roundTrip(ctx, m))
+		f.land(c.roundTrip(ctx, m), false)
 	}()
+	return f
 }
 
 // exchange makes one attempt, and waits for it.

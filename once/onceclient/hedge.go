@@ -1,6 +1,7 @@
 package onceclient
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"os"
@@ -12,15 +13,24 @@ import (
 type flight struct {
 	to    *replica
 	start time.Time
-	// landed has room for it, and is sent it once, when attempt has been set.
-	landed  chan<- *flight
-	attempt Attempt
+	// landed has room for it, and is sent it once, when attempt has been set. A request's flights share one.
+	landed  chan *flight
+	attempt *Attempt
 	// cancel is nil for a line of a stream, which can't be taken back.
 	cancel context.CancelFunc
+	// catcher, if set, is offered the attempt first. It sees to landed if it declines.
+	catcher interface{ catch(Attempt) (taken bool) }
 }
 
-func (f *flight) land(attempt Attempt) {
-	f.attempt = f.ended(attempt)
+// land does not keep a borrowed Body.
+func (f *flight) land(attempt Attempt, borrowed bool) {
+	if attempt = f.ended(attempt); f.catcher != nil && f.catcher.catch(attempt) {
+		return
+	}
+	if borrowed {
+		attempt.Body = bytes.Clone(attempt.Body)
+	}
+	f.attempt = new(attempt)
 	f.landed <- f
 }
 
@@ -43,24 +53,20 @@ func (a *Attempt) speaksForCell() bool {
 	return a.Err == nil && a.HTTP < http.StatusTooManyRequests && !isDenial(a.HTTP)
 }
 
-// hedge sends a request to a replica. If that is deserted before it answers, the request
+// hedge waits for a request's flight. If its replica is deserted before it answers, the request
 // goes to a better one as well, and the first answer wins. A failure counts as the answer
 // only once no other attempt is left. tried gains each replica that is asked.
-func hedge(ctx context.Context, r request, to *replica, via *conn, tried *[]*replica) (Attempt, *replica) {
-	cell := to.cell
-	cell.used.Store(true)
-	cell.waiting.Add(1)
-	defer cell.waiting.Add(-1)
-	timeout := time.NewTimer(attemptTimeout)
+func hedge(ctx context.Context, r request, first *flight, tried *[]*replica) (Attempt, *replica) {
+	cell, landed := first.to.cell, first.landed
+	cell.beginWait()
+	defer cell.endWait()
+	timeout := time.NewTimer(attemptTimeout - time.Since(first.start))
 	defer timeout.Stop()
-	landed := make(chan *flight, len(cell.replicas))
 	var flying []*flight
 	var alarm chan struct{}
-	launch := func(to *replica, via *conn) {
-		f := &flight{to: to, start: time.Now(), landed: landed}
-		*tried, flying = append(*tried, to), append(flying, f)
-		if via.launch(ctx, r.message, f); r.repeatable {
-			alarm = to.verdict.Load().alarm
+	await := func(f *flight) {
+		if *tried, flying = append(*tried, f.to), append(flying, f); r.repeatable {
+			alarm = f.to.verdict.Load().alarm
 		}
 	}
 	abandon := func(why error) (last Attempt) {
@@ -69,21 +75,21 @@ func hedge(ctx context.Context, r request, to *replica, via *conn, tried *[]*rep
 		}
 		return last
 	}
-	for launch(to, via); ; {
+	for await(first); ; {
 		newest := flying[len(flying)-1].to
 		select {
 		case <-alarm:
 			alarm = nil
 			if to, via, _ := cell.pick(*tried, newest.rank()-1); to != nil && cell.budget.spend() {
-				launch(to, via)
+				await(via.launch(ctx, r.message, to, landed))
 			}
 		case f := <-landed:
 			flying = slices.DeleteFunc(flying, func(other *flight) bool { return other == f })
 			if len(flying) == 0 || f.attempt.speaksForCell() {
 				abandon(context.Canceled)
-				return observed(ctx, f.attempt), f.to
+				return observed(ctx, *f.attempt), f.to
 			}
-			observed(ctx, f.attempt)
+			observed(ctx, *f.attempt)
 			alarm = flying[len(flying)-1].to.verdict.Load().alarm
 		case <-timeout.C:
 			return abandon(os.ErrDeadlineExceeded), newest

@@ -47,10 +47,9 @@ type request struct {
 
 func (c *Client) resend(ctx context.Context, r request, out any) error {
 	tenant := c.tenantOf(r.Path)
-	place := newTicket()
 	// paid is the budget that its latest turn was taken from, if any. A turn lasts through a brief outage, which
 	// says nothing of how much the cell can take.
-	paid, err := c.awaitOverdue(ctx, r, tenant, place)
+	place, paid, err := c.takeTicket(ctx, r, tenant)
 	if err != nil {
 		return err
 	}
@@ -95,18 +94,36 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 	}
 }
 
-// awaitOverdue keeps a new task from passing those of its tenant that are overdue. It returns the budget
+// takeTicket keeps a new task from passing those of its tenant that are overdue. It returns the budget
 // that the task had a turn from, if it had to wait.
-func (c *Client) awaitOverdue(ctx context.Context, r request, tenant string, place ticket) (*budget, error) {
-	ration, own := &c.home(tenant, 0).budget, line{tenant: tenant}
-	if r.task == nil || r.task.admitted || !ration.queue.hasOverdue(own) {
-		return nil, nil
+func (c *Client) takeTicket(ctx context.Context, r request, tenant string) (ticket, *budget, error) {
+	if r.hasHeadStart() {
+		return r.task.headStart.ticket, nil, nil
 	}
-	if err := ration.wait(ctx, c.closed, own, place); err != nil {
+	place, ration := newTicket(), &c.home(tenant, 0).budget
+	if r.task == nil || r.task.admitted || !ration.holdsBack(tenant) {
+		return place, nil, nil
+	}
+	if err := ration.wait(ctx, c.closed, line{tenant: tenant}, place); err != nil {
 		err = fmt.Errorf("%w (it waited behind earlier requests, and was not sent)", err)
-		return nil, observed(ctx, Attempt{Start: place.issued, Err: err}).Err
+		return place, nil, observed(ctx, Attempt{Start: place.issued, Err: err}).Err
 	}
-	return ration, nil
+	return place, ration, nil
+}
+
+func (r request) hasHeadStart() bool { return r.task != nil && r.task.headStart != nil }
+
+// nextFlight returns nil if no replica is left to ask. The error is then pick's.
+func (c *Client) nextFlight(ctx context.Context, r request, tenant string, rounds int, tried []*replica) (f *flight, _ error) {
+	if r.hasHeadStart() {
+		f, r.task.headStart = &r.task.headStart.flight, nil
+		return f, nil
+	}
+	to, via, err := c.connect(cmp.Or(r.cell, c.home(tenant, rounds))).pick(tried, silent)
+	if to == nil {
+		return nil, err
+	}
+	return via.launch(ctx, r.message, to, to.cell.newLanding()), nil
 }
 
 // round offers the request to one replica after another, with no pause, until
@@ -116,15 +133,16 @@ func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt
 	var tried []*replica
 	mayAppeal := r.repeatable && rounds == 0
 	for {
-		to, via, err := c.connect(cmp.Or(r.cell, c.home(tenant, rounds))).pick(tried, silent)
-		if to == nil {
+		first, err := c.nextFlight(ctx, r, tenant, rounds, tried)
+		if first == nil {
 			if len(tried) == 0 {
 				last = observed(ctx, Attempt{Start: time.Now(), Err: err})
 			}
 			return last, false, nil
 		}
 		asked := len(tried)
-		last, to = hedge(ctx, r, to, via, &tried)
+		var to *replica
+		last, to = hedge(ctx, r, first, &tried)
 		to.cell.noteOverload(last)
 		if r.task != nil && (len(tried) > asked+1 || last.leavesFateOpen()) {
 			r.task.mayBeAdmitted = true

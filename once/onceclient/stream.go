@@ -16,6 +16,8 @@ import (
 
 const (
 	linesType = "application/x-ndjson"
+	// lineEnd follows the body.
+	lineEnd = "}\n"
 	// maxLines is how many of a stream's lines a replica reads ahead of its answers.
 	maxLines = 8192
 	// A stream ends after one to two streamIdle without a task. While it lasts, its replica
@@ -25,7 +27,18 @@ const (
 	reopenGap = time.Second
 )
 
-var errStreamEnded = errors.New("the stream ended before its answer")
+var (
+	errStreamEnded  = errors.New("the stream ended before its answer")
+	errNotOneAnswer = errors.New("a line of the stream has more than an answer")
+)
+
+type answerLine struct {
+	Line       int             `json:"line"`
+	Status     int             `json:"status"`
+	RetryAfter json.Number     `json:"retry_after"`
+	Location   string          `json:"location"`
+	Body       json.RawMessage `json:"body"`
+}
 
 // lineFor returns nil if the task must go in a request of its own.
 func (c *Client) lineFor(tenant, id string, body []byte) []byte {
@@ -36,7 +49,7 @@ func (c *Client) lineFor(tenant, id string, body []byte) []byte {
 	line := append(make([]byte, 0, 128+len(body)), '{')
 	line = json.AppendEscape(append(json.AppendEscape(line, words.Tenant, 0), ':'), tenant, 0)
 	line = json.AppendEscape(append(json.AppendEscape(append(line, ','), words.Task+"_id", 0), ':'), id, 0)
-	return append(append(append(line, `,"body":`...), body...), "}\n"...)
+	return append(append(append(line, `,"body":`...), body...), lineEnd...)
 }
 
 // A stream is one request that carries many tasks. It takes them only once the replica has
@@ -50,21 +63,19 @@ type stream struct {
 	// used says that it has had a task since it was last looked at for idleness.
 	accepted, over, used bool
 	unsent               bytes.Buffer
-	lines                int
-	// flights has those with no answer, by the number of their line.
-	flights map[int]*flight
+	flights              unanswered
 }
 
 // streamFor returns the connection's stream, and begins one if it is time to.
-func (c *conn) streamFor(task message) *stream {
+func (c *conn) streamFor(authorization string) *stream {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.stream.Load()
 	if s == nil || s.isOver() && time.Since(s.began) > reopenGap {
-		s = &stream{began: time.Now(), flights: map[int]*flight{}}
+		s = &stream{began: time.Now(), flights: unanswered{pages: map[int]*page{}}}
 		s.changed.L = &s.mu
 		c.stream.Store(s)
-		go func() { s.fail(c.explain(s.run(c, task.Authorization))) }()
+		go func() { s.fail(c.explain(s.run(c, authorization))) }()
 	}
 	return s
 }
@@ -87,41 +98,36 @@ func (s *stream) run(c *conn, authorization string) error {
 
 	lines := bufio.NewScanner(response.Body)
 	lines.Buffer(make([]byte, 64<<10), maxBodyBytes)
+	answer := new(answerLine)
 	for lines.Scan() {
-		var answer struct {
-			Line       int             `json:"line"`
-			Status     int             `json:"status"`
-			RetryAfter json.Number     `json:"retry_after"`
-			Location   string          `json:"location"`
-			Body       json.RawMessage `json:"body"`
-		}
-		if err := json.Unmarshal(lines.Bytes(), &answer); err != nil {
-			return err
+		*answer = answerLine{}
+		if rest, err := json.Parse(lines.Bytes(), answer, json.DontCopyRawMessage); err != nil || len(rest) > 0 {
+			return cmp.Or(err, errNotOneAnswer)
 		}
 		s.mu.Lock()
-		f := s.flights[answer.Line]
-		delete(s.flights, answer.Line)
+		f := s.flights.take(answer.Line)
 		s.mu.Unlock()
 		if f != nil {
-			f.land(Attempt{HTTP: answer.Status, Body: answer.Body, location: answer.Location, retryAfterSeconds: string(answer.RetryAfter)})
+			f.land(Attempt{HTTP: answer.Status, Body: answer.Body, location: answer.Location, retryAfterSeconds: string(answer.RetryAfter)}, true)
 		}
 	}
 	return cmp.Or(lines.Err(), errStreamEnded)
 }
 
-// add reports whether the stream has taken the line, and so will land the flight.
+// add reports whether the stream has taken the line, and so will land the flight. The line may wait for a flush.
 func (s *stream) add(line []byte, f *flight) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.accepted || s.over {
 		return false
 	}
-	s.lines++
-	s.flights[s.lines], s.used = f, true
+	s.flights.add(f)
+	s.used = true
 	s.unsent.Write(line)
-	s.changed.Signal()
 	return true
 }
+
+func (s *stream) flush() { s.changed.Signal() }
 
 // Read gives the request its body. Lines that came during the last write share the next.
 func (s *stream) Read(p []byte) (int, error) {
@@ -161,10 +167,9 @@ func (s *stream) fail(err error) {
 	s.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, f := range s.flights {
-		f.land(Attempt{Err: err})
+	for f := range s.flights.takeAll() {
+		f.land(Attempt{Err: err}, false)
 	}
-	clear(s.flights)
 }
 
 func (s *stream) isOver() bool {
@@ -180,5 +185,5 @@ func (s *stream) full() bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.flights) >= maxLines
+	return s.flights.count >= maxLines
 }

@@ -79,6 +79,8 @@ type progress struct {
 	mayBeAdmitted bool
 	// deferred says that the latest answer was a 202 that says to stay away.
 	deferred bool
+	// headStart is the first attempt, if a Feed has made it and nothing has waited for it yet.
+	headStart *headStart
 }
 
 // isDenial reports whether the status refuses the token. That says nothing of what earlier attempts did.
@@ -93,7 +95,11 @@ func SubmitAs[T any](ctx context.Context, c *Client, tenant, id string, body any
 		return none, err
 	}
 	put.line = c.lineFor(tenant, id, put.Body)
-	for known := new(progress); ; known.admitted = true {
+	return submitUntilFinal(ctx, c, put, new(progress), stateOf)
+}
+
+func submitUntilFinal[T any](ctx context.Context, c *Client, put message, known *progress, stateOf func(*T) State) (none T, _ error) {
+	for ; ; known.admitted = true {
 		began := time.Now()
 		var record T
 		err := c.resend(ctx, request{message: put, repeatable: true, task: known}, &record)

@@ -1,0 +1,292 @@
+package onceclient
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
+
+// A fate is what a feed has said of one task.
+type fate struct {
+	attempts []Attempt
+	outcomes []Outcome
+}
+
+func newTestFeed(ctx context.Context, c *Client) *Feed[*fate] {
+	return NewFeed(ctx, c, Receiver[*fate]{
+		Attempted: func(f *fate, a Attempt) bool {
+			a.Body = bytes.Clone(a.Body)
+			f.attempts = append(f.attempts, a)
+			return true
+		},
+		Ended: func(f *fate, o Outcome) {
+			o.Record = bytes.Clone(o.Record)
+			f.outcomes = append(f.outcomes, o)
+		},
+	})
+}
+
+// add spoils the request afterwards, as a caller may.
+func add(feed *Feed[*fate], id string, deadline time.Time) *fate {
+	f, request := new(fate), []byte(`{"cents":2}`)
+	feed.Add(Submission[*fate]{Tenant: "h1", ID: id, Request: request, Deadline: deadline, Tag: f})
+	clear(request)
+	return f
+}
+
+func (f *fate) want(t *testing.T, state State, err error, statuses ...int) {
+	t.Helper()
+	if len(f.outcomes) != 1 || f.outcomes[0].State != state || !errors.Is(f.outcomes[0].Err, err) {
+		t.Fatalf("it ended with %+v, want %q and %v", f.outcomes, state, err)
+	}
+	wantStatuses(t, f.attempts, statuses...)
+}
+
+// A holdingCell answers lines at once, with their ids. While hold says so, they wait for a value from release.
+type holdingCell struct {
+	replicas []*fakeReplica
+	hold     atomic.Pointer[func(replica int) bool]
+	release  chan struct{}
+}
+
+// newHoldingCell returns once each replica's stream is open.
+func newHoldingCell(t *testing.T, replicas int) (*holdingCell, *Client) {
+	cell := &holdingCell{release: make(chan struct{})}
+	var heard sync.Map
+	for i := range replicas {
+		replica := newFakeReplica(t, succeed)
+		replica.ready.Store(new(answer(200, "ok")))
+		replica.stream.Store(new(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", linesType)
+			w.(http.Flusher).Flush()
+			for line, lines := 1, bufio.NewScanner(r.Body); lines.Scan(); line++ {
+				heard.Store(i, true)
+				if hold := cell.hold.Load(); hold != nil && (*hold)(i) {
+					select {
+					case <-cell.release:
+					case <-r.Context().Done():
+					}
+				}
+				fmt.Fprintf(w, `{"line":%d,"status":200,"body":{"id":%s,"state":"done"}}`+"\n", line, gjson.Get(lines.Text(), "task_id").Raw)
+				w.(http.Flusher).Flush()
+			}
+		})))
+		cell.replicas = append(cell.replicas, replica)
+	}
+	c := connect(t, cell.replicas)
+	for i := range replicas {
+		for _, open := heard.Load(i); !open; _, open = heard.Load(i) {
+			complete(t, c)
+		}
+	}
+	return cell, c
+}
+
+func (c *holdingCell) holdAll() { c.hold.Store(new(func(int) bool { return true })) }
+
+func TestAFeedsTasksNeedNoGoroutinesAndEachGetsItsOwnAnswer(t *testing.T) {
+	const tasks = 5000
+	cell, c := newHoldingCell(t, 3)
+	cell.holdAll()
+	feed, before := newTestFeed(t.Context(), c), runtime.NumGoroutine()
+	var fates []*fate
+	for i := range tasks {
+		fates = append(fates, add(feed, fmt.Sprint("o", i), time.Now().Add(time.Hour)))
+	}
+	if more := runtime.NumGoroutine() - before; more > tasks/50 {
+		t.Errorf("%d tasks took %d goroutines", tasks, more)
+	}
+	close(cell.release)
+	feed.Wait()
+	asked := map[string]bool{}
+	for i, f := range fates {
+		// A starved replica may be taken for a silent one, and its tasks hedged.
+		if len(f.outcomes) != 1 || string(f.outcomes[0].Record) != fmt.Sprintf(`{"id":"o%d","state":"done"}`, i) {
+			t.Fatalf("task %d ended with %+v", i, f.outcomes)
+		}
+		asked[f.attempts[0].Replica] = true
+	}
+	if waiting := c.home("h1", 0).waiting.Load(); len(asked) < 2 || waiting != 0 {
+		t.Errorf("they went to %d replicas, and %d are still counted as waiting", len(asked), waiting)
+	}
+}
+
+func TestAFeedResendsAsSubmitDoes(t *testing.T) {
+	for name, want := range map[string]struct {
+		answers  []string
+		state    State
+		statuses []int
+	}{
+		"calm":             {nil, "done", []int{200}},
+		"no majority":      {[]string{`"status":503,"body":{}`}, "done", []int{503, 200}},
+		"pending":          {[]string{`"status":202,"body":{"state":"pending"}`}, "done", []int{202, 200}},
+		"overloaded":       {[]string{`"status":429,"retry_after":0,"body":{}`}, "done", []int{429, 200}},
+		"a 200, not final": {[]string{`"status":200,"body":{"state":"pending"}`}, "done", []int{200, 200}},
+		"the stream ends":  {[]string{""}, "done", []int{0, 200}},
+		"failed":           {[]string{`"status":424,"body":{"task":{"state":"failed"}}`}, Failed, []int{424}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := streaming(t, want.answers...)
+			feed := newTestFeed(t.Context(), c)
+			f := add(feed, "o1", time.Time{})
+			feed.Wait()
+			f.want(t, want.state, nil, want.statuses...)
+		})
+	}
+}
+
+func TestAFeedsDenialIsAProblemOnlyIfNoEarlierAttemptCanHaveBeenAdmitted(t *testing.T) {
+	const denial = `"status":401,"body":{}`
+	for _, answers := range [][]string{{denial}, {`"status":503,"body":{}`, denial}, {`"status":202,"body":{"state":"pending"}`, denial}} {
+		c, _ := streaming(t, answers...)
+		feed := newTestFeed(t.Context(), c)
+		f := add(feed, "o1", time.Time{})
+		feed.Wait()
+		if _, isProblem := errors.AsType[*Problem](f.outcomes[0].Err); f.outcomes[0].Err == nil || isProblem != (len(answers) == 1) {
+			t.Errorf("%v gave %+v", answers, f.outcomes)
+		}
+	}
+}
+
+func TestAFeedWithNoStreamMakesRequests(t *testing.T) {
+	for _, oneByOne := range []bool{false, true} {
+		c := connect(t, []*fakeReplica{newFakeReplica(t, func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); r.URL.Path != "/v1/tenants/h1/tasks/o1" || string(body) != `{"cents":2}` {
+				t.Errorf("got %q at %s", body, r.URL)
+			}
+			succeed(w, r)
+		})})
+		c.options.OneByOne = oneByOne
+		feed := newTestFeed(t.Context(), c)
+		f := add(feed, "o1", time.Time{})
+		feed.Wait()
+		f.want(t, "done", nil, 200)
+	}
+}
+
+func TestAFeedsTaskThatWaitsAtATroubledReplicaIsSentToAnotherToo(t *testing.T) {
+	hang := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+	for name, trouble := range map[string]http.HandlerFunc{"unready": answer(503, ""), "silent": hang} {
+		t.Run(name, func(t *testing.T) {
+			cell, c := newHoldingCell(t, 3)
+			var struck atomic.Bool
+			cell.hold.Store(new(func(replica int) bool {
+				if struck.Swap(true) {
+					return false
+				}
+				cell.replicas[replica].ready.Store(&trouble)
+				return true
+			}))
+			feed := newTestFeed(t.Context(), c)
+			f := add(feed, "o1", time.Time{})
+			feed.Wait()
+			if f.want(t, "done", nil, 0, 200); !f.attempts[1].Start.Before(f.attempts[0].End) {
+				t.Error("the second attempt waited for the first to end")
+			}
+		})
+	}
+}
+
+func TestAFeedsUnansweredTaskIsGivenUpOn(t *testing.T) {
+	for _, why := range []error{context.Canceled, context.DeadlineExceeded, ErrClosed} {
+		cell, c := newHoldingCell(t, 1)
+		cell.holdAll()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		feed, deadline := newTestFeed(ctx, c), time.Time{}
+		if why == context.DeadlineExceeded {
+			deadline = time.Now().Add(50 * time.Millisecond)
+		}
+		f := add(feed, "o1", deadline)
+		switch feed.Flush(); why {
+		case context.Canceled:
+			cancel()
+		case ErrClosed:
+			c.Close()
+		}
+		feed.Wait()
+		f.want(t, "", why, 0)
+	}
+}
+
+func TestAFeedsAttemptTimesOutByItsOwnStart(t *testing.T) {
+	cell, c := newHoldingCell(t, 2)
+	var struck atomic.Bool
+	cell.hold.Store(new(func(int) bool { return !struck.Swap(true) }))
+	feed := newTestFeed(t.Context(), c)
+	f, began := add(feed, "o1", time.Time{}), time.Now()
+	feed.mu.Lock()
+	for _, tasks := range feed.watched {
+		(*tasks)[0].first.start = began.Add(-maxUnattended)
+	}
+	feed.mu.Unlock()
+	feed.Wait()
+	f.want(t, "done", nil, 0, 200)
+	if first := f.attempts[0]; !errors.Is(first.Err, os.ErrDeadlineExceeded) || first.End.Sub(began) >= attemptTimeout {
+		t.Errorf("the first attempt ended after %v with %v", first.End.Sub(began), first.Err)
+	}
+}
+
+func TestAFeedsReceiverCanGiveATaskUp(t *testing.T) {
+	c, _ := streaming(t, slices.Repeat([]string{`"status":429,"retry_after":3600,"body":{}`}, 2)...)
+	var attempts int
+	var outcome Outcome
+	feed := NewFeed(t.Context(), c, Receiver[int]{
+		Attempted: func(int, Attempt) bool { attempts++; return false },
+		Ended:     func(_ int, o Outcome) { outcome = o },
+	})
+	feed.Add(Submission[int]{Tenant: "h1", ID: "o1", Request: []byte(`{"cents":2}`)})
+	if feed.Wait(); attempts != 1 || !errors.Is(outcome.Err, context.Canceled) {
+		t.Errorf("after %d attempts it ended with %+v", attempts, outcome)
+	}
+}
+
+func TestAFeedsNewTaskWaitsBehindItsTenantsOverdueOnes(t *testing.T) {
+	_, c := newHoldingCell(t, 1)
+	q := &c.home("h1", 0).budget.queue
+	_ = q.enter(t.Context(), line{}, newTicket()) // The queue stands still.
+	overdue := &waiter{line{tenant: "h1"}, newTicket(), make(chan struct{})}
+	overdue.issued = overdue.issued.Add(-2 * overdueAfter)
+	q.add(overdue)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(100*time.Millisecond, cancel).Stop()
+	feed := newTestFeed(ctx, c)
+	f := add(feed, "o1", time.Time{})
+	feed.Wait()
+	if f.want(t, "", context.Canceled, 0); f.attempts[0].Replica != "" {
+		t.Error("it was sent")
+	}
+}
+
+func TestALineIsAnsweredOnceAndOnlyIfItWasSent(t *testing.T) {
+	u := unanswered{pages: map[int]*page{}}
+	flights := make([]flight, 3*pageLines)
+	for line := 1; line < len(flights); line++ {
+		u.add(&flights[line])
+	}
+	for line := -pageLines; line < 5*pageLines; line += 3 {
+		var want *flight
+		if line > 0 && line < len(flights) {
+			want = &flights[line]
+		}
+		if u.take(line) != want || u.take(line) != nil {
+			t.Errorf("line %d got another's flight, or its own twice", line)
+		}
+	}
+	if left := u.count; len(slices.Collect(u.takeAll())) != left || left != 2*pageLines-1 || u.count+len(u.pages) > 0 {
+		t.Errorf("%d were left, and %d still are", left, u.count)
+	}
+}
