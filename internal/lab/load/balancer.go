@@ -132,20 +132,18 @@ func (b *Balancer) send(ctx context.Context, method, url string, body []byte) (a
 	return attempt, pause
 }
 
-func (p *play) placeAtBalancer(ctx context.Context, e Event) {
+func (p *play) placeAtBalancer(ctx context.Context, e Event) ending {
 	for e.isOrder() {
 		attempt, pause := p.Balancer.put(ctx, p.order(e))
 		p.record(e, attempt)
 		switch {
 		case attempt.HTTP == http.StatusOK:
-			p.tally.acknowledged.Add(1)
+			return acknowledged
 		case attempt.HTTP == http.StatusFailedDependency:
-			p.tally.failed.Add(1)
-		case sleep.For(ctx, pause):
-			continue
-		default:
-			p.tally.abandoned.Add(1)
+			return failed
+		case !sleep.For(ctx, pause):
+			return abandoned
 		}
-		return
 	}
+	return abandoned
 }

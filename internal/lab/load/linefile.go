@@ -1,23 +1,31 @@
 package load
 
 import (
-	"bufio"
-	"cmp"
 	"errors"
 	"os"
 	"sync"
-
-	"github.com/segmentio/encoding/json"
+	"sync/atomic"
 )
 
-// lineFile writes one JSON value a line, from any goroutine. The first error is
+const (
+	// Lines go to the disk in blocks. Writers wait only once maxBlocks are behind, so a slow disk seldom delays an answer.
+	blockBytes = 256 << 10
+	maxBlocks  = 1024
+	// lineRoom is left in a block for its last line.
+	lineRoom = 4 << 10
+)
+
+// lineFile writes lines from any goroutine. The first error is
 // kept for flush and close.
 type lineFile struct {
 	file *os.File
+	// full has the blocks to be written, and spare some that have been.
+	full, spare chan []byte
+	draining    sync.WaitGroup
+	err         atomic.Pointer[error]
 
-	mu     sync.Mutex
-	buffer *bufio.Writer
-	err    error
+	mu    sync.Mutex
+	block []byte
 }
 
 func createLineFile(path string) (*lineFile, error) {
@@ -25,28 +33,71 @@ func createLineFile(path string) (*lineFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &lineFile{file: file, buffer: bufio.NewWriterSize(file, 256<<10)}, nil
+	f := &lineFile{file: file, full: make(chan []byte, maxBlocks), spare: make(chan []byte, 16)}
+	f.draining.Go(f.drain)
+	return f, nil
 }
 
 var lineSpace = sync.Pool{New: func() any { return new([2 << 10]byte) }}
 
-// write takes any json.RawMessage in value to be valid, and on one line.
-func (f *lineFile) write(value any) {
+// write has encode append a line, with its newline.
+func (f *lineFile) write(encode func([]byte) []byte) {
 	space := lineSpace.Get().(*[2 << 10]byte)
 	defer lineSpace.Put(space)
-	line, err := json.Append(space[:0], value, json.TrustRawMessage)
+	line := encode(space[:0])
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err == nil {
-		_, err = f.buffer.Write(append(line, '\n'))
+	if f.block = append(f.block, line...); len(f.block) > blockBytes-lineRoom {
+		f.handOver()
 	}
-	f.err = cmp.Or(f.err, err)
 }
 
+// handOver needs f.mu.
+func (f *lineFile) handOver() {
+	f.full <- f.block
+	select {
+	case f.block = <-f.spare:
+	default:
+		f.block = make([]byte, 0, blockBytes)
+	}
+}
+
+func (f *lineFile) drain() {
+	for block := range f.full {
+		if f.failure() != nil {
+			continue
+		}
+		if _, err := f.file.Write(block); err != nil {
+			f.err.Store(&err)
+		}
+		select {
+		case f.spare <- block[:0]:
+		default:
+		}
+	}
+}
+
+func (f *lineFile) failure() error {
+	if err := f.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// flush sends the lines so far on their way to the disk. An error in writing them is the next call's.
 func (f *lineFile) flush() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return cmp.Or(f.err, f.buffer.Flush())
+	if len(f.block) > 0 {
+		f.handOver()
+	}
+	return f.failure()
 }
 
-func (f *lineFile) close() error { return errors.Join(f.flush(), f.file.Close()) }
+// close returns once all is written. No write may follow it.
+func (f *lineFile) close() error {
+	_ = f.flush()
+	close(f.full)
+	f.draining.Wait()
+	return errors.Join(f.failure(), f.file.Close())
+}

@@ -6,8 +6,8 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -15,7 +15,6 @@ import (
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/sys/alarm"
-	"larchfield.example/unidose/once/onceclient"
 )
 
 // Player sends events at their times, however the earlier ones fare.
@@ -45,11 +44,16 @@ type play struct {
 	clock   historyClock
 	history *lineFile
 	tally   tally
+	feed    *client.Feed[*errand]
+	senders *senders
+	// errands are those under way.
+	errands     sync.WaitGroup
+	errandCount atomic.Int64
 }
 
 // Play returns once every event is final or given up on, which is at most
 // Patience after the last is due. If ctx ends first it returns ctx's error, and
-// the history is still whole.
+// the history is still whole. The events must come without a wait.
 func (p Player) Play(ctx context.Context, events iter.Seq[Event]) (Progress, error) {
 	if p.Patience <= 0 {
 		return Progress{}, errors.New("the patience must be above 0")
@@ -102,22 +106,29 @@ func (p *play) dispatch(ctx context.Context, events iter.Seq[Event]) error {
 	defer alarm.Close()
 	defer context.AfterFunc(ctx, alarm.Close)()
 
-	senders := newSenders(func(e Event) { p.send(ctx, e) })
-	defer senders.wait()
+	flush := func() {}
+	if p.Rival == nil {
+		p.feed = client.NewFeed(ctx, p.Client, client.Receiver[*errand]{
+			Attempted: p.observe,
+			Ended:     func(e *errand, outcome client.Outcome) { p.conclude(ctx, e, outcome.State) },
+		})
+		flush = p.feed.Flush
+	}
+	p.senders = newSenders()
+	defer p.senders.wait()
+	defer p.errands.Wait()
+	defer flush()
+	var pace pacer
 	for event := range events {
-		if early := time.Until(p.timeAt(event.AtMS)); early > 0 {
-			alarm.Set(early)
+		if wake := pace.wakeFor(p.timeAt(event.AtMS)); time.Until(wake) > 0 {
+			flush()
+			alarm.Set(time.Until(wake))
 			alarm.Wait()
 		}
 		if ctx.Err() != nil {
 			break
 		}
-		if event.isOrder() {
-			p.tally.sent.Add(1)
-		}
-		if !senders.take(event) {
-			p.shed(event)
-		}
+		p.begin(ctx, event)
 	}
 	return nil
 }
@@ -130,90 +141,10 @@ func (p *play) orderedAt(e Event) time.Time {
 	return p.timeAt(e.OrderedMS).UTC().Truncate(time.Millisecond)
 }
 
-func (p *play) send(ctx context.Context, e Event) {
-	ctx, cancel := context.WithDeadline(ctx, p.timeAt(e.AtMS).Add(p.Patience))
-	defer cancel()
-	if p.Rival != nil {
-		p.placeAtRival(ctx, e)
-		return
-	}
-	if p.Balancer != nil {
-		p.placeAtBalancer(ctx, e)
-		return
-	}
-	state, refused := p.ask(ctx, e, false)
-	for refused && p.OnRefusal(ctx) {
-		state, refused = p.ask(ctx, e, true)
-	}
-	switch {
-	case !e.isOrder():
-	case state == client.Failed:
-		p.tally.failed.Add(1)
-	case state.Final():
-		p.tally.acknowledged.Add(1)
-	default:
-		p.tally.abandoned.Add(1)
-	}
-}
-
-// ask lets the client resend until it has an answer, or a 429 that is for OnRefusal.
-// Only the first of those is recorded, since there may be thousands.
-func (p *play) ask(ctx context.Context, e Event, refusedBefore bool) (state client.State, refused bool) {
-	cancel := func() {}
-	if p.OnRefusal != nil || p.Leave != nil {
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-	}
-	ctx = client.WithObserver(ctx, func(a client.Attempt) {
-		// A refusal need not be the last attempt that is shown: one that it was a hedge for is then given up.
-		refusal := p.OnRefusal != nil && a.HTTP == http.StatusTooManyRequests
-		if refusal {
-			refused = true
-			cancel()
-		}
-		if p.Leave != nil && a.HTTP == http.StatusAccepted && p.Leave(e, a.Body) {
-			cancel()
-		}
-		if !refusal || !refusedBefore {
-			p.record(e, a)
-		}
-	})
-
-	// What a read returned matters only to the history.
-	switch {
-	case e.ReadPatient != "":
-		_, _ = p.Client.Doses(ctx, e.Hospital, e.ReadPatient)
-	case e.ReadOrder != "":
-		_, _ = p.Client.Get(ctx, e.Hospital, e.ReadOrder)
-	default:
-		state = p.place(ctx, e)
-	}
-	return state, refused && !state.Final()
-}
-
-// place is like the client's Place, except that it decodes only the state. The rest of a record
-// would take a tenth of the player's time, and the history has it anyway.
-func (p *play) place(ctx context.Context, e Event) client.State {
-	type record struct {
-		State onceclient.State `json:"state"`
-	}
-	order := p.order(e)
-	got, _ := onceclient.SubmitAs(ctx, p.Client.Generic(), e.Hospital, e.OrderID, &order, func(r *record) onceclient.State { return r.State })
-	return client.State(got.State)
-}
-
 func (p *play) order(e Event) client.Order {
 	return client.Order{
 		Hospital: e.Hospital, OrderID: e.OrderID, Patient: e.Patient, Cabinet: e.Cabinet,
 		Drug: e.Drug, Quantity: e.Quantity, OrderedAt: p.orderedAt(e),
-	}
-}
-
-func (p *play) shed(e Event) {
-	now := time.Now()
-	p.record(e, client.Attempt{Start: now, End: now})
-	if e.isOrder() {
-		p.tally.abandoned.Add(1)
 	}
 }
 
@@ -233,7 +164,7 @@ func (p *play) record(e Event, a client.Attempt) {
 			Drug: e.Drug, Quantity: e.Quantity, OrderedAt: p.orderedAt(e).Format(time.RFC3339Nano),
 		}
 	}
-	p.history.write(&line)
+	p.history.write(line.AppendLine)
 }
 
 // asJSON puts a body on one line, as a string if it is not JSON.

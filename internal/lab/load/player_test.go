@@ -182,3 +182,30 @@ func TestAnOrderWhoseHedgeIsRefusedIsSentAgain(t *testing.T) {
 		t.Errorf("got %v, %v", progress, err)
 	}
 }
+
+func TestEveryEventOfDenseTrafficOnStreamsIsInTheHistory(t *testing.T) {
+	player := playerForCell(t, fakeReplica(true), fakeReplica(false))
+	traffic := FreshTraffic()
+	traffic.Seed, traffic.Rate, traffic.Duration = 1, 8000, 400*time.Millisecond
+	owed := map[[3]string]int{}
+	for e := range traffic.Events() {
+		owed[[3]string{e.Hospital, e.OrderID + e.ReadOrder, e.Patient + e.ReadPatient}]++
+	}
+	progress, err := player.Play(t.Context(), traffic.Events())
+	if err != nil || progress.Acknowledged != progress.Sent {
+		t.Fatalf("got %v, %v", progress, err)
+	}
+	for _, a := range historyOf(t, player) {
+		if a.StartUS < a.DueUS || a.EndUS < a.StartUS {
+			t.Fatalf("recorded %+v", a)
+		}
+		if a.HTTP == http.StatusOK {
+			owed[[3]string{a.Request.Hospital, a.Request.OrderID, a.Request.Patient}]--
+		}
+	}
+	for event, lines := range owed {
+		if lines != 0 {
+			t.Fatalf("%v lacks %d answers", event, lines)
+		}
+	}
+}

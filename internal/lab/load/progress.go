@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"larchfield.example/unidose/client"
 )
 
 // Progress counts order events since the start of a play. A resend in the
@@ -24,10 +26,35 @@ func (p Progress) String() string {
 		p.Elapsed.Seconds(), p.Sent, p.Acknowledged, p.InFlight(), p.Failed, p.Abandoned)
 }
 
-type tally struct{ sent, acknowledged, failed, abandoned atomic.Int64 }
+// An ending is what became of an order.
+type ending int
+
+const (
+	acknowledged ending = iota
+	failed
+	abandoned
+)
+
+func endingOf(state client.State) ending {
+	switch {
+	case state == client.Failed:
+		return failed
+	case state.Final():
+		return acknowledged
+	}
+	return abandoned
+}
+
+type tally struct {
+	sent  atomic.Int64
+	ended [abandoned + 1]atomic.Int64
+}
 
 func (t *tally) progress(start time.Time) Progress {
-	p := Progress{Elapsed: time.Since(start), Acknowledged: t.acknowledged.Load(), Failed: t.failed.Load(), Abandoned: t.abandoned.Load()}
+	p := Progress{
+		Elapsed:      time.Since(start),
+		Acknowledged: t.ended[acknowledged].Load(), Failed: t.ended[failed].Load(), Abandoned: t.ended[abandoned].Load(),
+	}
 	p.Sent = t.sent.Load() // last, so that InFlight is never negative
 	return p
 }

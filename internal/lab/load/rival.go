@@ -12,22 +12,20 @@ import (
 // rivalPause is the time between attempts at a rival.
 const rivalPause = 20 * time.Millisecond
 
-func (p *play) placeAtRival(ctx context.Context, e Event) {
+func (p *play) placeAtRival(ctx context.Context, e Event) ending {
 	if !e.isOrder() {
-		return
+		return abandoned
 	}
 	for {
 		start := time.Now()
 		record, err := p.Rival(ctx, p.order(e))
 		if err == nil {
 			p.record(e, client.Attempt{Start: start, End: time.Now(), HTTP: http.StatusOK, Body: record})
-			p.tally.acknowledged.Add(1)
-			return
+			return acknowledged
 		}
 		p.record(e, client.Attempt{Start: start, End: time.Now(), Body: []byte(err.Error())})
 		if !sleep.For(ctx, rivalPause) {
-			p.tally.abandoned.Add(1)
-			return
+			return abandoned
 		}
 	}
 }

@@ -5,52 +5,40 @@ import (
 	"sync/atomic"
 )
 
-const (
-	// maxSenders bounds the player's memory. An event beyond it is not sent, and
-	// goes into the history as an attempt that got no answer.
-	maxSenders = 250_000
-	// maxIdle lets a backlog's senders end with it. Every collection would otherwise
-	// shrink their stacks, for the next event to grow again, and make sends late.
-	maxIdle = 1024
-)
+// maxIdle lets a backlog's senders end with it. Every collection would otherwise
+// shrink their stacks, for the next event to grow again, and make sends late.
+const maxIdle = 1024
 
-// senders gives each event in flight a goroutine. They are reused because a new
-// one must grow its stack, and at 30,000 a second they queue up for that.
+// senders gives a goroutine to each event that does not go through the feed. They are reused because
+// a new one must grow its stack, and at 30,000 a second they queue up for that.
 type senders struct {
-	send        func(Event)
-	next        chan Event
-	count, idle atomic.Int64
-	running     sync.WaitGroup
+	next    chan func()
+	idle    atomic.Int64
+	running sync.WaitGroup
 }
 
-func newSenders(send func(Event)) *senders { return &senders{send: send, next: make(chan Event)} }
+func newSenders() *senders { return &senders{next: make(chan func())} }
 
-// take never blocks. It reports whether a sender was free or could be added.
-func (s *senders) take(event Event) bool {
+// take never blocks.
+func (s *senders) take(send func()) {
 	select {
-	case s.next <- event:
-		return true
+	case s.next <- send:
 	default:
+		s.running.Go(func() {
+			for ; send != nil; send = s.await() {
+				send()
+			}
+		})
 	}
-	if s.count.Load() == maxSenders {
-		return false
-	}
-	s.count.Add(1)
-	s.running.Go(func() {
-		defer s.count.Add(-1)
-		for more := true; more; event, more = s.await() {
-			s.send(event)
-		}
-	})
-	return true
 }
 
-func (s *senders) await() (event Event, more bool) {
+// await returns nil if the sender is to end.
+func (s *senders) await() func() {
 	defer s.idle.Add(-1)
-	if s.idle.Add(1) <= maxIdle {
-		event, more = <-s.next
+	if s.idle.Add(1) > maxIdle {
+		return nil
 	}
-	return event, more
+	return <-s.next
 }
 
 func (s *senders) wait() {

@@ -112,7 +112,11 @@ func WriteTrace(path string, events iter.Seq[Event]) error {
 		return err
 	}
 	for event := range events {
-		file.write(&event)
+		line, err := json.Append(nil, &event, 0)
+		if err != nil {
+			return errors.Join(err, file.close())
+		}
+		file.write(func(to []byte) []byte { return append(append(to, line...), '\n') })
 	}
 	return file.close()
 }

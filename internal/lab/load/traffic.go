@@ -115,10 +115,12 @@ type generator struct {
 	// The hot stream has its own source, so adding it changes no other order.
 	random, hotRandom       *rand.Rand
 	hospital, cabinet, drug zipf
-	ranks                   []int // of the hospitals that it draws from
+	// These are the names of what it draws.
+	hospitals, cabinets, patients, drugs []string
 
 	roundMS, hotMS    float64 // the next arrival of each stream
 	orders, hotOrders int
+	inRound           [mostDrugsPerPatient]Event
 	ready             []Event // follow-ups, in time order
 }
 
@@ -126,11 +128,24 @@ func newGenerator(t Traffic) *generator {
 	g := &generator{
 		Traffic: t,
 		random:  rand.New(rand.NewPCG(t.Seed, 1)), hotRandom: rand.New(rand.NewPCG(t.Seed, 2)),
-		ranks: t.kept(), cabinet: newZipf(cabinetsPerHospital, t.Skew), drug: newZipf(drugs, 1),
+		cabinet: newZipf(cabinetsPerHospital, t.Skew), drug: newZipf(drugs, 1),
+		cabinets: numbered("c%02d", 1, cabinetsPerHospital), drugs: numbered("d%04d", 0, drugs),
+		patients: numbered("-p%04d", 0, patientsPerCabinet),
 	}
-	g.hospital = zipfOf(g.ranks, t.Skew)
+	ranks := t.kept()
+	g.hospital = zipfOf(ranks, t.Skew)
+	for _, rank := range ranks {
+		g.hospitals = append(g.hospitals, hospitalName(t.FirstHospital+rank))
+	}
 	g.roundMS, g.hotMS = g.roundGapMS(), gapMS(g.hotRandom, t.HotRate)
 	return g
+}
+
+func numbered(format string, first, count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf(format, first+i))
+	}
+	return names
 }
 
 // gapMS is the time to the next arrival of a Poisson stream; infinite at rate 0.
@@ -166,23 +181,23 @@ func (t Traffic) kept() (ranks []int) {
 
 func hospitalName(number int) string { return fmt.Sprintf("h%03d", number) }
 
-// round returns the next patient's orders.
+// round returns the next patient's orders, which the next call overwrites.
 func (g *generator) round() []Event {
 	order := Event{AtMS: toMicrosecond(g.roundMS), OrderedMS: toMicrosecond(g.roundMS)}
 	g.roundMS += g.roundGapMS()
-	order.Hospital = hospitalName(g.FirstHospital + g.ranks[g.hospital.draw(g.random)])
-	order.Cabinet = fmt.Sprintf("c%02d", 1+g.cabinet.draw(g.random))
-	order.Patient = fmt.Sprintf("%s-p%04d", order.Cabinet, g.random.IntN(patientsPerCabinet))
+	order.Hospital = g.hospitals[g.hospital.draw(g.random)]
+	order.Cabinet = g.cabinets[g.cabinet.draw(g.random)]
+	order.Patient = order.Cabinet + g.patients[g.random.IntN(patientsPerCabinet)]
 
 	count := 1 + g.random.IntN(mostDrugsPerPatient)
-	orders := make([]Event, 0, count)
+	orders := g.inRound[:0]
 	for len(orders) < count {
-		order.Drug = fmt.Sprintf("d%04d", g.drug.draw(g.random))
+		order.Drug = g.drugs[g.drug.draw(g.random)]
 		if slices.ContainsFunc(orders, func(other Event) bool { return other.Drug == order.Drug }) {
 			continue
 		}
 		g.orders++
-		order.OrderID = g.IDPrefix + "-" + strconv.Itoa(g.orders)
+		order.OrderID = g.IDPrefix + "-" + string(strconv.AppendInt(make([]byte, 0, 20), int64(g.orders), 10))
 		order.Quantity = g.quantity()
 		orders = append(orders, order)
 		g.followUp(order)
@@ -221,7 +236,7 @@ func (g *generator) hotOrder() Event {
 	g.hotOrders++
 	id := g.IDPrefix + "-hot-" + strconv.Itoa(g.hotOrders)
 	return Event{
-		AtMS: atMS, OrderedMS: atMS, Hospital: hospitalName(g.FirstHospital + g.ranks[0]),
+		AtMS: atMS, OrderedMS: atMS, Hospital: g.hospitals[0],
 		OrderID: id, Patient: "p-" + id, Cabinet: HotCabinet, Drug: hotDrug, Quantity: 1,
 	}
 }

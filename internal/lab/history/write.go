@@ -1,0 +1,37 @@
+package history
+
+import (
+	"strconv"
+
+	"github.com/segmentio/encoding/json"
+)
+
+// AppendLine appends the attempt as JSON, and a newline. Body must be valid JSON on one line, or empty.
+func (a *Attempt) AppendLine(line []byte) []byte {
+	r := &a.Request
+	line = json.AppendEscape(append(line, `{"op":`...), a.Op, 0)
+	line = json.AppendEscape(append(line, `,"request":{"hospital":`...), r.Hospital, 0)
+	line = appendIfSet(line, `,"order_id":`, r.OrderID)
+	line = appendIfSet(line, `,"patient":`, r.Patient)
+	line = appendIfSet(line, `,"cabinet":`, r.Cabinet)
+	line = appendIfSet(line, `,"drug":`, r.Drug)
+	if r.Quantity != 0 {
+		line = strconv.AppendInt(append(line, `,"quantity":`...), int64(r.Quantity), 10)
+	}
+	line = appendIfSet(line, `,"ordered_at":`, r.OrderedAt)
+	line = strconv.AppendInt(append(line, `},"due_us":`...), a.DueUS, 10)
+	line = strconv.AppendInt(append(line, `,"start_us":`...), a.StartUS, 10)
+	line = strconv.AppendInt(append(line, `,"end_us":`...), a.EndUS, 10)
+	line = strconv.AppendInt(append(line, `,"http":`...), int64(a.HTTP), 10)
+	if len(a.Body) == 0 {
+		return append(line, `,"body":null}`+"\n"...)
+	}
+	return append(append(append(line, `,"body":`...), a.Body...), "}\n"...)
+}
+
+func appendIfSet(line []byte, key, value string) []byte {
+	if value == "" {
+		return line
+	}
+	return json.AppendEscape(append(line, key...), value, 0)
+}
