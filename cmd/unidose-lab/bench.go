@@ -40,6 +40,7 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 		Example: `  unidose-lab bench peak floor --plot waits.svg
   unidose-lab bench late-leader slow-leader --plain --brief --parallel 2
   unidose-lab bench capacity --rate 20000 --profile profiles
+  unidose-lab bench capacity --rate 15000 --skew 1 --split
   unidose-lab bench capacity --rate 45000 --cells 3 --skew 1
   unidose-lab bench kill-leader --binary ./unidose-baseline --json`,
 		ValidArgs: bench.RowNames(),
@@ -72,6 +73,9 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 	// measured, and the journal does not say why it is off. Turn it on to look for a bottleneck, as
 	// journal/streams.md did.
 	flags.StringVar(&f.ProfileDir, "profile", "", "write a CPU profile of each node's whole life into `DIR`")
+	// --split tells which part of the nodes a change made cheaper. It is off because it doubles the
+	// time of a row. Turn it on to compare builds. See journal/cost-of-an-order.md.
+	flags.BoolVar(&f.Split, "split", false, "divide the nodes' CPU into path, engine and store, by playing the row again with profiles")
 	flags.StringVar(&f.Dir, "dir", os.TempDir(), "make the deployments in `DIR`, which should be on a real disk")
 	flags.StringVar(&f.ReplicaDir, "replica-dir", "", "put the replicas' data in `DIR`, so that only this need be a real disk")
 	// --keep leaves a good run's logs and data to be read. No gain was measured, and no journal entry

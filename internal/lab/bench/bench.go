@@ -40,6 +40,8 @@ type Options struct {
 	ReplicaDir string
 	// ProfileDir, if set, gets ROW-NODE.prof for each node that can profile itself.
 	ProfileDir string
+	// Split divides the nodes' CPU time by a second run, which is then the only one that is profiled.
+	Split bool
 	// Log is told how the run goes.
 	Log io.Writer
 
@@ -108,7 +110,22 @@ func Run(ctx context.Context, name string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return runRow(ctx, row, options)
+	if !options.Split {
+		return runRow(ctx, row, options)
+	}
+	if !row.anyCells {
+		return nil, errors.New("a split needs a row with no fault, such as capacity")
+	}
+	unprofiled := options
+	unprofiled.ProfileDir = ""
+	result, err := runRow(ctx, row, unprofiled)
+	if err != nil {
+		return nil, err
+	}
+	if err := split(ctx, row, options, result); err != nil {
+		return nil, err
+	}
+	return result, nil
 }
 
 func findRow(name string) (row, error) {

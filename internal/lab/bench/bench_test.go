@@ -66,6 +66,23 @@ func TestARowAndTheFloorPlayOneTrace(t *testing.T) {
 	}
 }
 
+// The split knows the engine and the store by their functions' names, which this holds to.
+func TestASplitFindsEachPart(t *testing.T) {
+	options := shortRun(t)
+	options.Rate, options.Split = 2000, true
+	result, err := Run(t.Context(), "peak", options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := result.Cost
+	if min(c.Split.Path, c.Split.Engine, c.Split.Store, c.DriverUS, c.StandinsUS, c.Packets, c.ServedPerSecond) <= 0 {
+		t.Error(result.Summary())
+	}
+	if left, _ := os.ReadDir(options.Dir); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
+
 // TestMain lets RunApart start this binary.
 func TestMain(m *testing.M) {
 	if os.Args[len(os.Args)-1] != "serve" {

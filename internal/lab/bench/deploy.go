@@ -27,6 +27,8 @@ const (
 	stock = 1_000_000_000
 	// startLimit is how long a cell has to serve after a node has started.
 	startLimit = time.Minute
+	// driver names this process among the measured ones.
+	driver = "driver"
 )
 
 // setting is a line of unidose.toml to change: for one system, or everywhere.
@@ -85,7 +87,7 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 			}
 		}
 		if profiled[argv[0]] {
-			argv = append(argv, "--cpuprofile", filepath.Join(r.ProfileDir, r.name+"-"+node.Name+".prof"))
+			argv = append(argv, "--cpuprofile", profilePath(r.ProfileDir, r.name, node.Name))
 		}
 		if r.front != nil && node.Role == config.RoleShim {
 			argv = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, shimDescriptors), "sh"}, argv...)
@@ -143,7 +145,7 @@ func (r *run) chooseSubjects() {
 		}
 		r.subjects = append(r.subjects, subject)
 	}
-	r.subjects = append(r.subjects, usage.Subject{Name: "driver", PID: os.Getpid})
+	r.subjects = append(r.subjects, usage.Subject{Name: driver, PID: os.Getpid})
 }
 
 // tearDown ends the nodes, and removes what they keep outside the deployment.

@@ -1,7 +1,11 @@
 package bench
 
 import (
+	"fmt"
 	"math"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +50,33 @@ func TestABacklogServedLaterIsNotCounted(t *testing.T) {
 	series := []waits.Second{{Second: 0, Acknowledged: 100}, {Second: 1, Acknowledged: 80}, {Second: 3, Acknowledged: 900}}
 	if got := servedRate(series, 1, 3); got != 40 {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestAnOrderIsServedWhenItIsFirstAcknowledged(t *testing.T) {
+	var lines []byte
+	for _, a := range []struct {
+		op, id    string
+		http, end int
+	}{
+		{"order", "in time", 200, 15}, {"order", "in time", 200, 16}, {"order", "in time", 200, 25},
+		{"order", "before", 200, 15}, {"order", "before", 200, 5},
+		{"order", "backlog", 429, 15}, {"order", "backlog", 200, 25},
+		{"order", "failed", 424, 15}, {"get", "read", 200, 15},
+	} {
+		lines = fmt.Appendf(lines, `{"op":%q,"request":{"hospital":"h","order_id":%q},"http":%d,"end_us":%d}`+"\n", a.op, a.id, a.http, a.end)
+	}
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	os.WriteFile(path, lines, 0o600)
+	if served, err := servedBetween([]string{path}, time.UnixMicro(10), time.UnixMicro(20)); served != 1 || err != nil {
+		t.Errorf("got %d, %v", served, err)
+	}
+}
+
+func TestACollapsedCellMeetsNoTarget(t *testing.T) {
+	result := &Result{Waits: &waits.Report{Added: &waits.Quantiles{P99: 7000}}, Usage: &usage.Report{Service: usage.Use{CPUPerThousand: 0.2}}}
+	if judgeCapacity(nil, result); strings.Contains(result.Brief(), "(met)") {
+		t.Error(result.Brief())
 	}
 }
 

@@ -58,7 +58,7 @@ func (r *run) play(ctx context.Context, phases ...phase) (string, error) {
 	defer postponeCollections()()
 	if r.ProfileDir != "" {
 		// The driver's profile leaves out the audit. A row's last play replaces its earlier ones.
-		file, err := os.Create(filepath.Join(r.ProfileDir, r.name+"-driver.prof"))
+		file, err := os.Create(profilePath(r.ProfileDir, r.name, driver))
 		if err != nil {
 			return "", err
 		}

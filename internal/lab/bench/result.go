@@ -34,7 +34,8 @@ type Result struct {
 	Series   []waits.Second `json:"series"`
 	Groups   []Group        `json:"groups,omitempty"`
 
-	// Usage spreads the CPU time over the acknowledged orders.
+	// Usage and Cost spread the CPU time over the orders that were served while it was spent.
+	Cost    Cost          `json:"cost"`
 	Usage   *usage.Report `json:"usage"`
 	Trends  []Trend       `json:"trends,omitempty"`
 	Figures []Figure      `json:"figures"`
@@ -99,8 +100,9 @@ func (r *run) result(audited *audit.Report) (*Result, error) {
 	if err := r.headline(result, "all orders", inPhase(measured)); err != nil {
 		return nil, err
 	}
-	r.usage.PerTasks(acknowledged(result.Waits))
-	return result, nil
+	var err error
+	result.Cost, err = r.cost()
+	return result, err
 }
 
 func (r *run) waits(path string, keep func(history.Request) bool) (*waits.Report, error) {

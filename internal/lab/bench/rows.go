@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/zones"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -69,8 +70,8 @@ var rows = []row{
 		standby: true, settings: []setting{{key: "settle", value: "false"}},
 		script: (*run).restartEach, judge: judgeFault(100),
 	}, {
-		name: "capacity", about: "30,000 orders/s, or --rate", rate: capacityRate, anyCells: true,
-		script: (*run).steady, judge: judgeCapacity,
+		name: "capacity", about: "30,000 orders/s, or --rate; a 429 is not resent", rate: capacityRate, anyCells: true,
+		script: (*run).steadyWithNoResends, judge: judgeCapacity,
 	}, {
 		name: "overload", about: "--rate, twice that, then --rate again; a 429 is not resent", rate: capacityRate, duration: 15 * time.Second, anyCells: true,
 		script: overload(2), judge: judgeOverload,
@@ -215,6 +216,12 @@ func DescribeRows() string {
 
 func (r *run) steady(ctx context.Context) error { return r.measure(ctx, nil) }
 
+// steadyWithNoResends leaves a refused order unserved, and so infinitely slow.
+func (r *run) steadyWithNoResends(ctx context.Context) error {
+	r.player.OnRefusal = load.Drop
+	return r.steady(ctx)
+}
+
 func judgePeak(_ *run, result *Result) error {
 	added := result.Waits.Added
 	result.add(atMost("added p50 ms", added.P50, 6), atMost("added p99 ms", added.P99, 12), figure("added p99.9 ms", added.P999))
@@ -235,9 +242,14 @@ func judgeFault(limitMS float64) judge {
 	}
 }
 
+// judgeCapacity meets the target for CPU only at a rate that was carried. A cell with a backlog
+// works in large batches, which are cheap.
 func judgeCapacity(_ *run, result *Result) error {
-	result.add(
-		atMost("added p99 ms", result.Waits.Added.P99, capacityP99MS),
-		atMost("CPU-s/1000", result.Usage.Service.CPUPerThousand, 0.35))
+	wait := atMost("added p99 ms", result.Waits.Added.P99, capacityP99MS)
+	cpu := atMost("CPU-s/1000", result.Usage.Service.CPUPerThousand, 0.35)
+	if wait.Missed {
+		cpu.Target, cpu.Missed = cpu.Target+" at a rate that is carried", true
+	}
+	result.add(wait, cpu)
 	return nil
 }

@@ -64,9 +64,9 @@ func (r *Result) writeTrends(text *strings.Builder) {
 
 // Summary is the result on one line.
 func (r *Result) Summary() string {
-	added, service := r.Waits.Added, r.Usage.Service
-	line := fmt.Sprintf("%-13s %5.0f/s  added ms p50 %s p99 %s p99.9 %s max %s  %.2f CPU-s/1000  %.0f MiB  seed %d",
-		r.Row, r.Rate, added.P50, added.P99, added.P999, added.Max, service.CPUPerThousand, service.PeakMiB, r.Seed)
+	added := r.Waits.Added
+	line := fmt.Sprintf("%-13s %5.0f/s  added ms p50 %s p99 %s p99.9 %s max %s  %s  %.0f MiB  seed %d",
+		r.Row, r.Rate, added.P50, added.P99, added.P999, added.Max, r.costText(), r.Usage.Service.PeakMiB, r.Seed)
 	for _, f := range r.Figures {
 		line += "; " + f.String()
 	}

@@ -31,8 +31,10 @@ type Subject struct {
 
 // Report covers the time from Start to Stop.
 type Report struct {
-	Seconds float64 `json:"seconds"`
-	Nodes   []Use   `json:"nodes"`
+	Began   time.Time `json:"began"`
+	Seconds float64   `json:"seconds"`
+	Machine Machine   `json:"machine"`
+	Nodes   []Use     `json:"nodes"`
 	// Service is the nodes under test together.
 	Service Use `json:"service"`
 }
@@ -40,6 +42,7 @@ type Report struct {
 // Use is what one node used, or several.
 type Use struct {
 	Name       string  `json:"name"`
+	Service    bool    `json:"service"`
 	CPUSeconds float64 `json:"cpu_s"`
 	// CPUPerThousand is set by PerTasks.
 	CPUPerThousand float64 `json:"cpu_s_per_1000_tasks"`
@@ -70,7 +73,7 @@ type Meter struct {
 	subjects      []Subject
 	last          []reading
 	report        Report
-	start         time.Time
+	atStart       Machine
 	nextPoint     time.Duration
 	stop, stopped chan struct{}
 }
@@ -83,11 +86,11 @@ type reading struct {
 
 // Start begins measuring. The caller must Stop.
 func Start(subjects []Subject) *Meter {
-	m := &Meter{subjects: subjects, start: time.Now(), stop: make(chan struct{}), stopped: make(chan struct{})}
-	m.report.Service.Name = "service"
+	m := &Meter{subjects: subjects, atStart: readMachine(), stop: make(chan struct{}), stopped: make(chan struct{})}
+	m.report.Began, m.report.Service.Name = time.Now(), "service"
 	for _, s := range subjects {
 		m.last = append(m.last, read(s.PID()))
-		m.report.Nodes = append(m.report.Nodes, Use{Name: s.Name})
+		m.report.Nodes = append(m.report.Nodes, Use{Name: s.Name, Service: s.Service})
 	}
 	go func() {
 		defer close(m.stopped)
@@ -108,11 +111,12 @@ func (m *Meter) Stop() *Report {
 	close(m.stop)
 	<-m.stopped
 	m.sample()
+	m.report.Machine = readMachine().since(m.atStart)
 	return &m.report
 }
 
 func (m *Meter) sample() {
-	elapsed := time.Since(m.start)
+	elapsed := time.Since(m.report.Began)
 	m.report.Seconds = elapsed.Seconds()
 	var serviceMiB float64
 	for i, s := range m.subjects {

@@ -1,0 +1,41 @@
+package usage
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/google/pprof/profile"
+)
+
+func TestSamplesAreSplitByWhatIsOnTheirStacks(t *testing.T) {
+	p := &profile.Profile{SampleType: []*profile.ValueType{{Type: "samples"}}}
+	for stack, count := range map[string]int64{
+		"runtime.mallocgc m/front/api.serveStream m/core/engine.ParseCall":        10,
+		"m/node/store.stoppingFile.Sync m/node/store.(*Store).WriteLog":           5,
+		"m/node/loop.Run[m/node/store.Store]":                                     5,
+		"runtime.mallocgc m/pharmacy.dispense m/core/engine.(*Engine).Run":        30,
+		"m/node/store.(*Store).Get m/core/engine.(*Engine).Apply":                 10,
+		"github.com/cockroachdb/pebble/v2.(*DB).compact":                          20,
+		"runtime.gcDrain runtime.gcBgMarkWorker":                                  20,
+		"m/node/store.(*Store).KeepBuild m/node/replicad.(*Node).openStore.func1": 99,
+	} {
+		sample := &profile.Sample{Value: []int64{count}}
+		for name := range strings.FieldsSeq(stack) {
+			function := &profile.Function{ID: uint64(len(p.Function) + 1), Name: name}
+			location := &profile.Location{ID: function.ID, Line: []profile.Line{{Function: function}}}
+			p.Function, p.Location, sample.Location = append(p.Function, function), append(p.Location, location), append(sample.Location, location)
+		}
+		p.Sample = append(p.Sample, sample)
+	}
+	file, err := os.Create(filepath.Join(t.TempDir(), "a1.prof"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	p.Write(file)
+	if got, err := SplitProfiles(200, []string{file.Name()}); got != (Split{Path: 50, Engine: 110, Store: 40}) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
