@@ -64,6 +64,8 @@ type Record struct {
 	Replies map[string]json.RawMessage `json:"replies"`
 	// Resolutions holds what people said of this order's calls in doubt.
 	Resolutions []Resolved `json:"resolutions,omitempty"`
+	// Cancellation is there if the order has failed with the reason "cancelled".
+	Cancellation *Cancellation `json:"cancellation,omitempty"`
 }
 
 // Doses is what a patient was given in the last 24 hours, by orders up to a

@@ -41,6 +41,13 @@ type rule struct {
 	shows bool
 }
 
+// cancelling stands for either of two roles.
+const cancelling access.Role = "submitting or resolving"
+
+func (r rule) admits(role access.Role) bool {
+	return role == r.role || r.role == cancelling && (role == access.Submitting || role == access.Resolving)
+}
+
 const orderRoute = "/v1/hospitals/{hospital}/orders/{order_id}"
 
 var rules = map[string]rule{
@@ -49,6 +56,7 @@ var rules = map[string]rule{
 	"POST " + orderRoute + "/resolutions":                   {thatHospital, access.Resolving, false},
 	"GET /v1/hospitals/{hospital}/patients/{patient}/doses": {thatHospital, access.Reading, true},
 
+	cancelRoute:                        {thatHospital, cancelling, false},
 	"POST " + orderRoute + "/evidence": {thatHospital, access.Resolving, false},
 	"GET " + orderRoute + "/doubts":    {thatHospital, access.Resolving, true},
 	"GET " + orderRoute + "/incidents": {thatHospital, access.Reading, true},
@@ -108,7 +116,7 @@ func (r rule) refusal(h holder, hospital string) int {
 		return http.StatusUnauthorized
 	case r.scope == anyToken:
 		return 0
-	case h.role != r.role, r.scope == everyHospital && h.hospital != "*", r.scope == thatHospital && !h.covers(hospital):
+	case !r.admits(h.role), r.scope == everyHospital && h.hospital != "*", r.scope == thatHospital && !h.covers(hospital):
 		return http.StatusForbidden
 	}
 	return 0
@@ -166,6 +174,8 @@ func requestAbout(route string, order history.Request) (method, path string, bod
 	switch route {
 	case "PUT " + orderRoute:
 		body = bodyOf(order)
+	case cancelRoute:
+		body = []byte(`{"why":"a test"}`)
 	case "POST /v1/stream":
 		body = lineOf(order)
 	case "POST " + orderRoute + "/resolutions":

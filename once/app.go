@@ -64,7 +64,7 @@ type App[R any] struct {
 	// it starts, and stops if it returns an error.
 	Doors func(server *Server[R]) error
 	// Phrases replaces what clients are told with [ErrNotFound], [ErrTaken], [ErrTooOld],
-	// [ErrTooNew], [ErrNotDue], [ErrExpired], [ErrOverloaded] and [ErrFailed].
+	// [ErrTooNew], [ErrNotDue], [ErrExpired], [ErrOverloaded], [ErrTooLate] and [ErrFailed].
 	Phrases map[error]string
 	// OpenAPI, if set, is served at /openapi.yaml.
 	OpenAPI []byte

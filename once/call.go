@@ -23,6 +23,9 @@ import (
 // to do all of this. Any other reply leaves the call in doubt, until a good one comes or
 // a person says what happened. If the true reply then turns up and differs from that
 // person's in one of A's fields, it is an incident. So give A only the fields that matter.
+//
+// If *A has a method ChangedNothing() bool, it tells a reply with which the system turned the call
+// down, such as "declined". Any other reply makes it too late for [Server.Cancel].
 type Call[Q, A any] struct {
 	callSpec engine.CallSpec
 	reply    replyShape
@@ -39,6 +42,7 @@ type AnyCall interface {
 	replyFields() []string
 	decode(reply []byte, into *any) error
 	agree(believed, truth []byte) bool
+	changedNothing(reply []byte) bool
 }
 
 // CallOption changes how a call is treated.
@@ -213,3 +217,8 @@ func (c *Call[Q, A]) decode(encoded []byte, into *any) error {
 }
 
 func (c *Call[Q, A]) agree(believed, truth []byte) bool { return c.reply.agree(believed, truth) }
+
+func (c *Call[Q, A]) changedNothing(encoded []byte) bool {
+	reply, tells := any(new(A)).(interface{ ChangedNothing() bool })
+	return tells && c.reply.decode(encoded, reply) == nil && reply.ChangedNothing()
+}

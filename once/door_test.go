@@ -113,8 +113,11 @@ func (c *counter) NowMS() int64 { return 0 }
 
 func (c *counter) Do(_ context.Context, request *replica.Request, _ time.Duration) (answer replica.Answer) {
 	if request.Command != nil {
-		answer.Refusal = c.commit(request.Command).Refusal
-		answer.Record = c.engine.Record(request.Tenant, request.Command.GetAdmit().GetId())
+		receipt := c.commit(request.Command)
+		answer.Refusal, answer.Record = receipt.Refusal, receipt.Record
+		if admit := request.Command.GetAdmit(); admit != nil {
+			answer.Record = c.engine.Record(request.Tenant, admit.Id)
+		}
 	}
 	if request.Read != nil {
 		answer.Unavailable = !request.Read(c.engine, c.engine.LastPosition())

@@ -25,6 +25,8 @@ var (
 	ErrTooOld, ErrTooNew = service.ErrTooOld, service.ErrTooNew
 	// ErrNotDue and ErrExpired refuse a new request for its [Plan.Valid].
 	ErrNotDue, ErrExpired = service.ErrNotDue, service.ErrExpired
+	// ErrTooLate refuses to cancel a task that has taken effect.
+	ErrTooLate = service.ErrTooLate
 	// ErrOverloaded says that the cell is full. The client should try again in a second.
 	ErrOverloaded = service.ErrOverloaded
 	// ErrUnavailable says that this replica can't answer for its cell. The client should

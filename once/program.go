@@ -34,6 +34,11 @@ func (r *rules[R]) CheckReply(call int, reply []byte) (err error) {
 	return r.App.Calls[call].decode(reply, new(any))
 }
 
+func (r *rules[R]) ChangedNothing(call int, reply []byte) bool {
+	defer contain("ChangedNothing", nil)
+	return r.App.Calls[call].changedNothing(reply)
+}
+
 func (r *rules[R]) Start(request []byte) (engine.Program, error) {
 	p := &program[R]{rules: r, task: Task{recordFields: &r.recordFields}}
 	p.task.replies = append(p.task.replySpace[:0], make([]any, len(r.specs))...)

@@ -15,7 +15,7 @@ import (
 
 // Server is one running replica, as an application's own doors see it. A door is a way in
 // for clients. Every application has the JSON door, and [App.Doors] can add others, which
-// translate some protocol into [Server.Submit], [Server.Get] and reads of the state.
+// translate some protocol into [Server.Submit], [Server.Get], [Server.Cancel] and reads of the state.
 //
 // Each of those checks the client's [Grant], and tells the trail of who did what, so a door
 // can forget neither. They are safe for concurrent use.

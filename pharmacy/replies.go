@@ -55,6 +55,9 @@ type release struct {
 	Remaining int64 `json:"remaining"`
 }
 
+// ChangedNothing lets an order that found its bin empty be cancelled.
+func (r *release) ChangedNothing() bool { return !r.Released }
+
 func (r *release) UnmarshalJSON(reply []byte) error {
 	var fields [2][]byte
 	if err := strictjson.Members(reply, []string{"released", "remaining"}, fields[:]); err != nil {

@@ -36,6 +36,7 @@ var App = &once.App[order]{
 		once.ErrNotDue:     "the dose is not due yet; send the order when it is",
 		once.ErrExpired:    "the time for this dose has passed",
 		once.ErrOverloaded: "the cell, or this hospital's or this bin's share of it, is full; send it again",
+		once.ErrTooLate:    "it is too late to cancel: the dose was released, or an incident shows that it was",
 		once.ErrFailed:     "the order failed, and released nothing",
 	},
 

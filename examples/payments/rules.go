@@ -28,6 +28,9 @@ type verdict struct {
 	OK bool `json:"ok"`
 }
 
+// ChangedNothing lets a payment whose card was declined be cancelled.
+func (v verdict) ChangedNothing() bool { return !v.OK }
+
 type posted struct {
 	Balance int64 `json:"balance"`
 }

@@ -47,6 +47,8 @@ type Record struct {
 	Replies map[string]json.RawMessage `json:"replies"`
 	// Resolutions holds what people said of this task's calls in doubt.
 	Resolutions []Resolved `json:"resolutions,omitempty"`
+	// Cancellation is there if the task has failed with the reason "cancelled".
+	Cancellation *Cancellation `json:"cancellation,omitempty"`
 	// JSON is the whole record, with the members of the request and the rules' notes.
 	JSON json.RawMessage `json:"-"`
 }

@@ -70,6 +70,49 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/hospitals/{hospital}/orders/{order_id}/cancellation:
+    put:
+      operationId: cancelOrder
+      summary: Stop an order, even one that has yet to arrive
+      description: |
+        Role: ordering or pharmacist. An order that is stopped ends failed, with the reason cancelled.
+        The record of one that has ended stays as it is. Sending this again is safe, and gives the answer
+        as it then stands. While the order's cabinet call is out, it waits to hear how that ends.
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [why]
+              additionalProperties: false
+              properties:
+                why: {type: string, minLength: 1, maxLength: 1000, description: At most 1000 bytes.}
+      responses:
+        "200":
+          description: No dose was released under that id, and none will be. Like a record, this speaks for the retention.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}
+        "202":
+          description: >-
+            The cancellation is stored, but the cabinet call is out or in doubt, so the dose may have been released.
+            No further attempt is made. Send it again to keep waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}
+        "409":
+          description: Too late. A dose was released, or an incident shows that one was.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/stream:
     post:
       operationId: streamOrders
@@ -497,6 +540,7 @@ paths:
                         door: {type: string, enum: [json, fhir, hl7, console]}
                         address: {type: string, description: The client's address and port.}
                         cell: {type: string}
+                        why: {type: string, description: The reason that was given for a cancellation.}
                         status: {type: integer, enum: [401, 403]}
                         count: {type: integer, description: "The entry stands for this many refusals, whose details were not kept."}
         "400": {$ref: "#/components/responses/Bad"}
@@ -700,7 +744,7 @@ components:
           type: string
           description: |
             If rejected: not_on_formulary, interaction, dose_limit or out_of_stock.
-            If failed: SYSTEM_unavailable, blocked, deadline, fault, or fenced (it was in flight on disks that were restored, and had released nothing).
+            If failed: SYSTEM_unavailable, blocked, deadline, cancelled, fault, or fenced (it was in flight on disks that were restored, and had released nothing).
         fault: {type: string, description: "What went wrong in the rules, as when a new build can't read a stored value."}
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
         deferred: {type: string, description: "It says \"released, not yet billed\" while a pending order waits on disk for billing to return."}
@@ -723,7 +767,19 @@ components:
               by: {type: string}
               why: {type: string}
               at: {$ref: "#/components/schemas/Time"}
+        cancellation: {$ref: "#/components/schemas/Signature"}
         slot: {type: integer, description: Only in an export.}
+    Cancellation:
+      type: object
+      description: Who first cancelled the id, when and why.
+      required: [hospital, order_id, state, by, why, at]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        state: {type: string, enum: [cancelled, pending], description: It is pending in a 202.}
+        by: {type: string}
+        why: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
     Doses:
       type: object
       required: [cell, position, doses]

@@ -13,6 +13,7 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -45,6 +46,14 @@ var statuses = map[string]struct{ request, dispense string }{
 	pharmacy.Failed:    {"stopped", "cancelled"},
 }
 
+// requestStatus tells an order that somebody withdrew from one that the cell could not serve.
+func requestStatus(record *pharmacy.Record) string {
+	if record.State == pharmacy.Failed && record.Reason == once.Cancelled {
+		return "cancelled"
+	}
+	return statuses[record.State].request
+}
+
 // The library would write both choices of medication[x], one of them empty. These
 // types shed its MarshalJSON, and hide that one behind a field that is never set.
 type (
@@ -64,7 +73,7 @@ func showRequest(record *pharmacy.Record, settings settings.FHIR, vocabulary *in
 	orderedAt, _ := time.Parse(time.RFC3339, record.OrderedAt) // checked at admission
 	return shownRequest{ResourceType: "MedicationRequest", OtherMedicationRequest: r4.OtherMedicationRequest{
 		Id: new(resourceID(record.OrderID)), Identifier: identifiers(record),
-		Status: statuses[record.State].request, StatusReason: reason(record), Intent: "order",
+		Status: requestStatus(record), StatusReason: reason(record), Intent: "order",
 		MedicationCodeableConcept: drug(record, settings),
 		Subject:                   patient(record, vocabulary),
 		AuthoredOn:                new(orderedAt.Format(time.RFC3339Nano)),

@@ -46,7 +46,8 @@ type Record struct {
 		Billing   json.RawMessage `json:"billing,omitempty"`
 		Register  json.RawMessage `json:"register,omitempty"`
 	} `json:"replies"`
-	Resolutions []record.Resolution `json:"resolutions,omitempty"`
+	Resolutions  []record.Resolution `json:"resolutions,omitempty"`
+	Cancellation *record.Signature   `json:"cancellation,omitempty"`
 }
 
 // DecodeRecord reads what the engine keeps of an order, by way of the JSON that a client

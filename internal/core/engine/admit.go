@@ -12,7 +12,7 @@ import (
 type Receipt struct {
 	Refusal Refusal
 	// For an Admit that was not refused: the number of the task if it is in
-	// flight, or else its record, an encoded wire.Task.
+	// flight, or else its record, an encoded wire.Task. For a Cancel, see receiptForCancel.
 	Admission uint64
 	Record    []byte
 	// Created is set for the one Admit that made the task, and not for a resend.
@@ -66,6 +66,8 @@ const (
 	TimeInDoubt
 	// AlreadyClosed: another closure came first. Why says whose.
 	AlreadyClosed
+	// TooLate: the task that was to be cancelled has taken effect.
+	TooLate
 )
 
 // These are the causes of Overloaded, as clients are told them. The engine gives the first three.
@@ -104,7 +106,8 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	request := slices.Clone(admit.Request)
 	program, err := e.startProgram(request)
 	key := indexKey(admit.Tenant, admit.Id)
-	if receipt, known := e.resend(admit, key, program); known {
+	running, at := e.locate(key)
+	if receipt, known := e.resend(admit, key, running, at, program); known {
 		return receipt
 	}
 	if e.actedUnrecorded(admit.Tenant, admit.Id) {
@@ -148,6 +151,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	for i := range task.calls {
 		task.calls[i].Stage = wire.Call_PLANNED
 	}
+	task.takeOvertaking(at)
 	e.enter(task, program)
 	if e.state.Settings.GetTotal() {
 		task.takePosition()

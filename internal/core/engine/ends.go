@@ -10,6 +10,10 @@ func (e *Engine) countEnd(task *Task) {
 	if e.state.Ends == nil {
 		e.state.Ends = &wire.Ends{}
 	}
+	if EndedByCancellation(&task.Task) {
+		e.state.Ends.Cancelled++
+		return
+	}
 	switch ends := e.state.Ends; task.Result {
 	case Failed:
 		ends.Failed, ends.FailedMs, ends.FailedReason = ends.Failed+1, e.state.NowMs, task.Reason

@@ -116,6 +116,8 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 	switch kind := command.Kind.(type) {
 	case *wire.Command_Admit:
 		return e.admit(kind.Admit)
+	case *wire.Command_Cancel:
+		return e.cancel(kind.Cancel)
 	case *wire.Command_Reply:
 		return Receipt{Refusal: e.reply(kind.Reply)}
 	case *wire.Command_BadReply:

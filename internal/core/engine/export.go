@@ -38,6 +38,9 @@ func (v *View) ExportWithCopies(after uint64) Export {
 func (v *View) export(after uint64, wantsCopy func(*wire.Task) bool) Export {
 	export := Export{Last: v.lastSlot, Expired: v.expiredSlot}
 	export.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
+		if isOvertaking(record) {
+			return true
+		}
 		if !record.Copied || !record.Parked && wantsCopy(record) {
 			export.Slots, export.Records = append(export.Slots, slot), append(export.Records, encoded)
 		}

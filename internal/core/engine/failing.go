@@ -32,6 +32,9 @@ type recentEnds struct {
 }
 
 func (r *recentEnds) add(task *Task, nowMS int64) {
+	if EndedByCancellation(&task.Task) {
+		return // It shows neither that tasks fail nor that they get through.
+	}
 	second := nowMS / 1000
 	count := &r.seconds[uint64(second)%failingSeconds]
 	if count.second != second {

@@ -6,7 +6,7 @@ import "slices"
 const (
 	// SentAgain: the call gets another attempt.
 	SentAgain = "sent_again"
-	// TaskFails: nothing is sent, because it is too late or the call would be out of order.
+	// TaskFails: nothing is sent, because the task was cancelled, it is too late or the call would be out of order.
 	TaskFails = "fails"
 	// EarlierStands: nothing is sent, because an incident proves that an earlier attempt was performed.
 	EarlierStands = "earlier_stands"
@@ -21,7 +21,7 @@ func (c *call) ifVoid() (outcome string, deadlineMS int64) {
 		return EarlierStands, 0
 	case !t.canFailBut(c):
 		return SentAgain, 0
-	case e.late(t, e.state.NowMs), c.Overtaken, c.LeftLane, t.Fault != "":
+	case t.Cancellation != nil, e.late(t, e.state.NowMs), c.Overtaken, c.LeftLane, t.Fault != "":
 		return TaskFails, 0
 	}
 	return SentAgain, e.deadlineMS(t)

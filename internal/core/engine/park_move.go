@@ -128,8 +128,12 @@ func owedAtMS(task *wire.Task) int64 { return max(task.AdmittedMs, task.LeftMs) 
 // currentRecord is storedRecord for clients. It overlooks a task that was left behind, which
 // is still there if its tenant has come back and its true record has expired.
 func (e *Engine) currentRecord(tenant, key string) []byte {
-	at := e.table.get(key)
-	if at == nil {
+	return e.currentRecordAt(tenant, e.table.get(key))
+}
+
+// currentRecordAt is given the value of the index key.
+func (e *Engine) currentRecordAt(tenant string, at []byte) []byte {
+	if !leadsToRecord(at) {
 		return nil
 	}
 	encoded := e.table.get(string(at))

@@ -87,7 +87,7 @@ func (t *Task) Note(member []byte) {
 // halted, or its call was out and has since been proven void. Another attempt might
 // act a day after its admission, on what the task read back then.
 func (t *Task) resume() {
-	if t.Suspended {
+	if t.Suspended || t.heedCancellation() {
 		return
 	}
 	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() && t.Result == "" {

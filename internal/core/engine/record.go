@@ -43,6 +43,14 @@ func (e *Engine) named(key string) *Task {
 	return e.byName.find(key, func(task *Task) bool { return task.key == key })
 }
 
+// locate returns the task in flight with that index key, or else the key's value.
+func (e *Engine) locate(key string) (running *Task, at []byte) {
+	if running = e.named(key); running != nil {
+		return running, nil
+	}
+	return nil, e.table.get(key)
+}
+
 // CallsOf yields a task's calls with their names. A record may be older than the build, so
 // only its own names say which call is which.
 func CallsOf(task *wire.Task) iter.Seq2[string, *wire.Call] {
@@ -89,6 +97,9 @@ func (e *Engine) file(key string, mark mark, record *wire.Task) []byte {
 	e.state.LastSlot++
 	slot := slotKey(e.state.LastSlot)
 	e.table.set(slot, encoded)
+	if isOvertaking(record) {
+		slot = string(overtakingPrefix) + slot
+	}
 	e.table.set(key, []byte(slot))
 	e.state.Trail.RecordMarks = recordMarks.add(e.table, e.state.Trail.RecordMarks, e.state.LastSlot, mark)
 	return encoded
@@ -96,7 +107,7 @@ func (e *Engine) file(key string, mark mark, record *wire.Task) []byte {
 
 func (e *Engine) storedRecord(key string) []byte {
 	slot := e.table.get(key)
-	if slot == nil {
+	if !leadsToRecord(slot) {
 		return nil
 	}
 	return e.table.get(string(slot))
@@ -122,10 +133,19 @@ func programOf(rules Rules, task *wire.Task) Program {
 
 // dateMS is the date of a record's request, rounded up. If that is unknown, it is the latest that could have been admitted.
 func (e *Engine) dateMS(record *wire.Task, program Program) int64 {
-	if program.Plan().Unknown {
+	if isOvertaking(record) || program.Plan().Unknown {
 		return record.AdmittedMs + e.state.Settings.GetAheadMs()
 	}
 	return (program.Plan().DatedNS + nsPerMS - 1) / nsPerMS
+}
+
+// keptFromMS is when a record's retention begins, or zero if it has no end. A cancellation
+// speaks for a whole retention of its own.
+func keptFromMS(record *wire.Task) int64 {
+	if record.EndedMs == 0 {
+		return 0
+	}
+	return max(record.EndedMs, record.Cancellation.GetAtMs())
 }
 
 // expire forgets up to limit records that are past their retention.
@@ -143,7 +163,7 @@ func (e *Engine) expire(limit int) {
 			}
 		}
 		record := e.oldest.record
-		if cmp.Or(record.EndedMs, owedAtMS(record)) > e.expiredMS() { // See leaveBehind for one that has no end.
+		if cmp.Or(keptFromMS(record), owedAtMS(record)) > e.expiredMS() { // See leaveBehind for one that has no end.
 			return
 		}
 		e.pruneHistories(record.Tenant, e.oldest.program.Plan())

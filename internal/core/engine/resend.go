@@ -11,13 +11,12 @@ import (
 // keeps the first resend that comes through each other door, and later ones are held to it.
 
 // resend answers a request whose id is already in use.
-func (e *Engine) resend(admit *wire.Admit, key string, program Program) (receipt Receipt, known bool) {
+func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at []byte, program Program) (receipt Receipt, known bool) {
 	var task *wire.Task
 	var first Program
-	running := e.named(key)
 	if running != nil {
 		task, first, receipt.Admission = &running.Task, running.program, running.number
-	} else if receipt.Record = e.currentRecord(admit.Tenant, key); receipt.Record != nil {
+	} else if receipt.Record = e.currentRecordAt(admit.Tenant, at); receipt.Record != nil {
 		task, first = e.decodeRecord(receipt.Record)
 		receipt.Incidents = len(e.IncidentsOf(admit.Tenant, admit.Id))
 	} else {
@@ -37,14 +36,19 @@ func (e *Engine) resend(admit *wire.Admit, key string, program Program) (receipt
 		request = slices.Clone(admit.Request)
 	}
 	task.Resends = append(task.Resends, &wire.Sending{Door: e.keepName(admit.Door), Request: request})
-	switch {
-	case running != nil:
-	case task.Parked:
-		e.table.set(string(e.table.get(key)), wire.Marshal(task))
-	default: // A slot never changes, and a move that has passed the old one will come to the new.
-		e.fileCopy(key, task, first)
+	if running == nil {
+		e.refile(key, task, first)
 	}
 	return receipt, true
+}
+
+// refile stores a task again that is not in flight, and has gained a resend or a cancellation.
+func (e *Engine) refile(key string, task *wire.Task, program Program) {
+	if task.Parked {
+		e.table.set(string(e.table.get(key)), wire.Marshal(task))
+		return
+	}
+	e.fileCopy(key, task, program) // A slot never changes, and a move that has passed the old one will come to the new.
 }
 
 // compareSendings holds a request to the earlier one through its own door. If there is none,
@@ -70,11 +74,22 @@ func (e *Engine) moveWouldMiss(task *wire.Task) bool {
 	return e.stage(task.Tenant) == wire.Move_FROZEN || task.Parked && e.tenancy(task.Tenant).GetMove() != nil
 }
 
-// lacksResends reports whether this cell has an earlier copy of that very record.
-func (e *Engine) lacksResends(key string, record *wire.Task) bool {
-	if len(record.Resends) == 0 {
+// hasEarlierCopy reports whether this cell has that very record as it was before it was refiled, or
+// only the cancellation that overtook it.
+func (e *Engine) hasEarlierCopy(key string, record *wire.Task) bool {
+	if additionsTo(record) == 0 {
 		return false
 	}
+	if overtaking := e.overtakingAt(e.table.get(key)); overtaking != nil {
+		return !isOvertaking(record) && overtaking.Cancellation.EqualVT(record.Cancellation)
+	}
 	held := &wire.Task{}
-	return held.UnmarshalVTUnsafe(e.storedRecord(key)) == nil && held.EndedMs == record.EndedMs && len(held.Resends) < len(record.Resends)
+	return held.UnmarshalVTUnsafe(e.storedRecord(key)) == nil && held.EndedMs == record.EndedMs && additionsTo(held) < additionsTo(record)
+}
+
+func additionsTo(record *wire.Task) int {
+	if record.Cancellation != nil {
+		return len(record.Resends) + 1
+	}
+	return len(record.Resends)
 }

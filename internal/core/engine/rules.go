@@ -13,6 +13,8 @@ type Rules interface {
 	// CheckReply says why a reply to the call could not be acted on, in words that may
 	// be logged. It returns nil for a good reply.
 	CheckReply(call int, reply []byte) error
+	// ChangedNothing reports whether the reply says that the system turned the call down.
+	ChangedNothing(call int, reply []byte) bool
 	// Start decodes a request, which never changes, so the program may point into it. With an
 	// error it still returns a program, since an earlier build may have admitted the request. That one
 	// judges replies as usual, but its Plan is Unknown, it is the Same as none, and its Run is a fault.

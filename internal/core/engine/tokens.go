@@ -77,7 +77,8 @@ func senderOf(command *wire.Command) string {
 		return "" // The replica records what a token did earlier, even if it has been revoked since.
 	}
 	return cmp.Or(command.GetAdmit().GetBy(), command.GetResolve().GetBy(), command.GetAct().GetBy(),
-		command.GetMove().GetBy(), command.GetEvidence().GetBy(), command.GetClosure().GetBy(), command.GetReplay().GetBy())
+		command.GetMove().GetBy(), command.GetEvidence().GetBy(), command.GetClosure().GetBy(), command.GetReplay().GetBy(),
+		command.GetCancel().GetBy())
 }
 
 // keepName returns a copy of a sender's name, which costs nothing for one of the cell's tokens.

@@ -57,11 +57,15 @@ func (e *Engine) fileEvent(event *wire.Event) {
 
 // fileChange records that a person changed something about the task with that request.
 func (e *Engine) fileChange(what, by, tenant, id string, request []byte) {
+	e.fileEvent(e.changeOf(what, by, tenant, id, request))
+}
+
+func (e *Engine) changeOf(what, by, tenant, id string, request []byte) *wire.Event {
 	event := &wire.Event{Action: wire.Event_CHANGED, What: what, By: by, Tenant: tenant, Id: id}
 	if program, err := e.rules.Start(request); err == nil {
 		event.Subject = program.Plan().Subject
 	}
-	e.fileEvent(event)
+	return event
 }
 
 // expireEvents forgets up to limit events that are past their retention.

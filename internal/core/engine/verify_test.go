@@ -18,6 +18,7 @@ type sendsTwice struct{ engine.Program }
 func (sendsTwice) Calls() []engine.CallSpec             { return []engine.CallSpec{{Name: "ledger"}} }
 func (sendsTwice) Rebuild(int, []byte, int64) []byte    { return nil }
 func (sendsTwice) CheckReply(int, []byte) error         { return nil }
+func (sendsTwice) ChangedNothing(int, []byte) bool      { return false }
 func (sendsTwice) Start([]byte) (engine.Program, error) { return sendsTwice{}, nil }
 func (sendsTwice) Date(int64) []byte                    { return nil }
 func (sendsTwice) Check() error                         { return nil }

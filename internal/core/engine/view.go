@@ -60,7 +60,7 @@ func (v *View) Err() error { return v.table.err }
 // Record returns a task that had ended, or was parked, as an encoded wire.Task, or nil.
 func (v *View) Record(tenant, id string) []byte {
 	slot := v.get(indexKey(tenant, id))
-	if slot == nil {
+	if !leadsToRecord(slot) {
 		return nil
 	}
 	return v.get(string(slot))

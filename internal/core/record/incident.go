@@ -50,7 +50,7 @@ func ShowIncident(definition *app.Definition, cell string, kept *wire.Incident) 
 	shown, err := WithRequest(definition, Incident{
 		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
 		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), Fault: kept.Fault, Taken: kept.Taken,
-		Resolved: signature(kept.Resolved), Shim: kept.Shim, Reporter: kept.Reporter, Closed: signature(kept.Closed),
+		Resolved: SignatureOf(kept.Resolved), Shim: kept.Shim, Reporter: kept.Reporter, Closed: SignatureOf(kept.Closed),
 	}, tenant, id, kept.Request)
 	if err != nil {
 		return nil, err
@@ -68,7 +68,8 @@ func asJSON(reply []byte) json.RawMessage {
 	return reply
 }
 
-func signature(kept *wire.Signature) *Signature {
+// SignatureOf returns nil for nil.
+func SignatureOf(kept *wire.Signature) *Signature {
 	if kept == nil {
 		return nil
 	}

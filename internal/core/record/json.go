@@ -17,7 +17,7 @@ import (
 
 // Fields are the library's own in a record, in an export and on the console. Neither a
 // request nor a note may have one of these names.
-var Fields = []string{"cell", "admission", "position", "moves", "admitted_at", "placed_by", "state", "reason", "fault", "deferred", "replies", "resolutions", "slot"}
+var Fields = []string{"cell", "admission", "position", "moves", "admitted_at", "placed_by", "state", "reason", "fault", "deferred", "replies", "resolutions", "cancellation", "slot"}
 
 // UsualBytes is room for most records.
 const UsualBytes = 640
@@ -51,6 +51,9 @@ func (r *Record) AppendJSON(to []byte) ([]byte, error) {
 	}
 	if to, err = r.appendReplies(to); err == nil && len(r.Resolutions) > 0 {
 		to, err = json.Append(append(to, `,"resolutions":`...), r.Resolved(), json.EscapeHTML)
+	}
+	if err == nil && r.EndedMs != 0 && engine.EndedByCancellation(&r.Task) {
+		to, err = json.Append(append(to, `,"cancellation":`...), SignatureOf(r.Cancellation), json.EscapeHTML)
 	}
 	// This cell's engine has checked its own replies and notes, but not those of a move.
 	if to = append(to, '}'); err == nil && (r.Copied || r.Inherited) && !json.Valid(to[start:]) {

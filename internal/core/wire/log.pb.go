@@ -581,6 +581,7 @@ type Command struct {
 	//	*Command_Replay
 	//	*Command_Evidence
 	//	*Command_Closure
+	//	*Command_Cancel
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -758,6 +759,15 @@ func (x *Command) GetClosure() *Closure {
 	return nil
 }
 
+func (x *Command) GetCancel() *Cancel {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -822,6 +832,10 @@ type Command_Closure struct {
 	Closure *Closure `protobuf:"bytes,61,opt,name=closure,proto3,oneof"`
 }
 
+type Command_Cancel struct {
+	Cancel *Cancel `protobuf:"bytes,380,opt,name=cancel,proto3,oneof"`
+}
+
 func (*Command_Admit) isCommand_Kind() {}
 
 func (*Command_Reply) isCommand_Kind() {}
@@ -851,6 +865,8 @@ func (*Command_Replay) isCommand_Kind() {}
 func (*Command_Evidence) isCommand_Kind() {}
 
 func (*Command_Closure) isCommand_Kind() {}
+
+func (*Command_Cancel) isCommand_Kind() {}
 
 // Act is a command that a person gives to a cell. The cell keeps it for good, with
 // who gave it, why and when.
@@ -1166,6 +1182,84 @@ func (x *Admit) GetDoor() string {
 	return ""
 }
 
+// Cancel asks that the task with this id change nothing, whether or not it has been admitted. See engine/cancel.go.
+type Cancel struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The name of the sender's token, and the door that it came through.
+	By            string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Door          string `protobuf:"bytes,4,opt,name=door,proto3" json:"door,omitempty"`
+	Why           string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancel) Reset() {
+	*x = Cancel{}
+	mi := &file_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancel) ProtoMessage() {}
+
+func (x *Cancel) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
+func (*Cancel) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Cancel) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Cancel) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Cancel) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Cancel) GetDoor() string {
+	if x != nil {
+		return x.Door
+	}
+	return ""
+}
+
+func (x *Cancel) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // Reply answers a call. An empty body means void: it never happened and never will.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1184,7 +1278,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1290,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1303,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reply) GetCall() string {
@@ -1266,7 +1360,7 @@ type BadReply struct {
 
 func (x *BadReply) Reset() {
 	*x = BadReply{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1372,7 @@ func (x *BadReply) String() string {
 func (*BadReply) ProtoMessage() {}
 
 func (x *BadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1385,7 @@ func (x *BadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
 func (*BadReply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BadReply) GetCall() string {
@@ -1352,7 +1446,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1458,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1471,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -1469,7 +1563,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1575,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1588,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -1564,7 +1658,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1670,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1683,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -1658,7 +1752,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1764,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1777,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -1744,7 +1838,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1850,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1863,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -1864,7 +1958,7 @@ const file_log_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xc6\x05\n" +
+	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xf2\x05\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -1882,7 +1976,8 @@ const file_log_proto_rawDesc = "" +
 	"\ttestimony\x182 \x01(\v2\x12.unidose.TestimonyH\x00R\ttestimony\x12-\n" +
 	"\x06replay\x183 \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replay\x12/\n" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
-	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosureB\x06\n" +
+	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosure\x12*\n" +
+	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancelB\x06\n" +
 	"\x04kind\"\xf1\x03\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
@@ -1905,7 +2000,13 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"|\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"f\n" +
+	"\x06Cancel\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
+	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
+	"\x03why\x18\x05 \x01(\tR\x03why\"|\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -1978,7 +2079,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_log_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: unidose.Entry
 	(*FirstWindow)(nil),  // 1: unidose.FirstWindow
@@ -1989,63 +2090,65 @@ var file_log_proto_goTypes = []any{
 	(*Command)(nil),      // 6: unidose.Command
 	(*Act)(nil),          // 7: unidose.Act
 	(*Admit)(nil),        // 8: unidose.Admit
-	(*Reply)(nil),        // 9: unidose.Reply
-	(*BadReply)(nil),     // 10: unidose.BadReply
-	(*OpenEpoch)(nil),    // 11: unidose.OpenEpoch
-	(*CloseEpoch)(nil),   // 12: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 13: unidose.Forwarded
-	(*Unsent)(nil),       // 14: unidose.Unsent
-	(*Resolve)(nil),      // 15: unidose.Resolve
-	(*Placement)(nil),    // 16: unidose.Placement
-	(*ClockReading)(nil), // 17: unidose.ClockReading
-	(*MoveStep)(nil),     // 18: unidose.MoveStep
-	(*Events)(nil),       // 19: unidose.Events
-	(*Testimony)(nil),    // 20: unidose.Testimony
-	(*ReplayStep)(nil),   // 21: unidose.ReplayStep
-	(*Evidence)(nil),     // 22: unidose.Evidence
-	(*Closure)(nil),      // 23: unidose.Closure
-	(*ConfirmTime)(nil),  // 24: unidose.ConfirmTime
-	(*Fence)(nil),        // 25: unidose.Fence
-	(*Revocations)(nil),  // 26: unidose.Revocations
-	(*Tokens)(nil),       // 27: unidose.Tokens
+	(*Cancel)(nil),       // 9: unidose.Cancel
+	(*Reply)(nil),        // 10: unidose.Reply
+	(*BadReply)(nil),     // 11: unidose.BadReply
+	(*OpenEpoch)(nil),    // 12: unidose.OpenEpoch
+	(*CloseEpoch)(nil),   // 13: unidose.CloseEpoch
+	(*Forwarded)(nil),    // 14: unidose.Forwarded
+	(*Unsent)(nil),       // 15: unidose.Unsent
+	(*Resolve)(nil),      // 16: unidose.Resolve
+	(*Placement)(nil),    // 17: unidose.Placement
+	(*ClockReading)(nil), // 18: unidose.ClockReading
+	(*MoveStep)(nil),     // 19: unidose.MoveStep
+	(*Events)(nil),       // 20: unidose.Events
+	(*Testimony)(nil),    // 21: unidose.Testimony
+	(*ReplayStep)(nil),   // 22: unidose.ReplayStep
+	(*Evidence)(nil),     // 23: unidose.Evidence
+	(*Closure)(nil),      // 24: unidose.Closure
+	(*ConfirmTime)(nil),  // 25: unidose.ConfirmTime
+	(*Fence)(nil),        // 26: unidose.Fence
+	(*Revocations)(nil),  // 27: unidose.Revocations
+	(*Tokens)(nil),       // 28: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	4,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	16, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	17, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	1,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	17, // 3: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	18, // 3: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	5,  // 4: unidose.Entry.proposals:type_name -> unidose.Proposal
 	3,  // 5: unidose.Entry.decided:type_name -> unidose.Digest
 	2,  // 6: unidose.Entry.comparison:type_name -> unidose.Comparison
 	6,  // 7: unidose.Proposal.commands:type_name -> unidose.Command
 	8,  // 8: unidose.Command.admit:type_name -> unidose.Admit
-	9,  // 9: unidose.Command.reply:type_name -> unidose.Reply
-	10, // 10: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	11, // 11: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	12, // 12: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	13, // 13: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	14, // 14: unidose.Command.unsent:type_name -> unidose.Unsent
-	15, // 15: unidose.Command.resolve:type_name -> unidose.Resolve
+	10, // 9: unidose.Command.reply:type_name -> unidose.Reply
+	11, // 10: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	12, // 11: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	13, // 12: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	14, // 13: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	15, // 14: unidose.Command.unsent:type_name -> unidose.Unsent
+	16, // 15: unidose.Command.resolve:type_name -> unidose.Resolve
 	7,  // 16: unidose.Command.act:type_name -> unidose.Act
-	18, // 17: unidose.Command.move:type_name -> unidose.MoveStep
-	19, // 18: unidose.Command.events:type_name -> unidose.Events
-	20, // 19: unidose.Command.testimony:type_name -> unidose.Testimony
-	21, // 20: unidose.Command.replay:type_name -> unidose.ReplayStep
-	22, // 21: unidose.Command.evidence:type_name -> unidose.Evidence
-	23, // 22: unidose.Command.closure:type_name -> unidose.Closure
-	4,  // 23: unidose.Act.change_settings:type_name -> unidose.Settings
-	24, // 24: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	25, // 25: unidose.Act.unfence:type_name -> unidose.Fence
-	26, // 26: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	27, // 27: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	18, // 28: unidose.Act.move:type_name -> unidose.MoveStep
-	21, // 29: unidose.Act.replay:type_name -> unidose.ReplayStep
-	9,  // 30: unidose.Resolve.reply:type_name -> unidose.Reply
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 17: unidose.Command.move:type_name -> unidose.MoveStep
+	20, // 18: unidose.Command.events:type_name -> unidose.Events
+	21, // 19: unidose.Command.testimony:type_name -> unidose.Testimony
+	22, // 20: unidose.Command.replay:type_name -> unidose.ReplayStep
+	23, // 21: unidose.Command.evidence:type_name -> unidose.Evidence
+	24, // 22: unidose.Command.closure:type_name -> unidose.Closure
+	9,  // 23: unidose.Command.cancel:type_name -> unidose.Cancel
+	4,  // 24: unidose.Act.change_settings:type_name -> unidose.Settings
+	25, // 25: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	26, // 26: unidose.Act.unfence:type_name -> unidose.Fence
+	27, // 27: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	28, // 28: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	19, // 29: unidose.Act.move:type_name -> unidose.MoveStep
+	22, // 30: unidose.Act.replay:type_name -> unidose.ReplayStep
+	10, // 31: unidose.Resolve.reply:type_name -> unidose.Reply
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2077,6 +2180,7 @@ func file_log_proto_init() {
 		(*Command_Replay)(nil),
 		(*Command_Evidence)(nil),
 		(*Command_Closure)(nil),
+		(*Command_Cancel)(nil),
 	}
 	file_log_proto_msgTypes[7].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
@@ -2089,14 +2193,14 @@ func file_log_proto_init() {
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[12].OneofWrappers = []any{}
+	file_log_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

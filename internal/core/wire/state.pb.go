@@ -559,8 +559,10 @@ type Ends struct {
 	Rejected uint64                 `protobuf:"varint,2,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	Failed   uint64                 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
 	// When the latest task failed, and its reason.
-	FailedMs      int64  `protobuf:"varint,4,opt,name=failed_ms,json=failedMs,proto3" json:"failed_ms,omitempty"`
-	FailedReason  string `protobuf:"bytes,5,opt,name=failed_reason,json=failedReason,proto3" json:"failed_reason,omitempty"`
+	FailedMs     int64  `protobuf:"varint,4,opt,name=failed_ms,json=failedMs,proto3" json:"failed_ms,omitempty"`
+	FailedReason string `protobuf:"bytes,5,opt,name=failed_reason,json=failedReason,proto3" json:"failed_reason,omitempty"`
+	// These are not among the failed, since they say nothing of the cell's health.
+	Cancelled     uint64 `protobuf:"varint,6,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +630,13 @@ func (x *Ends) GetFailedReason() string {
 		return x.FailedReason
 	}
 	return ""
+}
+
+func (x *Ends) GetCancelled() uint64 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return 0
 }
 
 // Parking is what a cell keeps in memory of the tasks that wait on its disk. See engine/park.go.
@@ -1397,7 +1406,9 @@ type Task struct {
 	// How much further back than a plain window its own began when it was admitted.
 	LookbackMs int64 `protobuf:"varint,290,opt,name=lookback_ms,json=lookbackMs,proto3" json:"lookback_ms,omitempty"`
 	// How far the cell's time has stepped by itself since then. That brings its deadline no nearer.
-	SteppedMs     int64 `protobuf:"zigzag64,291,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
+	SteppedMs int64 `protobuf:"zigzag64,291,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
+	// The first that did not come too late. See engine/cancel.go.
+	Cancellation  *Signature `protobuf:"bytes,380,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1710,6 +1721,13 @@ func (x *Task) GetSteppedMs() int64 {
 		return x.SteppedMs
 	}
 	return 0
+}
+
+func (x *Task) GetCancellation() *Signature {
+	if x != nil {
+		return x.Cancellation
+	}
+	return nil
 }
 
 // Sending is a request as it came through one door.
@@ -2950,13 +2968,14 @@ const file_state_proto_rawDesc = "" +
 	"\x10found_rounds_ppm\x18\x85\x01 \x01(\x03R\x0efoundRoundsPpm\x12\x1e\n" +
 	"\n" +
 	"last_chain\x18\x86\x01 \x01(\x04R\tlastChain\x12\"\n" +
-	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04endsJ\x06\b\x82\x01\x10\x85\x01\"\x90\x01\n" +
+	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04endsJ\x06\b\x82\x01\x10\x85\x01\"\xae\x01\n" +
 	"\x04Ends\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\x04R\x04done\x12\x1a\n" +
 	"\brejected\x18\x02 \x01(\x04R\brejected\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x1b\n" +
 	"\tfailed_ms\x18\x04 \x01(\x03R\bfailedMs\x12#\n" +
-	"\rfailed_reason\x18\x05 \x01(\tR\ffailedReason\"\xb2\x01\n" +
+	"\rfailed_reason\x18\x05 \x01(\tR\ffailedReason\x12\x1c\n" +
+	"\tcancelled\x18\x06 \x01(\x04R\tcancelled\"\xb2\x01\n" +
 	"\aParking\x12,\n" +
 	"\x06queues\x18\x01 \x03(\v2\x14.unidose.ParkedQueueR\x06queues\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x16\n" +
@@ -3032,7 +3051,8 @@ const file_state_proto_rawDesc = "" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x19\n" +
-	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\xe2\t\n" +
+	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\x9b\n" +
+	"\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -3082,7 +3102,8 @@ const file_state_proto_rawDesc = "" +
 	"\vlookback_ms\x18\xa2\x02 \x01(\x03R\n" +
 	"lookbackMs\x12\x1e\n" +
 	"\n" +
-	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMsJ\x04\b\x15\x10\x16\"7\n" +
+	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x127\n" +
+	"\fcancellation\x18\xfc\x02 \x01(\v2\x12.unidose.SignatureR\fcancellationJ\x04\b\x15\x10\x16\"7\n" +
 	"\aSending\x12\x12\n" +
 	"\x04door\x18\x01 \x01(\tR\x04door\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xe4\x01\n" +
@@ -3253,6 +3274,7 @@ var file_state_proto_goTypes = []any{
 	(*Replay)(nil),         // 30: unidose.Replay
 	(*Incident)(nil),       // 31: unidose.Incident
 	(*Resolve)(nil),        // 32: unidose.Resolve
+	(*Signature)(nil),      // 33: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
 	23, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
@@ -3278,19 +3300,20 @@ var file_state_proto_depIdxs = []int32{
 	21, // 20: unidose.Task.unplaced_round:type_name -> unidose.Round
 	12, // 21: unidose.Task.waits:type_name -> unidose.Wait
 	11, // 22: unidose.Task.resends:type_name -> unidose.Sending
-	0,  // 23: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	14, // 24: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 25: unidose.Call.stage:type_name -> unidose.Call.Stage
-	17, // 26: unidose.Call.binding:type_name -> unidose.Binding
-	20, // 27: unidose.LogHead.marker:type_name -> unidose.Marker
-	20, // 28: unidose.LogHead.inherited:type_name -> unidose.Marker
-	18, // 29: unidose.LogFrame.head:type_name -> unidose.LogHead
-	22, // 30: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	33, // 23: unidose.Task.cancellation:type_name -> unidose.Signature
+	0,  // 24: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	14, // 25: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 26: unidose.Call.stage:type_name -> unidose.Call.Stage
+	17, // 27: unidose.Call.binding:type_name -> unidose.Binding
+	20, // 28: unidose.LogHead.marker:type_name -> unidose.Marker
+	20, // 29: unidose.LogHead.inherited:type_name -> unidose.Marker
+	18, // 30: unidose.LogFrame.head:type_name -> unidose.LogHead
+	22, // 31: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -93,7 +93,9 @@ type Event struct {
 	// Unless zero, it stands for this many refusals, whose details were not kept.
 	Count uint64 `protobuf:"varint,10,opt,name=count,proto3" json:"count,omitempty"`
 	// Set for a read of many records, which would otherwise need an event for each.
-	Slots         *Slots `protobuf:"bytes,11,opt,name=slots,proto3" json:"slots,omitempty"`
+	Slots *Slots `protobuf:"bytes,11,opt,name=slots,proto3" json:"slots,omitempty"`
+	// The reason that was given for a cancellation.
+	Why           string `protobuf:"bytes,12,opt,name=why,proto3" json:"why,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *Event) GetSlots() *Slots {
 		return x.Slots
 	}
 	return nil
+}
+
+func (x *Event) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
 }
 
 // Slots is the records of a run of slots. With a tenant in its event it was a page of a
@@ -414,7 +423,7 @@ var File_trail_proto protoreflect.FileDescriptor
 
 const file_trail_proto_rawDesc = "" +
 	"\n" +
-	"\vtrail.proto\x12\aunidose\"\xdd\x02\n" +
+	"\vtrail.proto\x12\aunidose\"\xef\x02\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12-\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x15.unidose.Event.ActionR\x06action\x12\x12\n" +
@@ -427,7 +436,8 @@ const file_trail_proto_rawDesc = "" +
 	"\x02id\x18\t \x01(\tR\x02id\x12\x14\n" +
 	"\x05count\x18\n" +
 	" \x01(\x04R\x05count\x12$\n" +
-	"\x05slots\x18\v \x01(\v2\x0e.unidose.SlotsR\x05slots\"@\n" +
+	"\x05slots\x18\v \x01(\v2\x0e.unidose.SlotsR\x05slots\x12\x10\n" +
+	"\x03why\x18\f \x01(\tR\x03why\"@\n" +
 	"\x06Action\x12\b\n" +
 	"\x04READ\x10\x00\x12\v\n" +
 	"\aCHANGED\x10\x01\x12\x10\n" +

@@ -50,6 +50,7 @@ var statuses = map[error]int{
 	service.ErrReplied:     http.StatusUnprocessableEntity,
 	service.ErrOutOfStep:   http.StatusConflict,
 	service.ErrTaken:       http.StatusUnprocessableEntity,
+	service.ErrTooLate:     http.StatusConflict,
 	service.ErrTooOld:      http.StatusUnprocessableEntity,
 	service.ErrTooNew:      http.StatusUnprocessableEntity,
 	service.ErrUnavailable: http.StatusServiceUnavailable,

@@ -22,6 +22,7 @@ var (
 	ErrTooNew        = errors.New("its date is too far ahead")
 	ErrNotDue        = errors.New("the {task} is not due yet; send it when it is")
 	ErrExpired       = errors.New("the time for this {task} has passed")
+	ErrTooLate       = errors.New("it is too late to cancel: the {task} has taken effect")
 	ErrNotInDoubt    = errors.New("that call is not in doubt")
 	ErrReplied       = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
 	ErrNoIncident    = errors.New("that call has no incident in this cell")
@@ -46,7 +47,7 @@ func (e *wordedError) Unwrap() error { return e.kind }
 // wordErrors does its work once, since a cell that is overloaded has no time for it.
 func wordErrors(definition *app.Definition) map[error]error {
 	worded := map[error]error{}
-	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrNotDue, ErrExpired, ErrOverloaded, ErrFailed} {
+	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrFailed} {
 		worded[kind] = &wordedError{kind, cmp.Or(definition.Phrases[kind], definition.Say(kind.Error()))}
 	}
 	return worded
@@ -87,6 +88,7 @@ var refusals = map[engine.Refusal]error{
 	engine.TooNew:     ErrTooNew,
 	engine.NotDue:     ErrNotDue,
 	engine.Expired:    ErrExpired,
+	engine.TooLate:    ErrTooLate,
 	engine.NotInDoubt: ErrNotInDoubt,
 	engine.Replied:    ErrReplied,
 	engine.NoIncident: ErrNoIncident,

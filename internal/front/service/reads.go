@@ -45,10 +45,12 @@ func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica
 }
 
 func (s Service) ask(ctx context.Context, grant access.Grant, request replica.Request, wait time.Duration) error {
-	// No tenant's name has a slash.
-	request.Reader, request.OwnedOnly = "/token/"+grant.Name, request.Tenant != ""
+	request.Reader, request.OwnedOnly = shareOf(grant), request.Tenant != ""
 	request.By = grant.Name
 	return s.refusal(hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		return s.Replica.Do(ctx, new(request), wait)
 	}))
 }
+
+// shareOf names a token's part of the replica's limits. No tenant's name has a slash.
+func shareOf(grant access.Grant) string { return "/token/" + grant.Name }

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	opOrder = "order"
-	opGet   = "get"
-	opDoses = "doses"
+	opOrder  = "order"
+	opCancel = "cancel"
+	opGet    = "get"
+	opDoses  = "doses"
 
 	pending   = "pending"
 	inDoubt   = "in_doubt"
@@ -88,6 +89,9 @@ func parseAnswers(attempts []history.Attempt) []answer {
 }
 
 func parseBody(a *history.Attempt) (*record, error) {
+	if a.Op == opCancel {
+		return nil, nil // Its status says all.
+	}
 	if a.Op != opOrder && a.Op != opGet && a.Op != opDoses {
 		return nil, fmt.Errorf("unknown op %q", a.Op)
 	}
@@ -131,7 +135,7 @@ var statusOfState = map[string]int{
 	dispensed: http.StatusOK, rejected: http.StatusOK, failed: http.StatusFailedDependency,
 }
 
-var failureReasons = []string{"blocked", "deadline", "fenced",
+var failureReasons = []string{"blocked", "cancelled", "deadline", "fenced",
 	"formulary_unavailable", "cabinet_unavailable", "billing_unavailable", "register_unavailable"}
 
 func checkShape(a *history.Attempt, r *record) error {

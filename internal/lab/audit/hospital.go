@@ -104,6 +104,7 @@ func (h *hospital) check() {
 		h.dateAdmission(o)
 		h.checkRecords(o)
 		h.checkCalls(o)
+		h.checkCancellations(o)
 		if o.released() {
 			h.doses[o.fields.Patient] = append(h.doses[o.fields.Patient], o)
 		}

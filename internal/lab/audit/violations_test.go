@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/lab/audit"
+	"larchfield.example/unidose/internal/lab/history"
 )
 
 // planted is a fault put into a clean run, and the rule and order that the
@@ -116,6 +117,13 @@ func TestActionsOfUndoneStateAreCaught(t *testing.T) {
 func TestGuessesAreCaught(t *testing.T) {
 	expectCaught(t, audit.NoGuess, []planted{
 		{"failed with its dose released", "failed_but_released", "first", func(r *run) { r.tell("first", 424, object{"state": "failed", "reason": "deadline"}) }},
+		{"cancelled, and released anyway", "cancelled_but_released", "untold", func(r *run) {
+			r.cancel("untold", 200)
+			r.place("untold", "dee", "free", 1)
+		}},
+		{"cancelled after its release", "cancelled_but_released", "first", func(r *run) { r.cancel("first", 200) }},
+		{"too late for an empty bin", "too_late_for_nothing", "empty", func(r *run) { r.cancel("empty", 409) }},
+		{"too late for an order that nobody sent", "too_late_for_nothing", "unsent", func(r *run) { r.cancel("unsent", 409) }},
 		{"a reply made up", "invented_reply", "first", func(r *run) { r.tellReply("first", "billing", object{"ref": "guess"}) }},
 		{"a formulary answer from memory", "invented_reply", "over", func(r *run) { r.voidLine("formulary", "over") }},
 		{"acknowledged while pending", "malformed_answer", "first", func(r *run) { r.tell("first", 200, object{"state": "pending"}) }},
@@ -155,4 +163,27 @@ func TestAPositionMayComeLateButNeverGoes(t *testing.T) {
 			r.tell("second", 200, object{"admission": 1})
 		}},
 	})
+}
+
+func (r *run) cancel(id string, status int) {
+	r.attempt("cancel", history.Request{Hospital: r.hospital, OrderID: id}, status, nil)
+}
+
+func TestTrueAnswersToCancellationsPass(t *testing.T) {
+	r := cleanRun()
+	r.cancel("first", 202)
+	r.cancel("first", 409)
+	r.cancel("empty", 200)
+	r.cancel("stopped", 200)
+	r.place("stopped", "dee", "unlisted", 1)
+	r.voidLine("formulary", "stopped")
+	a := &r.Attempts[len(r.Attempts)-1]
+	a.HTTP, a.Body = 424, encode(object{"order": with(a.Body, object{"state": "failed", "reason": "cancelled", "replies": object{}})})
+	r.cancel("reused", 200)
+	r.nowUS += (8 * 24 * time.Hour).Microseconds()
+	r.cancel("second", 200) // Like a record, an answer speaks only for the retention.
+	r.place("reused", "eve", "free", 1)
+	if report := audit.Check(r.Evidence); !report.OK() {
+		t.Fatal(report)
+	}
 }

@@ -39,8 +39,8 @@ func lineOf(attempt workload.Attempt) (line history.Attempt, err error) {
 	o := orderOf(attempt.Request)
 	line = history.Attempt{Op: "order", Request: o, DueUS: attempt.StartUS, StartUS: attempt.StartUS, EndUS: attempt.EndUS, HTTP: attempt.HTTP}
 	switch attempt.Op {
-	case workload.Get:
-		line.Op, line.Request = "get", history.Request{Hospital: o.Hospital, OrderID: o.OrderID}
+	case workload.Get, workload.Cancel:
+		line.Op, line.Request = string(attempt.Op), history.Request{Hospital: o.Hospital, OrderID: o.OrderID}
 	case workload.Read:
 		line.Op, line.Request = "doses", history.Request{Hospital: o.Hospital, Patient: o.Patient}
 	}

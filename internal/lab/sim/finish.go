@@ -49,6 +49,7 @@ func (w *world) finish() {
 	if w.err == nil {
 		excused := w.checkIncidents()
 		w.audit(w.stored, excused)
+		w.checkCancellations(excused)
 		w.checkOutcomes()
 	}
 }
@@ -82,6 +83,11 @@ func (w *world) unfinishedWithout(broken []*replicaNode) string {
 	for _, j := range w.jobs {
 		if !j.final && !w.refusalNeeds(broken, j) {
 			return "task " + j.ID + " is not final"
+		}
+	}
+	for _, c := range w.cancellers {
+		if c.sending > 0 {
+			return "the cancellation of " + c.job.ID + " is not settled"
 		}
 	}
 	if len(w.movers)+w.interruptedMoves > 0 {
@@ -248,6 +254,12 @@ func (w *world) checkOutcomes() {
 			continue
 		}
 		w.reached[strings.TrimSpace("task "+j.record.State+" "+j.record.Reason)]++
+		if engine.EndedByCancellation(j.record.Task) {
+			if !w.isCancelled(j.Tenant, j.ID) {
+				w.fail("task %s ended as cancelled, and nobody cancelled it", j.ID)
+			}
+			continue
+		}
 		// With a longer chain, the traffic alone can make a backlog that outlasts the deadline.
 		queued := w.load.Chain > 1 && j.record.Reason == "deadline" && w.waitedInAMovingQueue(j.record)
 		if w.setup.minority && j.record.State == engine.Failed && !queued {

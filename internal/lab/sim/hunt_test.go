@@ -39,6 +39,7 @@ var habitats = map[string]func(setup) bool{
 	"proof that comes after a move is not relayed":                           provesAndMoves,
 	"the middle one of three clocks measures an outage":                      hidesJumps,
 	"a replica that remembers a lost history is heeded":                      func(s setup) bool { return s.restore },
+	"a cancellation stays behind when its hospital moves":                    func(s setup) bool { return s.cancelling && s.moving.moves > 0 },
 	"any build may decide an entry":                                          changesBuilds,
 	"another build's digest is not compared":                                 changesBuilds,
 	"a late offer restarts a move that was undone":                           movesOften,

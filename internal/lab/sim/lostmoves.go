@@ -70,6 +70,9 @@ func (w *world) restoreAmidMoves() {
 	w.demandMoves()
 	w.checkRemembered(before)
 	w.checkNothingTwice(true)
+	if !s.retrying {
+		w.checkCancellations(nil) // They were all settled before the backup.
+	}
 	for _, j := range append(kept, w.acknowledged(w.jobs[first:])...) {
 		if owner := w.soleOwner(j.Tenant); owner.furthest().Record(j.Tenant, j.ID) == nil {
 			w.fail("cell %s has no record of %s/%s, which cell %s acknowledged and did not forget", owner.name, j.Tenant, j.ID, j.record.Cell)

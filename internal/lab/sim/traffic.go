@@ -77,7 +77,11 @@ func (w *world) playTraffic() {
 func (w *world) playJob() {
 	occasion := w.occasion()
 	j := w.newJob(w.load.Draw(occasion))
-	w.place(j)
+	if w.setup.cancelling && w.chance(0.4) {
+		w.placeAndCancel(j)
+	} else {
+		w.place(j)
+	}
 	sometimes := func(share float64, act func(*replicaNode)) {
 		if w.chance(share) {
 			w.later(w.spread(ms, w.setup.storm), func() { act(oneOf(w.random, j.cell.replicas...)) })

@@ -41,8 +41,9 @@ type world struct {
 	// targets has each system as often as faults should strike it.
 	targets []*system
 
-	jobs     []*job
-	attempts []workload.Attempt
+	jobs       []*job
+	cancellers []*canceller
+	attempts   []workload.Attempt
 	// forwarded has the id of every call that a shim has sent.
 	forwarded map[string]bool
 	// unanswered counts the attempts under way.

@@ -10,9 +10,10 @@ import (
 // Op is what a client asks for.
 type Op string
 
-// Submit sends a request, Get asks for its record, and Read is Workload.Read.
+// Submit sends a request, Cancel stops it, Get asks for its record, and Read is Workload.Read.
 const (
 	Submit Op = "submit"
+	Cancel Op = "cancel"
 	Get    Op = "get"
 	Read   Op = "read"
 )

@@ -67,6 +67,8 @@ type Ends struct {
 	Done     uint64 `json:"done"`
 	Rejected uint64 `json:"rejected"`
 	Failed   uint64 `json:"failed"`
+	// Cancelled tasks are not among the failed.
+	Cancelled uint64 `json:"cancelled"`
 	// These say when the latest task failed, in Unix milliseconds, and why. They are zero if none has.
 	FailedMS     int64  `json:"failed_ms"`
 	FailedReason string `json:"failed_reason"`
@@ -80,7 +82,7 @@ const lately = 5 * time.Minute
 func describeEnds(ends *wire.Ends, nowMS int64) Ends {
 	return Ends{
 		Done: ends.GetDone(), Rejected: ends.GetRejected(), Failed: ends.GetFailed(), FailedMS: ends.GetFailedMs(), FailedReason: ends.GetFailedReason(),
-		FailedLately: ends.GetFailed() > 0 && nowMS-ends.GetFailedMs() < lately.Milliseconds(),
+		Cancelled: ends.GetCancelled(), FailedLately: ends.GetFailed() > 0 && nowMS-ends.GetFailedMs() < lately.Milliseconds(),
 	}
 }
 

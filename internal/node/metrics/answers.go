@@ -40,7 +40,7 @@ func NewAnswers(definition *app.Definition) *Answers {
 			Buckets: []float64{.01, .05, .1, .2, .3, .4, .5, .6, .7, .85, 1, 1.5, 2.5, 5, 10, 30},
 		}),
 	}
-	for _, outcome := range []string{definition.Done, engine.Rejected, engine.Failed, unfinished, overloaded, unavailable, refused} {
+	for _, outcome := range []string{definition.Done, engine.Rejected, engine.Failed, engine.ReasonCancelled, unfinished, overloaded, unavailable, refused} {
 		a.byOutcome[outcome] = a.counts.WithLabelValues(outcome)
 	}
 	return a
@@ -56,12 +56,16 @@ func (a *Answers) Count(answer replica.Answer, waited time.Duration) {
 	case answer.Record == nil:
 		a.byOutcome[refused].Inc()
 	default:
-		counter, ended := a.byOutcome[string(result(answer.Record))]
+		result, reason := outcomeIn(answer.Record)
+		counter, ended := a.byOutcome[string(result)]
+		failed := string(result) == engine.Failed
 		if !ended {
 			counter = a.byOutcome[unfinished]
+		} else if failed && string(reason) == engine.ReasonCancelled {
+			counter = a.byOutcome[engine.ReasonCancelled]
 		}
 		counter.Inc()
-		if counter != a.byOutcome[engine.Failed] { // To fail at once is no short wait.
+		if !failed { // To fail at once is no short wait.
 			a.waits.Observe(waited.Seconds())
 		}
 	}
@@ -71,25 +75,29 @@ var (
 	taskFields  = new(wire.Task).ProtoReflect().Descriptor().Fields()
 	endedField  = taskFields.ByName("ended_ms").Number()
 	resultField = taskFields.ByName("result").Number()
+	reasonField = taskFields.ByName("reason").Number()
 )
 
-// result picks one field out of an encoded wire.Task, which spares each task a
+// outcomeIn picks two fields out of an encoded wire.Task, which spares each task a
 // second decoding. It returns nil unless the task has ended.
-func result(record []byte) (value []byte) {
+func outcomeIn(record []byte) (result, reason []byte) {
 	ended := false
 	for len(record) > 0 {
 		number, _, length := protowire.ConsumeField(record)
 		if length < 0 {
-			return nil
+			return nil, nil
 		}
 		ended = ended || number == endedField
-		if number == resultField {
-			value, _ = protowire.ConsumeBytes(record[protowire.SizeTag(number):])
+		switch number {
+		case resultField:
+			result, _ = protowire.ConsumeBytes(record[protowire.SizeTag(number):])
+		case reasonField:
+			reason, _ = protowire.ConsumeBytes(record[protowire.SizeTag(number):])
 		}
 		record = record[length:]
 	}
 	if !ended {
-		return nil
+		return nil, nil
 	}
-	return value
+	return result, reason
 }

@@ -83,7 +83,9 @@ func collectReplica(s scrape, v *health.Report) {
 		}
 	}
 	s.gauge("last_position", "The position of the cell's newest {task}.", float64(v.Position))
-	for outcome, count := range map[string]uint64{s.app.Done: v.Ends.Done, engine.Rejected: v.Ends.Rejected, engine.Failed: v.Ends.Failed} {
+	ends := map[string]uint64{engine.Rejected: v.Ends.Rejected, engine.Failed: v.Ends.Failed, engine.ReasonCancelled: v.Ends.Cancelled}
+	ends[s.app.Done] += v.Ends.Done
+	for outcome, count := range ends {
 		// A replica that is catching up has older counts, which would look like a reset and then a burst.
 		if v.Serving {
 			s.counter("{task}s_ended_total", "The {task}s that have ended in the cell. Each replica counts them all, so take the max.", count, "outcome", outcome)

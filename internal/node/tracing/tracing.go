@@ -105,7 +105,7 @@ func (t *Tracer) Task(ctx context.Context, answer replica.Answer, started time.T
 	if task.Position != 0 {
 		span.SetAttributes(attribute.Int64(t.app.Name+".position", int64(task.Position)))
 	}
-	if task.State() == engine.Failed {
+	if task.State() == engine.Failed && !engine.EndedByCancellation(&task.Task) {
 		span.SetStatus(codes.Error, task.Reason)
 	}
 	timeline := task.Timeline()

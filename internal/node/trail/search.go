@@ -51,6 +51,8 @@ type Entry struct {
 	Door    string `json:"door,omitempty"`
 	Address string `json:"address,omitempty"`
 	Cell    string `json:"cell"`
+	// Why is the reason that was given for a cancellation.
+	Why string `json:"why,omitempty"`
 	// Status is 401 or 403 for a refusal, at whichever door.
 	Status int `json:"status,omitempty"`
 	// Count is set if the entry stands for that many refusals.
@@ -155,7 +157,7 @@ func (q Query) coversTenantOf(event *wire.Event) bool {
 func entryOf(cell string, event *wire.Event) Entry {
 	entry := Entry{
 		At: time.UnixMilli(event.AtMs).UTC(), By: event.By, What: event.What, Cell: cell, Count: event.Count,
-		Tenant: event.Tenant, Subject: event.Subject, ID: event.Id, Door: event.Door, Address: event.Address,
+		Tenant: event.Tenant, Subject: event.Subject, ID: event.Id, Door: event.Door, Address: event.Address, Why: event.Why,
 	}
 	switch event.Action {
 	case wire.Event_READ:

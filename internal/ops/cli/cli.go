@@ -62,7 +62,7 @@ func (p *Program) Root() *cobra.Command {
 	group(GroupRun, "Run it:",
 		p.newUpCommand(), p.newNodesCommand(), p.newReplicaCommand(), p.newShimCommand(), p.newStatusCommand())
 	group(GroupUse, "Use it, and see who did what:",
-		p.newSubmitCommand(), p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())
+		p.newSubmitCommand(), p.newCancelCommand(), p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())
 	group(GroupRecover, "Settle doubts, and recover from faults:",
 		p.newDoubtsCommand(), p.newResolveCommand(), p.newReconcileCommand(), p.newIncidentsCommand(),
 		p.newVouchCommand(), p.newUnfenceCommand(), p.newConfirmTimeCommand())

@@ -63,6 +63,9 @@ func (p *Program) printTrail(w io.Writer, entries []trail.Entry) error {
 		for _, field := range []string{action, what, e.Tenant, e.Subject, e.ID, e.Door, e.Address, e.Cell} {
 			fmt.Fprint(table, "\t", cmp.Or(field, "-"))
 		}
+		if e.Why != "" {
+			fmt.Fprintf(table, "  %q", e.Why)
+		}
 		fmt.Fprintln(table)
 	}
 	return table.Flush()

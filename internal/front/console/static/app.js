@@ -8,7 +8,7 @@ import { callName, sentence } from './words.js';
 // These are the library's own fields, in a record, a doubt and an incident.
 const common = [names.tenant, names.id, 'cell', 'admission', 'position'];
 const libraryFields = {
-  record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'resolutions'],
+  record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'resolutions', 'cancellation'],
   doubt: [...common, 'call', 'system', 'lane', 'behind', 'reply', 'needs_nobody', 'if_void', 'resend_until', 'listed_us'],
   incident: [...common, names.amended, 'id', 'kind', 'call', 'system', 'at', 'believed', 'truth', 'fault', 'taken', 'resolved', 'shim', 'reporter', 'closed'],
 };

@@ -51,7 +51,7 @@ function card(doubt, now) {
     facts({ ...app.facts(doubt, 'doubt'), [sentence(names.task)]: taskLink(doubt[names.tenant], doubt[names.id], doubt.call), ...app.doubtFacts(doubt) }),
     doubt.reply && h('p', { class: 'note warn' }, `This call was performed. ${sentence(doubt.system)} replied `, h('code', null, JSON.stringify(doubt.reply)), ', and your finding must agree with that.'),
     !doubt.reply && !doubt.needs_nobody && doubt.if_void === 'fails'
-      && h('p', { class: 'behind' }, h('b', null, 'It is too late to send this call again. '), `If it was never performed, its ${names.task} fails.`),
+      && h('p', { class: 'behind' }, h('b', null, `It is too late to send this call again, or its ${names.task} was cancelled. `), `If it was never performed, its ${names.task} fails.`),
     h('p', { class: 'behind' }, doubt.needs_nobody ? app.needsNobody : behind(doubt, now.total)),
     !doubt.needs_nobody && !doubt.reply && now.systems.find((s) => s.name === doubt.system).settle
       && h('p', { class: 'behind' }, `${sentence(doubt.system)} can be asked what happened, so this should clear by itself once it is in reach.`));

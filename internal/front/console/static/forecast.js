@@ -10,7 +10,7 @@ import { moment } from './words.js';
  */
 export function forecast(doubt, effect) {
   if (doubt.if_void === 'fails') {
-    return { words: `It is too late to send the call again. Nothing will be sent, and the ${names.task} will fail. ${app.afterFailure}`, action: `Fail the ${names.task}` };
+    return { words: `It is too late to send the call again, or its ${names.task} was cancelled. Nothing will be sent, and the ${names.task} will fail. ${app.afterFailure}`, action: `Fail the ${names.task}` };
   }
   if (doubt.if_void === 'earlier_stands') {
     return { words: 'Nothing will be sent, because an incident proves that an earlier attempt was performed.', action: 'Record this finding' };

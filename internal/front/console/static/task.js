@@ -43,7 +43,7 @@ const isFinal = (asked) => asked?.status === 200 && !['pending', 'in_doubt'].inc
 
 // Here and below, incidents is null if the replica can't say whether there are any.
 function standing(task, incidents, known) {
-  if (incidents?.length === 0) return task && badge(...states[task.state]);
+  if (incidents?.length === 0) return task && (task.cancellation ? badge('busy', 'Cancelled') : badge(...states[task.state]));
   return [
     incidents && badge('bad', known ? known.badge : 'Has an incident'), ' ',
     task && h('small', null, `Recorded as ${states[task.state][1].toLowerCase()}`),
@@ -83,7 +83,9 @@ function absence(status, { detail }) {
 function details(task, { steps, waits }, incidents) {
   const unchallenged = incidents?.length === 0;
   return [
-    task.reason && h('p', { class: 'note' }, h('b', null, `${sentence(`${task.state}: ${task.reason}`)}.`), ' ',
+    task.cancellation && h('p', { class: 'note' }, h('b', null, `Cancelled by ${task.cancellation.by} on ${moment(task.cancellation.at)}: `),
+      h('q', null, task.cancellation.why), ' ', unchallenged && app.unsuccessful(task)),
+    task.reason && !task.cancellation && h('p', { class: 'note' }, h('b', null, `${sentence(`${task.state}: ${task.reason}`)}.`), ' ',
       unchallenged && [app.unsuccessful(task), task.state === 'failed' && ` ${app.afterFailure}`]),
     task.deferred && h('p', { class: 'note' }, h('b', null, `${sentence(task.deferred)}.`), ' This needs nobody: it finishes once the system is back.'),
     task.fault && h('p', { class: 'note bad' }, `${sentence(task.fault)}.`),

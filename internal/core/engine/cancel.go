@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cancellation has one place in the log, and meets its task there in one of these states.
+//
+//	not admitted   It is kept alone, and the task will fail as it is admitted. See overtaking.go.
+//	can fail       It fails now.
+//	call is out    It makes no further call. It fails if all that are out prove void.
+//	took effect    Too late. Nothing is kept.
+//	ended without  Its record is filed again with the cancellation, which clients are not shown.
+//
+// So a cancellation is always a part of a wire.Task, and is saved, moved and expired with that.
+
+// ReasonCancelled is the reason of a task that failed because it was cancelled.
+const ReasonCancelled = "cancelled"
+
+// EndedByCancellation reports whether that is why the task failed. Rules may reject for any reason.
+func EndedByCancellation(task *wire.Task) bool {
+	return task.Result == Failed && task.Reason == ReasonCancelled
+}
+
+func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
+	if refusal := e.Serves(cancel.Tenant); refusal != Accepted {
+		return Receipt{Refusal: refusal, Owner: e.Owner(cancel.Tenant)}
+	}
+	key := indexKey(cancel.Tenant, cancel.Id)
+	running, task := e.named(key), e.cancellable(cancel.Tenant, cancel.Id)
+	if task.Cancellation != nil || e.tookEffect(task) {
+		return e.receiptForCancel(task)
+	}
+	// A frozen tenant's last page waits for its running tasks, so those can still be stopped.
+	if running == nil && e.moveWouldMiss(task) {
+		return Receipt{Refusal: Moving}
+	}
+	task.Cancellation = &wire.Signature{By: e.keepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs}
+	event := e.changeOf("cancellation", cancel.By, task.Tenant, task.Id, task.Request)
+	event.Door, event.Why = cancel.Door, cancel.Why
+	e.fileEvent(event)
+	switch {
+	case running != nil:
+		running.heedCancellation()
+	case isOvertaking(task):
+		e.keepOvertaking(key, task)
+	default:
+		e.refile(key, task, programOf(e.rules, task))
+	}
+	e.expire(1)
+	return e.receiptForCancel(task)
+}
+
+// cancellable returns what the cell has under the id, which may be an overtaking cancellation.
+// If it has nothing, the task has only its names.
+func (e *Engine) cancellable(tenant, id string) *wire.Task {
+	key := indexKey(tenant, id)
+	running, at := e.locate(key)
+	if running != nil {
+		return &running.Task
+	}
+	if overtaking := e.overtakingAt(at); overtaking != nil {
+		return overtaking
+	}
+	if encoded := e.currentRecordAt(tenant, at); encoded != nil {
+		record, _ := e.decodeRecord(encoded)
+		return record
+	}
+	return &wire.Task{Tenant: tenant, Id: id}
+}
+
+// tookEffect reports whether the task has succeeded, or is proven to have changed something.
+func (e *Engine) tookEffect(task *wire.Task) bool {
+	if task.Committed || !slices.Contains([]string{"", Failed, Rejected}, task.Result) {
+		return true
+	}
+	for name, call := range CallsOf(task) {
+		if e.showsEffect(task, name, call.Reply) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(e.IncidentsOf(task.Tenant, task.Id), func(incident *wire.Incident) bool {
+		return e.showsEffect(task, CallName(incident.Call), incident.Truth)
+	})
+}
+
+// showsEffect takes a reply that these rules can't judge for one that does, unless a person has yet to judge it.
+func (e *Engine) showsEffect(task *wire.Task, callName string, reply []byte) bool {
+	if len(reply) == 0 {
+		return false
+	}
+	switch index, known := FindCall(e.rules, callName); {
+	case !known:
+		return true
+	case e.calls[index].Harmless:
+		return false
+	case e.readerOf(task.Request, index).isPartial(reply):
+		return callNamed(task, callName).GetStage() != wire.Call_BOUND
+	default:
+		return !e.rules.ChangedNothing(index, reply)
+	}
+}
+
+// receiptForCancel has the task. Unless it is TooLate, that has a Result just if it is stopped for good.
+func (e *Engine) receiptForCancel(task *wire.Task) Receipt {
+	receipt := Receipt{Record: wire.Marshal(task)}
+	if e.tookEffect(task) {
+		receipt.Refusal = TooLate
+	}
+	return receipt
+}
+
+// SettledCancel returns the receipt that a stored cancellation would get if it were sent again,
+// unless its task's call is still out. It changes nothing.
+func (e *Engine) SettledCancel(tenant, id string) (_ Receipt, settled bool) {
+	task := e.cancellable(tenant, id)
+	if task.Result == "" && !e.tookEffect(task) {
+		return Receipt{}, false
+	}
+	return e.receiptForCancel(task), true
+}
+
+// heedCancellation reports whether the task must not be run. Once one of its calls has been
+// performed it can't fail, and so goes on to its end.
+func (t *Task) heedCancellation() (stopped bool) {
+	switch {
+	case t.Cancellation == nil, t.Result != "", t.hasActed():
+		return false
+	case t.canFail():
+		t.decide(Outcome{Failed, ReasonCancelled})
+	default:
+		t.stopWaiting()
+	}
+	return true
+}

@@ -1,0 +1,76 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+// Cancellation is one that the cell has stored.
+type Cancellation struct {
+	// Settled says that the task has changed nothing, and never will. Until then a call of it is out.
+	Settled bool
+	// Signature is that of the first cancellation of the id.
+	record.Signature
+}
+
+// AllowCancel lets those cancel who may submit, and those who may resolve.
+func (s Service) AllowCancel(grant access.Grant, tenant string) error {
+	if grant.Has(access.Resolving) {
+		return s.Allow(grant, access.Resolving, tenant)
+	}
+	return s.Allow(grant, access.Submitting, tenant)
+}
+
+// Cancel stops the task with that id, even if it has yet to arrive, or returns ErrTooLate.
+// If a call of the task is out, it waits to hear how that ends, for no longer than wait.
+func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration) (*Cancellation, error) {
+	if err := cmp.Or(s.AllowCancel(grant, tenant), app.CheckName(s.idField, id), s.checkWhy(why)); err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	cancel := &wire.Cancel{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why}
+	answer := hold(ctx, wait, func(wait time.Duration) replica.Answer {
+		// It takes its sender's share, so that many cancellations can't crowd out the tenant's resolutions.
+		return s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Reader: shareOf(grant), Command: &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}}, wait)
+	})
+	stored, err := s.cancellationIn(grant, answer)
+	if wait -= time.Since(began); err != nil || stored.Settled || wait <= 0 {
+		return stored, err
+	}
+	var receipt engine.Receipt
+	if s.read(ctx, grant, tenant, wait, func(e *engine.Engine, _ uint64) (settled bool) {
+		receipt, settled = e.SettledCancel(tenant, id)
+		return settled
+	}) != nil {
+		return stored, nil // Whatever has ended the wait, the cancellation is stored.
+	}
+	return s.cancellationIn(grant, replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record})
+}
+
+func (s Service) cancellationIn(grant access.Grant, answer replica.Answer) (*Cancellation, error) {
+	refusal := s.refusal(answer)
+	if refusal != nil && !errors.Is(refusal, ErrTooLate) {
+		return nil, refusal
+	}
+	task, err := record.Decode(s.App, answer.Record)
+	switch {
+	case err != nil:
+		return nil, err
+	case refusal == nil && task.Cancellation == nil:
+		return nil, ErrUnavailable // The cell was restored during the wait.
+	case refusal == nil:
+		return &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation)}, nil
+	case !s.Replica.Trail().AddListed(eventOf(grant, "late cancellation", task.Tenant, task.Subject(), task.Id)):
+		return nil, ErrUnavailable // The refusal tells how the task went, as a read does.
+	}
+	return nil, refusal
+}

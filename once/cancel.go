@@ -1,0 +1,36 @@
+package once
+
+import (
+	"context"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+)
+
+// Cancelled is the Reason of a task that has [Failed] because of [Server.Cancel].
+const Cancelled = engine.ReasonCancelled
+
+// Cancellation is one that the cell has stored.
+type Cancellation struct {
+	// Settled says that the task has changed nothing outside, and never will. Until then a call of
+	// it is out or in doubt. It makes no other, and is cancelled if that one proves void.
+	Settled bool
+	// These are from the first cancellation of the id. By is the name in its sender's grant.
+	By, Why string
+	At      time.Time
+}
+
+// Cancel stops the task with that id, or returns [ErrTooLate] if one of its calls has changed
+// something, or it has succeeded. A task that has yet to arrive fails when it does, if that is
+// within the retention. The record of one that has ended stays as it is.
+//
+// If a call is out, Cancel waits to hear how that ends. After wait it returns a Cancellation that is
+// not Settled. To cancel again is always safe, and gives the answer as it then stands. The grant
+// must be one that may submit or may resolve.
+func (s *Server[R]) Cancel(ctx context.Context, grant Grant, tenant, id, why string, wait time.Duration) (*Cancellation, error) {
+	stored, err := s.host.Service.Cancel(ctx, grant, tenant, id, why, wait)
+	if err != nil {
+		return nil, err
+	}
+	return &Cancellation{Settled: stored.Settled, By: stored.By, Why: stored.Why, At: stored.At}, nil
+}

@@ -1,0 +1,62 @@
+package onceclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// Cancellation says who first cancelled a task, when and why.
+type Cancellation struct {
+	// By is the name of their token.
+	By  string    `json:"by"`
+	Why string    `json:"why"`
+	At  time.Time `json:"at"`
+}
+
+var (
+	// ErrTooLate says that a task could not be cancelled, because it has taken effect.
+	ErrTooLate = errors.New("it is too late to cancel")
+	// ErrUnsettled says that a cancellation is stored, and that a call of its task was still out or in doubt
+	// when the wait ended. The task makes no other call, and is cancelled if that one proves void.
+	ErrUnsettled = errors.New("the cancellation is stored, but a call is still out or in doubt")
+)
+
+// Cancel stops the task with that id, even if it has yet to arrive. It returns no error only once
+// the task is sure to have changed nothing, and never to. While a call of the task is out or in doubt,
+// it waits until ctx ends. Compare its error with [ErrTooLate] and [ErrUnsettled]. It is safe to repeat.
+func (c *Client) Cancel(ctx context.Context, tenant, id, why string) (Cancellation, error) {
+	body := map[string]string{"why": why}
+	for stored := false; ; stored = true {
+		var answer struct {
+			Cancellation
+			State State `json:"state"`
+		}
+		began := time.Now()
+		err := c.Do(ctx, http.MethodPut, c.taskPath(tenant, id)+"/cancellation", body, &answer)
+		if problem, refused := errors.AsType[*Problem](err); refused && problem.Status == http.StatusConflict {
+			return Cancellation{}, tooLateError{problem}
+		}
+		if err == nil && answer.State != Pending {
+			return answer.Cancellation, nil
+		}
+		if err == nil { // A replica that is shutting down answers without waiting.
+			stored, err = true, c.pause(ctx, minBackoff-time.Since(began))
+		}
+		if err != nil && stored {
+			return Cancellation{}, fmt.Errorf("%w: %w", ErrUnsettled, err)
+		}
+		if err != nil {
+			return Cancellation{}, err
+		}
+	}
+}
+
+// tooLateError is an ErrTooLate in the application's words.
+type tooLateError struct{ problem *Problem }
+
+func (e tooLateError) Error() string { return e.problem.Detail }
+
+func (e tooLateError) Unwrap() []error { return []error{ErrTooLate, e.problem} }
