@@ -68,5 +68,6 @@ to be compared in `cancel` and in `takeOvertaking`. An overtaking slot will then
 
 A quarter of the simulator's runs cancel 40% of their orders. Cancellations at random times seldom found a call out: 114 answers of 202 in 400 seeds, and only 3 such calls that proved void.
 So half of them now wait until a replica has the call bound. In 1,600 fresh seeds that gave 3,836 answers of 202, and 31 that settled as void. All passed.
+So did 1,800 more with cancellations in every run, which had 184 that settled as void. Five planted bugs are each caught within 7 runs.
 
 The source of chance that picks those runs was searched for, so that no seed which had ever failed plays anything new.
