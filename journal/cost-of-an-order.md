@@ -29,5 +29,8 @@ change had helped the path, the engine or the store.
 A read from the store that the engine waits for is the engine's, since it takes the time of the one thread that bounds a cell. Raft's log is in the package `store`, but is the path's.
 The collector's samples are shared by the time that each part spends allocating. The scheduler's go to the path, since wake-ups are what it causes.
 
+The first version took the samples for the whole. But a stand-in's profile had only 52 of its 82 µs an order. `/proc/PID/task` showed where much of the rest went: Go's monitor
+thread, which system calls wake, took 23% of a stand-in and 8% of a replica. Spreading that evenly would have flattered the path, so the time that the profiles lack is now the path's.
+
 Profiling at 100 Hz probably moves the waits very little, but the machine was too busy to show that. So the shares come from a second run of the same trace, and the waits and
 totals from a first with no profiles. That doubles the time. The profiles cover the warm-up and the drain too, and the shares are only as good as the second run: trust them at a rate that is carried.

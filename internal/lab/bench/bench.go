@@ -180,7 +180,9 @@ func (r *run) in(ctx context.Context, dir string) (*Result, error) {
 		return nil, err
 	}
 	// The nodes end first, so that the logs hold every action when they are read.
-	if err := errors.Join(r.live(ctx), r.tearDown()); err != nil {
+	err = r.live(ctx)
+	lifeCPUSeconds := usage.ServiceCPUSeconds(r.subjects)
+	if err := errors.Join(err, r.tearDown()); err != nil {
 		return nil, err
 	}
 	audited, err := r.audit(ctx)
@@ -191,6 +193,7 @@ func (r *run) in(ctx context.Context, dir string) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	result.lifeCPUSeconds = lifeCPUSeconds
 	if r.judge != nil {
 		if err := r.judge(r, result); err != nil {
 			return nil, err

@@ -94,7 +94,7 @@ func split(ctx context.Context, row row, options Options, result *Result) (err e
 			paths = append(paths, profilePath(options.ProfileDir, row.name, use.Name))
 		}
 	}
-	shares, err := usage.SplitProfiles(result.Cost.NodesUS, paths)
+	shares, err := usage.SplitProfiles(result.Cost.NodesUS, profiled.lifeCPUSeconds, paths)
 	result.Cost.Split = &shares
 	return err
 }

@@ -39,6 +39,9 @@ type Result struct {
 	Usage   *usage.Report `json:"usage"`
 	Trends  []Trend       `json:"trends,omitempty"`
 	Figures []Figure      `json:"figures"`
+
+	// lifeCPUSeconds is what the nodes spent from their start, as their profiles count.
+	lifeCPUSeconds float64
 }
 
 // Group is some other orders of the run.

@@ -1,9 +1,11 @@
 package usage
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/google/pprof/profile"
 )
@@ -44,8 +46,9 @@ var rules = []struct {
 	{store, []string{"/node/store.", "/node/store/", "github.com/cockroachdb/pebble"}},
 }
 
-// SplitProfiles divides a total as the samples of those CPU profiles are divided.
-func SplitProfiles(total float64, paths []string) (Split, error) {
+// SplitProfiles divides a total as those CPU profiles divide the cpuSeconds that their processes
+// spent. A profile misses Go's monitor thread, which system calls wake, so what it lacks is the path's.
+func SplitProfiles(total, cpuSeconds float64, paths []string) (Split, error) {
 	var spent [parts]float64
 	for _, name := range paths {
 		text, err := os.ReadFile(name)
@@ -57,10 +60,11 @@ func SplitProfiles(total float64, paths []string) (Split, error) {
 			return Split{}, fmt.Errorf("%s: %w", name, err)
 		}
 		for part, count := range countSamples(samples) {
-			spent[part] += count
+			spent[part] += count * time.Duration(samples.Period).Seconds()
 		}
 	}
-	scale := total / max(spent[path]+spent[engine]+spent[store], 1)
+	spent[path] = max(spent[path], cpuSeconds-spent[engine]-spent[store]-spent[starting])
+	scale := total / cmp.Or(spent[path]+spent[engine]+spent[store], 1)
 	return Split{scale * spent[path], scale * spent[engine], scale * spent[store]}, nil
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestSamplesAreSplitByWhatIsOnTheirStacks(t *testing.T) {
-	p := &profile.Profile{SampleType: []*profile.ValueType{{Type: "samples"}}}
+	p := &profile.Profile{Period: 1e9, SampleType: []*profile.ValueType{{Type: "samples"}}}
 	for stack, count := range map[string]int64{
 		"runtime.mallocgc m/front/api.serveStream m/core/engine.ParseCall":        10,
 		"m/node/store.stoppingFile.Sync m/node/store.(*Store).WriteLog":           5,
@@ -35,7 +35,13 @@ func TestSamplesAreSplitByWhatIsOnTheirStacks(t *testing.T) {
 	}
 	defer file.Close()
 	p.Write(file)
-	if got, err := SplitProfiles(200, []string{file.Name()}); got != (Split{Path: 50, Engine: 110, Store: 40}) {
-		t.Errorf("got %+v, %v", got, err)
+	const sampled = 199
+	for spent, want := range map[float64]Split{
+		sampled - 9:   {Path: 50, Engine: 110, Store: 40},
+		sampled + 100: {Path: 125, Engine: 55, Store: 20},
+	} {
+		if got, err := SplitProfiles(200, spent, []string{file.Name()}); got != want {
+			t.Errorf("of %v s, got %+v, %v", spent, got, err)
+		}
 	}
 }

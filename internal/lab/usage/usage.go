@@ -145,6 +145,16 @@ func (m *Meter) sample() {
 	}
 }
 
+// ServiceCPUSeconds is what the running nodes under test have spent since they started.
+func ServiceCPUSeconds(subjects []Subject) (seconds float64) {
+	for _, s := range subjects {
+		if s.Service {
+			seconds += read(s.PID()).cpuSeconds
+		}
+	}
+	return seconds
+}
+
 func read(pid int) reading {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
