@@ -126,14 +126,16 @@ class Faults:
                 self._machine.await_ready()
                 self._linger()
 
-    def amnesia(self, damage):
-        """Damages all five disks while the shims run. Later it puts the true ones back, as the runbook says."""
+    def amnesia(self, damage, witnesses="kept"):
+        """Damages all five disks, while the shims run or lose all that they knew. Later it puts the true ones back, as the runbook says."""
         replicas = self._replicas()
         self._prepare(damage, replicas)
         self._machine.kill(*replicas)
         with self._outage(replicas), self._machine.disks_kept_safe(*replicas):
             self._damage(damage, replicas)
             self._machine.remove_markers(*replicas)
+            if witnesses == "lost":
+                self._lose_witnesses()
             time.sleep(NOTICE_S)  # The calls that the shims had forwarded end meanwhile.
             start_us = now_us()
             self._machine.start(*replicas)
@@ -143,6 +145,8 @@ class Faults:
             self._line["fenced"] = {"start_us": start_us, "end_us": now_us(),
                                     "statuses": [json.loads(status) for status in statuses if status]}
             self._machine.remove_markers(*replicas)
+            if witnesses == "lost":  # They now remember the blank cell, so the runbook has them emptied first.
+                self._lose_witnesses()
         self._machine.start(*replicas)
 
     def revoke(self, whom="nobody"):
@@ -226,6 +230,13 @@ class Faults:
             self._deployment.command("move", hospital, cell)
         killer.join()
         self._machine.start(*leaders)
+
+    def _lose_witnesses(self):
+        """Starts every shim again, on an empty disk."""
+        shims = ["shim-" + system for system in self._excuse("all")]
+        self._machine.kill(*shims)
+        self._machine.wipe(*shims)
+        self._machine.start(*shims)
 
     def _reconcile(self, systems):
         """A restart under load leaves doubts of its own, so the second round is made with the shims down."""

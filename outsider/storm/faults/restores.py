@@ -11,7 +11,7 @@ from driver.record import now_us
 
 
 class Restores:
-    def restore(self, damage, *company, lag_us=0):
+    def restore(self, damage, *company, lag_us=0, witnesses="kept"):
         """All five disks are rolled back or emptied, with other faults in the time that is lost. Senders resend all along."""
         replicas = self._replicas()
         time.sleep(3)
@@ -24,6 +24,8 @@ class Restores:
         with self._outage(replicas):
             self._damage(damage, replicas)
             self._machine.remove_markers(*replicas)
+            if witnesses == "lost":
+                self._lose_witnesses()
             time.sleep(NOTICE_S)  # The calls that the shims had forwarded end meanwhile.
             self._line["lost"] = lost | {"end_us": (start_us := now_us())}
             self._machine.start(*replicas)
@@ -38,6 +40,10 @@ class Restores:
     def restore_from_slow_logs(self, hours):
         """The outside systems' clocks are so far behind, as in a wrong time zone."""
         self.restore("rollback", lag_us=int(hours) * 3600 * 10**6)
+
+    def restore_unwitnessed(self):
+        """Every replica's and every shim's disk is emptied, so only the outside systems know that the cell ever ran."""
+        self.restore("wipe", witnesses="lost")
 
     def _fetch_logs(self, lag_us):
         """Restarts the outside systems, and only then copies their logs. Returns the flags that name the copies."""
