@@ -2,7 +2,7 @@
 
 import gc
 
-from . import answers, calls, failures, ledgers, reads, senders, serial
+from . import answers, calls, cancellations, failures, ledgers, reads, senders, serial
 from .evidence import Evidence
 
 # A record is millions of objects with no cycles, and Python would spend most of its time looking for some.
@@ -31,6 +31,10 @@ RULES = {
     "fair-failure": failures.fair_failure,
     "deferred": ledgers.deferred,
     "held-back": ledgers.held_back,
+    "cancel-stopped": cancellations.stopped,
+    "cancel-too-late": cancellations.too_late,
+    "cancel-stored": cancellations.stored,
+    "cancel-answered": cancellations.answered,
 }
 
 

@@ -73,6 +73,6 @@ def _hl7(_op, _status, ack):
         return (reason if reason in ("pending", "in_doubt") else "unknown",)
     if reason in REJECTIONS:
         return "rejected", reason
-    if reason in ("blocked", "deadline", "fenced") or reason.endswith("_unavailable"):
+    if reason in ("blocked", "deadline", "fenced", "cancelled") or reason.endswith("_unavailable"):
         return "failed", reason
     return ("taken" if reason == "taken" else "refused",)

@@ -30,7 +30,7 @@ class Order:
 
     def __init__(self, key):
         self.key, self.claims, self.record, self.exported = key, [], None, []
-        self.actions = defaultdict(list)
+        self.actions, self.cancellations = defaultdict(list), []
 
     def __str__(self):
         return "/".join(self.key)
@@ -96,7 +96,9 @@ class Evidence:
         self.revocations = {f["revoked"]["sender"]: f["revoked"] for f in record.faults if "revoked" in f}
         self.orders, self.dose_reads = {}, []
         for attempt in record.attempts:
-            if attempt["op"] != "doses":
+            if attempt["op"] == "cancel":
+                self.order(attempt["request"]).cancellations.append(attempt)
+            elif attempt["op"] != "doses":
                 self.order(attempt["request"]).claims.append(claim_of(attempt))
             elif attempt["http"] == 200:
                 self.dose_reads.append(attempt)

@@ -4,6 +4,7 @@ import itertools
 import json
 from collections import defaultdict
 
+from . import cancellations
 from .claims import claim_of
 from .evidence import rank
 from .record import SYSTEMS
@@ -15,14 +16,18 @@ STALL_US = 5 * 10**6
 
 
 def no_guess(evidence):
-    """While a cell has no trusted majority, it admits no order and answers no read."""
+    """While a cell has no trusted majority, it admits no order, stores no cancellation and answers no read."""
     for outage in (fault["outage"] for fault in evidence.faults if "outage" in fault):
         def inside(attempt):
             return (attempt.get("cell") == outage["cell"] and outage["start_us"] + evidence.skew_us < attempt["start_us"]
                     and attempt["end_us"] < outage["end_us"] - evidence.skew_us)
         for attempt in evidence.attempts:
-            if attempt["op"] != "order" and attempt["http"] in (200, 404) and inside(attempt):
+            if attempt["op"] not in ("order", "cancel") and attempt["http"] in (200, 404) and inside(attempt):
                 yield f"a read was answered without a majority: {attempt}"
+        for order in evidence.orders.values():
+            stored = [attempt for attempt in order.cancellations if attempt["http"] in (200, 202) and inside(attempt)]
+            if stored and all(outage["start_us"] + evidence.skew_us < attempt["start_us"] for attempt in order.cancellations):
+                yield f"{order}: cancelled without a majority: {stored[0]}"
         for order in evidence.ended:
             if (order.record["cell"] == outage["cell"] and outage["start_us"] + evidence.skew_us < order.sent_us
                     and order.admitted_us < outage["end_us"] - evidence.skew_us):
@@ -80,6 +85,8 @@ def _has_cause(evidence, order, ahead):
              "billing": listed and listing.get("price_cents"), "register": listed and listing.get("controlled")}
     if any(reason == system + "_unavailable" and needs[system] for system in troubles & set(SYSTEMS)):
         return True
+    if reason == "cancelled":
+        return cancellations.may_have_ended(evidence, order)
     if reason == "blocked":
         doubtful = [order] if evidence.setup["ordering"] == "total" else ahead
         return any(_troubles(evidence, other) & set(SYSTEMS) for other in doubtful)

@@ -77,6 +77,16 @@ def _fail_alone(record, evidence, reason):
     return claim.attempt["start_us"], claim.attempt["end_us"]
 
 
+def _cancel(record, order, status, end_us):
+    record.attempts.append({"op": "cancel", "request": order.record, "http": status, "start_us": end_us - 1, "end_us": end_us})
+
+
+def _cancel_while_out(record, order):
+    """Adds a 202 that breaks no rule for an order that called the cabinet. Returns its time."""
+    _cancel(record, order, 202, at_us := order.actions["formulary"][0]["at_us"] + 2)
+    return at_us
+
+
 @breaks("at-most-once")
 def second_dose_under_a_new_call_id(record, evidence):
     record.logs["cabinet"].append(_order(evidence).actions["cabinet"][0] | {"call": "another"})
@@ -318,3 +328,90 @@ def unbilled_dose_left_out(record, evidence):
     get = {"op": "get", "request": order.record, "http": 200, "start_us": order.sent_us, "end_us": order.sent_us + 1}
     read = get | {"op": "doses", "start_us": order.sent_us + 2 + evidence.skew_us, "end_us": order.ended_us}
     record.attempts[:] = [get | {"body": order.record | {"state": "pending"}}, read | {"body": {"position": 0, "doses": []}}]
+
+
+@breaks("cancel-stopped")
+def cancelled_and_released_anyway(record, evidence):
+    order = _order(evidence)
+    _cancel(record, order, 200, order.sent_us - 10**6)
+
+
+@breaks("cancel-stopped")
+def recorded_as_cancelled_and_released_anyway(record, evidence):
+    order = _order(evidence)
+    _cancel(record, order, 200, order.ended_us)
+    _rewrite(order, state="failed", reason="cancelled")
+
+
+@breaks("cancel-stopped")
+def cancellation_forgotten_before_its_order_came(record, evidence):
+    order = _order(evidence, "dose_limit")
+    _cancel(record, order, 200, order.sent_us - 10**6)
+
+
+@breaks("cancel-too-late")
+def empty_bin_called_a_release(record, evidence):
+    order = _order(evidence, "out_of_stock")
+    _cancel(record, order, 409, order.ended_us)
+
+
+@breaks("cancel-too-late")
+def called_released_before_it_was(record, evidence):
+    order = _order(evidence)
+    _cancel(record, order, 409, order.sent_us - 10**6)
+
+
+@breaks("cancel-stored")
+def undecided_before_it_was_sent(record, evidence):
+    order = _order(evidence)
+    _cancel(record, order, 202, order.sent_us - 10**6)
+
+
+@breaks("cancel-stored")
+def undecided_after_the_answer(record, evidence):
+    order = _order(evidence)
+    _cancel(record, order, 202, order.ended_us + 10**6)
+
+
+@breaks("cancel-stored")
+def stored_for_an_order_that_made_no_call(record, evidence):
+    _cancel_while_out(record, _order(evidence, "dose_limit"))
+
+
+@breaks("cancel-stored")
+def called_again_after_a_void(record, evidence):
+    _cancel_while_out(record, order := _order(evidence))
+    record.logs["cabinet"].append({"call": f"first:{order.key[1]}:1", "void": True})
+
+
+@breaks("cancel-stored")
+def called_again_after_a_persons_void(record, evidence):
+    at_us = _cancel_while_out(record, order := _order(evidence)) + 10**6
+    listing = {"system": "cabinet", "start_us": at_us, "calls": [f"first:{order.key[1]}:1"]}
+    record.faults.append({"start_us": at_us, "end_us": at_us, "excuses": [], "listed": [listing]})
+
+
+@breaks("cancel-answered")
+def cancellation_finds_no_order(record, evidence):
+    order = _order(evidence)
+    _cancel(record, order, 404, order.sent_us)
+    _cancel(record, order, 409, order.ended_us)
+
+
+@breaks("cancel-answered")
+def cancellation_left_waiting(record, evidence):
+    _cancel_while_out(record, _order(evidence))
+
+
+@breaks("fair-failure")
+def cancelled_by_nobody(record, evidence):
+    _fail_alone(record, evidence, "cancelled")
+
+
+@breaks("no-guess")
+def cancelled_without_a_majority(record, evidence):
+    last_us, order = max(attempt["end_us"] for attempt in record.attempts), _order(evidence)
+    outage = {"cell": "a", "start_us": last_us + 10**6, "end_us": last_us + 3 * 10**6}
+    record.faults.append(outage | {"excuses": [], "outage": outage})
+    _cancel(record, order, 200, last_us + 2 * 10**6)
+    record.attempts[-1].update(cell="a", request=order.record | {"order_id": "unsent"})

@@ -135,7 +135,7 @@ class Ward:
                 time.sleep(0.1)
         doors.close()
 
-    def _attempt(self, doors, door, op, request, flaw=None):
+    def _attempt(self, doors, door, op, request, flaw=None, waits_s=(0, 1, 3, 3)):
         """Asks one replica: mostly of the cell that last served the hospital, but sometimes of any."""
         replicas = self._deployment.replicas
         home = self._homes.get(request["hospital"]) if self._random.random() < 0.8 else None
@@ -144,7 +144,7 @@ class Ward:
         sender = OPERATOR if self._stopping.is_set() else self._random.choice(list(tokens))
         token = "not-a-token" if flaw == "token" else tokens[sender]
         start_us = now_us()
-        status, body = doors.send(replica, token, door, op, request, self._random.choice([0, 1, 3, 3]))
+        status, body = doors.send(replica, token, door, op, request, self._random.choice(waits_s))
         self._history.write(op=op, door=door, replica=replica["name"], cell=replica["cell"], sender=sender, flaw=flaw,
                             request=request, start_us=start_us, end_us=now_us(), http=status, body=body)
         if status == 200 and not isinstance(body, str):

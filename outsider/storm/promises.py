@@ -68,6 +68,7 @@ PROMISES = {
 } | {number: ("", "no rule holds it yet, only the authors' tests") for number in range(54, 68)} | {
     56: ("edges", AIMED),
     61: (" ".join("*" + rule for rule in (SAFETY + "finishes needless-incident").split()), AIMED),
+    68: ("cancel-stopped cancel-too-late cancel-stored cancel-answered *no-rollback *failed-is-final", "cancellations"),
 }
 
 

@@ -6,6 +6,7 @@ import shutil
 import time
 
 from driver.faults import NOTICE_S, SYSTEMS
+from driver.record import now_us
 from driver.ward import HOSPITALS
 
 from ..clerk import performed, resolution
@@ -102,8 +103,10 @@ class People:
 
     def _settle(self, system, restart, shims_too=True):
         listing, log = self._deployment.folder / "doubts.json", self._deployment.folder / "fetched.jsonl"
+        start_us = now_us()
         listing.write_text(self._deployment.command("doubts", "--system", system, "--json"))
         doubts, standin = json.loads(listing.read_text()), "standin-" + system
+        self._line.setdefault("listed", []).append({"system": system, "start_us": start_us, "calls": [doubt["call"] for doubt in doubts]})
         if restart and doubts:  # With its shims stopped cleanly, the restart leaves no doubts of its own.
             shims = [s for s in self._shims if s.startswith("shim-" + system) and shims_too]
             self._machine.stop(*shims)
