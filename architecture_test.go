@@ -21,19 +21,20 @@ const module = "larchfield.example/unidose/"
 // pure has each package that must be deterministic, with what it may import
 // beyond pureLibraries.
 var pure = map[string]string{
-	"internal/core/celltime":  "wire",
-	"internal/core/etcdraft":  "",
-	"internal/core/fair":      "",
-	"internal/core/invariant": "",
-	"internal/core/latency":   "",
-	"internal/core/pace":      "",
-	"internal/core/placement": "wire",
-	"internal/core/engine":    "celltime invariant fair placement wire hash/maphash",
-	"internal/core/replica":   "invariant engine etcdraft fair latency pace placement wire",
-	"internal/core/shim":      "invariant latency pace wire",
-	"once/strictjson":         "",
-	"pharmacy":                "context drugcode once settings stored strictjson",
-	"pharmacy/drugcode":       "",
+	"internal/core/celltime":   "wire",
+	"internal/core/etcdraft":   "",
+	"internal/core/fair":       "",
+	"internal/core/invariant":  "",
+	"internal/core/latency":    "",
+	"internal/core/pace":       "",
+	"internal/core/placement":  "wire",
+	"internal/core/engine":     "celltime invariant fair placement wire batch hash/maphash",
+	"internal/core/replica":    "invariant engine etcdraft fair latency pace placement wire batch",
+	"internal/core/shim":       "invariant latency pace wire batch",
+	"internal/core/wire/batch": "unsafe",
+	"once/strictjson":          "",
+	"pharmacy":                 "context drugcode once settings stored strictjson",
+	"pharmacy/drugcode":        "",
 }
 
 // pureLibraries are what any of them may import.

@@ -101,9 +101,9 @@ func (c *cell) holdCall(order history.Request, system string) (call string) {
 }
 
 // reply is a report in the name of the shim that has the call.
-func reply(call, body string) []*wire.Command {
+func reply(call, body string) []*wire.Section {
 	_, _, system := engine.ParseCall(call)
-	return []*wire.Command{{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body), Shim: "shim-" + system}}}}
+	return wire.SectionsOf(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body), Shim: "shim-" + system}}})
 }
 
 func TestARevokedShimKeyCannotReportOnALiveCall(t *testing.T) {
@@ -118,8 +118,8 @@ func TestARevokedShimKeyCannotReportOnALiveCall(t *testing.T) {
 	voided := newOrder("voided", "p1", "d0001", 1)
 	belied := newOrder("belied", "p2", "d0002", 1)
 	lies := &wire.FromShim{Reports: []*wire.Report{
-		{Id: 1, Commands: reply(c.holdCall(voided, "cabinet"), "")},
-		{Id: 2, Commands: reply(c.holdCall(belied, "cabinet"), `{"ref":"forged","released":false,"remaining":0}`)},
+		{Id: 1, Sections: reply(c.holdCall(voided, "cabinet"), "")},
+		{Id: 2, Sections: reply(c.holdCall(belied, "cabinet"), `{"ref":"forged","released":false,"remaining":0}`)},
 	}}
 	for _, name := range replicas {
 		if thief.tell(name, lies, &wire.ToShim{}) {
@@ -130,7 +130,7 @@ func TestARevokedShimKeyCannotReportOnALiveCall(t *testing.T) {
 	eventually(t, func() error {
 		doubts := c.unidose("doubts", c.deployment.Dir, "--system", "cabinet", "--json")
 		for _, lie := range lies.Reports {
-			if call := lie.Commands[0].GetReply().Call; !strings.Contains(doubts, call) {
+			if call := wire.CommandsOf(lie.Sections)[0].GetReply().Call; !strings.Contains(doubts, call) {
 				return fmt.Errorf("%s is not among the doubts: %s", call, doubts)
 			}
 		}
@@ -192,7 +192,7 @@ func TestARevokedReplicaKeyIsCutOffAndCannotForgeAReply(t *testing.T) {
 	overdose := newOrder("overdose", "p1", "d0001", 1000)
 	forged := `{"ref":"forged","listed":true,"max_daily":100000,"interacts":[],"controlled":false,"price_cents":0}`
 	lie := &wire.PeerMessage{Incarnation: 1, Proposals: []*wire.Proposal{
-		{Replica: id, Incarnation: 1, Seq: 1 << 30, Commands: reply(c.holdCall(overdose, "formulary"), forged)},
+		{Replica: id, Incarnation: 1, Seq: 1 << 30, Sections: reply(c.holdCall(overdose, "formulary"), forged)},
 	}}
 	for _, name := range honest {
 		if thief.tell(name, lie, &wire.PeerMessage{}) {

@@ -1,6 +1,6 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import "larchfield.example/unidose/internal/core/wire/batch"
 
 // A task lies idle for a whole call, and leaves the processor's cache meanwhile. To follow its
 // pointers then is to wait for memory at every step. But the processor overlaps reads that don't
@@ -9,14 +9,16 @@ import "larchfield.example/unidose/internal/core/wire"
 // tasksAtOnce is about as many as stay in the cache together.
 const tasksAtOnce = 64
 
-// Expect brings into the cache the tasks that the replies among these commands are for. It
+// expect brings into the cache the tasks that the next replies, up to that many, are for. It
 // changes nothing.
-func (e *Engine) Expect(commands []*wire.Command) {
+func (e *Engine) expect(replies batch.Replies, count int) {
 	links, tasks := make([]*link[call], 0, tasksAtOnce), make([]*Task, 0, tasksAtOnce)
-	for _, command := range commands {
-		if reply := command.GetReply(); reply != nil && e.byNumber.count > 0 {
-			links = append(links, *e.byNumber.bucket(e.numberOfCall(reply.Call)))
+	for len(links) < count && e.byNumber.count > 0 {
+		reply, status := replies.Next()
+		if status != batch.Sound {
+			break
 		}
+		links = append(links, *e.byNumber.bucket(placeOf(reply.Call.Nonce, reply.Call.Number)))
 	}
 	for _, first := range links {
 		if first != nil { // The first of a chain is nearly always the one.

@@ -2,11 +2,11 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 	"strconv"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // A call is one task's part in one of the calls that the rules declare.
@@ -67,12 +67,6 @@ func idNumber(task *wire.Task, call *wire.Call) uint64 {
 	return task.Position
 }
 
-// callNumber is close together for calls that are made close together. Calls of tasks from
-// different cells may share one.
-func callNumber(idNumber uint64, call, calls int) uint64 {
-	return idNumber*uint64(calls) + uint64(call)
-}
-
 func appendAttemptID(id []byte, task *wire.Task, call *wire.Call, callName string, attempt uint32) []byte {
 	id = strconv.AppendUint(append(append(id, cmp.Or(call.GetLoggedCell(), task.Cell)...), ':'), idNumber(task, call), 10)
 	for _, name := range [...]string{task.Tenant, task.Id, callName} {
@@ -81,18 +75,27 @@ func appendAttemptID(id []byte, task *wire.Task, call *wire.Call, callName strin
 	return strconv.AppendUint(append(id, ':'), uint64(attempt), 10)
 }
 
-// numberOfCall returns the callNumber in an id. For one that is malformed it returns any.
-func (e *Engine) numberOfCall(id string) uint64 {
-	_, number := ParseOrigin(id)
-	id = id[:max(0, strings.LastIndexByte(id, ':'))]
-	name := id[strings.LastIndexByte(id, ':')+1:]
-	return callNumber(number, slices.IndexFunc(e.calls, func(c declaredCall) bool { return c.Name == name }), len(e.calls))
-}
-
 // boundCall returns nil unless the id is that of an attempt which is out.
 func (e *Engine) boundCall(id string) *call {
-	for call := range e.byNumber.with(e.numberOfCall(id)) {
-		if string(call.scratchID()) == id {
+	tenant, name, _ := ParseCall(id)
+	index, known := FindCall(e.rules, CallName(id))
+	task := e.named(indexKey(tenant, name))
+	if task == nil || !known {
+		return nil
+	}
+	if call := &task.calls[index]; call.Stage == wire.Call_BOUND && string(call.scratchID()) == id {
+		return call
+	}
+	return nil
+}
+
+// placeOf is close together for calls that are bound close together. Calls of different epochs may share one.
+func placeOf(nonce, number uint64) uint64 { return nonce + number }
+
+// namedCall is boundCall for the short name of a call to that system. A system has one instance.
+func (e *Engine) namedCall(system *system, name batch.CallName) *call {
+	for call := range e.byNumber.with(placeOf(name.Nonce, name.Number)) {
+		if call.system == system && name.Instance == 0 && call.Binding.Nonce == name.Nonce && batch.CheckOf(call.scratchID()) == name.Check {
 			return call
 		}
 	}

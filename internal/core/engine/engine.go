@@ -43,7 +43,7 @@ type Engine struct {
 	tasks  byAdmission
 	byName nameIndex[Task]
 	bound  boundCalls
-	// byNumber has the same calls, by their callNumber.
+	// byNumber has the same calls, by the placeOf their bindings.
 	byNumber index[call]
 	lanes    nameIndex[laneSet]
 	share    fair.Share
@@ -69,6 +69,8 @@ type Engine struct {
 	endedTasks []*Task
 	spareTasks spares[Task]
 	spareLanes spares[laneSet]
+	// intake is for the proposal that is being applied.
+	intake intake
 	// scratch is for a key or an id that is only looked at.
 	scratch []byte
 	// warmed only keeps the compiler from dropping the reads in ahead.go.
@@ -104,7 +106,10 @@ func (e *Engine) Begin(entry *wire.Entry) {
 // Apply applies one command. Whatever it holds, it leaves the engine sound. It
 // keeps no part of an Admit or a Reply, which may point into a large entry.
 func (e *Engine) Apply(command *wire.Command) Receipt {
-	receipt := e.apply(command)
+	return e.digested(e.apply(command))
+}
+
+func (e *Engine) digested(receipt Receipt) Receipt {
 	e.table.digest.addNumber(receipt.Admission<<8 | uint64(receipt.Refusal))
 	return receipt
 }

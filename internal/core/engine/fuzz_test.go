@@ -24,8 +24,10 @@ func FuzzCommand(f *testing.F) {
 		}
 		c := twoOut(t, et.Ordered|et.Settle)
 		c.TimeOut()
-		for _, command := range proposal.Commands {
-			c.Commit(command)
+		for _, section := range proposal.Sections {
+			c.CommitSections([]*wire.Section{section})
+			wire.Stamp([]*wire.Section{section}, "", "")
+			c.CommitSections([]*wire.Section{section})
 		}
 		c.Tick(et.Deadline)
 		c.Tick(et.Retention)

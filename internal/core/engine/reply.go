@@ -16,6 +16,11 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	if call == nil {
 		return e.lateReply(reply)
 	}
+	return e.replyTo(call, reply)
+}
+
+// replyTo takes a reply to an attempt that is out. It does not look at the reply's Call.
+func (e *Engine) replyTo(call *call, reply *wire.Reply) Refusal {
 	switch void := len(reply.Body) == 0; {
 	case !entitled(reply.Shim, void, call.Binding):
 		return Unentitled

@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
@@ -20,18 +21,18 @@ import (
 // no order, as they do from real systems: most of the cost is cache misses.
 func BenchmarkAnOrder(b *testing.B) {
 	const perEntry, entriesPerCheckpoint, quickestCall, slowestCall = 150, 200, 4, 40
-	const commandsPerRun = 64 // As in a replica.
 	replies := map[string]string{
 		"formulary": `{"ref":"0123456789abcdef","listed":true,"max_daily":9999,"interacts":[],"controlled":false,"price_cents":105}`,
 		"cabinet":   `{"ref":"0123456789abcdef","released":true,"remaining":99990}`,
 		"billing":   `{"ref":"0123456789abcdef"}`,
 	}
+	nonces := map[string]uint64{"formulary": wire.NonceOf(1), "cabinet": wire.NonceOf(2), "billing": wire.NonceOf(3)}
 	now, disk := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), enginetest.Disk{}
 	e, _ := engine.Restore("a", pharmacytest.Rules, disk, nil)
 	const dayMS = 86_400_000
 	e.Begin(&wire.Entry{TickMs: 1, Clocks: enginetest.Readings(now.UnixMilli()), Settings: &wire.Settings{MaxInFlight: 1 << 15, WindowMs: dayMS, DeadlineMs: dayMS, RetentionMs: 7 * dayMS}})
 	for _, system := range []string{"formulary", "cabinet", "billing"} {
-		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})
+		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: nonces[system], Shim: "shim", Ordered: true}}})
 	}
 	tokens := &wire.Tokens{}
 	for n := range 140 {
@@ -39,13 +40,13 @@ func BenchmarkAnOrder(b *testing.B) {
 	}
 	e.Apply(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Kind: &wire.Act_MergeTokens{MergeTokens: tokens}}}})
 
-	var due [slowestCall][]*wire.Command
-	var decoder wire.EntryDecoder
+	var due [slowestCall][]*wire.Section
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	b.ReportAllocs()
 	for entry := 0; entry*perEntry < b.N; entry++ {
 		b.StopTimer()
-		commands := due[entry%slowestCall]
+		var sections wire.Batch
+		sections.AddSections(due[entry%slowestCall])
 		due[entry%slowestCall] = nil
 		for n := entry * perEntry; n < (entry+1)*perEntry; n++ {
 			admit, _ := pharmacytest.Admit(pharmacy.Order{
@@ -53,20 +54,14 @@ func BenchmarkAnOrder(b *testing.B) {
 				Cabinet: fmt.Sprint("c", n/4%23), Drug: fmt.Sprint("d", n%397), Quantity: 1, OrderedAt: now.Format(time.RFC3339),
 			})
 			admit.By = "ehr-h017"
-			commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+			sections.Add(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 		}
-		encoded := wire.EncodeEntry(&wire.Entry{Proposals: []*wire.Proposal{{Commands: commands}}})
+		encoded := wire.EncodeEntry(&wire.Entry{Proposals: []*wire.Proposal{{Sections: sections.Take()}}})
 		b.StartTimer()
 
-		decoded, _ := decoder.Decode(encoded)
+		decoded, _ := wire.DecodeEntry(encoded)
 		e.Begin(decoded)
-		for commands := range slices.Chunk(decoded.Proposals[0].Commands, commandsPerRun) {
-			e.Run()
-			e.Expect(commands)
-			for _, command := range commands {
-				e.Apply(command)
-			}
-		}
+		e.ApplySections(decoded.Proposals[0].Sections, func(engine.Receipt) {})
 		e.End()
 		if entry%entriesPerCheckpoint == 0 {
 			e.Save()
@@ -78,11 +73,21 @@ func BenchmarkAnOrder(b *testing.B) {
 		}
 		for system, reply := range replies {
 			epoch := e.Epoch(system)
-			for _, vote := range epoch.Stream {
+			var reports [slowestCall]wire.Batch
+			for i, vote := range epoch.Stream {
 				at := (entry + quickestCall + rand.IntN(slowestCall-quickestCall)) % slowestCall
-				due[at] = append(due[at], &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(reply)}}})
+				reports[at].AddReply(batch.Reply{Call: batch.NameCall(0, epoch.Nonce, epoch.Forwarded+1+uint64(i), vote.Call), Body: []byte(reply)})
 			}
-			forwarded := &wire.Forwarded{System: system, Nonce: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream))}
+			for at := range reports {
+				report := reports[at].Take()
+				wire.Stamp(report, "shim", system)
+				if i := slices.IndexFunc(due[at], func(s *wire.Section) bool { return s.System == system }); i < 0 {
+					due[at] = append(due[at], report...)
+				} else if len(report) > 0 {
+					due[at][i].Items = append(due[at][i].Items, report[0].Items...)
+				}
+			}
+			forwarded := &wire.Forwarded{System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream))}
 			e.Apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
 		}
 		b.StartTimer()

@@ -123,7 +123,7 @@ func (c *call) count(sign int) {
 	}
 	if bound && sign > 0 {
 		e.bound.add(c)
-		e.byNumber.add(&c.numbered, callNumber(idNumber(&c.task.Task, &c.Call), c.spec.index, len(e.calls)), c)
+		e.byNumber.add(&c.numbered, placeOf(c.Binding.GetNonce(), c.Binding.GetNumber()), c)
 	} else if bound {
 		e.bound.remove(c)
 		e.byNumber.remove(&c.numbered)

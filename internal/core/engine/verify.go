@@ -7,6 +7,7 @@ import (
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // assert is invariant.Assert, and also sets Err. The engine's steps are called from the
@@ -88,6 +89,8 @@ func (e *Engine) verifyCalls() {
 				e.assert(call.boundAt < len(e.bound) && e.bound[call.boundAt] == boundCall{call, call.Binding.DueTick, call.inDoubt()},
 					"a call that is out is among the bound calls")
 				e.assert(e.boundCall(call.attemptID()) == call, "a call that is out is found by its id")
+				name := batch.NameCall(0, call.Binding.Nonce, call.Binding.Number, call.attemptID())
+				e.assert(e.namedCall(system, name) == call, "a call that is out is found by its short name")
 			}
 		}
 		e.assert(recount == system.totals && needers.Equal(&system.needers), "a system's totals equal a recount")

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -13,20 +12,13 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-const (
-	// maxApplyBytes ends a Flush, so that catching up leaves time for heartbeats.
-	maxApplyBytes = 256 << 10
-	// commandsPerRun lets tasks run while they are still in the processor's cache.
-	// Otherwise a replica would be slowest just when it has a backlog. It decides how
-	// calls are numbered, so it is part of wire.Version.
-	commandsPerRun = 64
-)
+// maxApplyBytes ends a Flush, so that catching up leaves time for heartbeats.
+const maxApplyBytes = 256 << 10
 
 // applier feeds entries to the engine, and only once they are committed. That is why no
 // call and no answer can come from state that is later undone.
 type applier struct {
-	index   uint64
-	decoder wire.EntryDecoder
+	index uint64
 	// span is that of the last entry applied.
 	span span
 	mark mark
@@ -77,7 +69,7 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 		r.applier.index = id.index
 		return entryOverheadBytes
 	}
-	entry, err := r.applier.decoder.Decode(committed.Data)
+	entry, err := wire.DecodeEntry(committed.Data)
 	if err != nil {
 		why := ErrUndecodable
 		if errors.Is(err, wire.ErrSpoiled) { // It was sound when it came, and may since have been written as it is now.
@@ -125,33 +117,33 @@ func (r *Replica) applyProposal(proposal *wire.Proposal) {
 	}
 	r.applier.seqs[proposal.Replica] = proposal.Seq
 
-	next := 0
+	var waiting []item
 	if ours {
-		for _, item := range r.takeApplied(proposal.Seq) {
-			end := next + len(item.commands())
-			r.finishItem(item, r.applyCommands(proposal.Commands, next, end))
-			next = end
-		}
+		waiting = r.finishUntilCommand(r.takeApplied(proposal.Seq))
 	}
-	r.applyCommands(proposal.Commands, next, len(proposal.Commands))
+	left := r.engine.ApplySections(proposal.Sections, func(receipt engine.Receipt) {
+		if len(waiting) > 0 {
+			r.finishItem(waiting[0], receipt)
+			waiting = r.finishUntilCommand(waiting[1:])
+		}
+	})
+	if left.Refusals > 0 {
+		r.refuse(left.Refusals, left.Refused)
+	}
+	if ours {
+		r.sendBack(left.Unplaced)
+	}
 }
 
-// applyCommands applies a proposal's commands from first up to end, and returns the
-// last one's receipt. However they are divided, the engine runs after the same ones.
-func (r *Replica) applyCommands(commands []*wire.Command, first, end int) (receipt engine.Receipt) {
-	for i := first; i < end; i++ {
-		if i%commandsPerRun == 0 {
-			r.engine.Run()
-			r.engine.Expect(commands[i:min(i+commandsPerRun, len(commands))])
-		}
-		if receipt = r.engine.Apply(commands[i]); receipt.Refusal == engine.Unentitled {
-			r.refuse(cmp.Or(commands[i].GetReply().GetShim(), commands[i].GetBadReply().GetShim()), commands[i])
-		}
+// finishUntilCommand finishes the reads and reports, which get no receipt, up to the first item that does.
+func (r *Replica) finishUntilCommand(items []item) (rest []item) {
+	for ; len(items) > 0 && !items[0].isCommand(); items = items[1:] {
+		r.finishItem(items[0], engine.Receipt{})
 	}
-	return receipt
+	return items
 }
 
-// finishItem tells whoever is waiting here that the item's commands are applied.
+// finishItem tells whoever is waiting here that the item's place in the log has been reached.
 func (r *Replica) finishItem(item item, receipt engine.Receipt) {
 	r.retire(item)
 	if item.request != nil {

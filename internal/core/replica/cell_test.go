@@ -37,6 +37,8 @@ type cell struct {
 	dequeued int
 	// committedReports has the ids that any replica has acknowledged to a shim.
 	committedReports []uint64
+	// acks has the messages to shims that say what became of a report.
+	acks []*wire.ToShim
 	// garble, unless nil, changes a message on its way.
 	garble func(from uint64, message *wire.PeerMessage)
 }
@@ -100,6 +102,9 @@ func (c *cell) step(id uint64) []replica.Answer {
 	c.dequeued += len(effects.Dequeued)
 	for _, out := range effects.Shims {
 		c.committedReports = append(c.committedReports, out.Message.Committed...)
+		if len(out.Message.Committed)+len(out.Message.Unplaced) > 0 {
+			c.acks = append(c.acks, out.Message)
+		}
 	}
 	for _, out := range effects.Peers {
 		message := &wire.PeerMessage{}

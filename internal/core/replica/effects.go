@@ -27,8 +27,8 @@ type Effects struct {
 	Checkpoint *CheckpointWrite
 	// Snapshots are to be sent, and then SnapshotSent called.
 	Snapshots []SnapshotSend
-	// Refused is for a person to look into.
-	Refused []RefusedReport
+	// Refused is for a person to look into. It has the first of each proposal.
+	Refused []engine.RefusedReport
 	// More asks for another Flush as soon as there is nothing new to tell.
 	More bool
 	// Stop is why the replica can't go on. It comes with no other effect.

@@ -44,7 +44,7 @@ func TestASeqThatWouldOverflowIsIgnored(t *testing.T) {
 	c.run(time.Second)
 	for id, r := range c.replicas[1:] {
 		open := &wire.OpenEpoch{System: "cabinet", Number: uint64(id + 1), Nonce: wire.NonceOf(1), Secret: 1, Shim: "shim"}
-		r.FromShim("shim", "cabinet", &wire.FromShim{Reports: []*wire.Report{{Commands: []*wire.Command{{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}}}}}})
+		r.FromShim("shim", "cabinet", &wire.FromShim{Reports: []*wire.Report{{Sections: wire.SectionsOf(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})}}})
 		c.run(200 * time.Millisecond)
 		if r.Engine().Epoch("cabinet").Number != open.Number {
 			t.Fatalf("the proposals of replica %d no longer take effect", id+1)

@@ -18,7 +18,7 @@ func TestACellThatStartsWithLogsBeyondTheirLimitServes(t *testing.T) {
 	for _, checkpoint := range []*wire.Checkpoint{{Term: 1, Index: entries}, nil} {
 		c := newCell(t)
 		admit := &wire.Admit{Tenant: "h1", Id: "o1", Request: make([]byte, 1<<20)}
-		data := wire.EncodeEntry(&wire.Entry{Proposals: []*wire.Proposal{{Replica: 1, Commands: []*wire.Command{{Kind: &wire.Command_Admit{Admit: admit}}}}}})
+		data := wire.EncodeEntry(&wire.Entry{Proposals: []*wire.Proposal{{Replica: 1, Sections: wire.SectionsOf(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})}}})
 		var log []*raftpb.Entry
 		for index := uint64(1); index <= entries; index++ {
 			log = append(log, &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: data})

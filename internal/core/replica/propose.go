@@ -14,8 +14,8 @@ import (
 // It can be high, because a follower makes few unless the cell is busy.
 const proposalsInFlight = 6
 
-// maxProposalCommands ends a proposal after the item that passes it, since an entry can't end within one.
-const maxProposalCommands = 512
+// maxProposalBytes ends a proposal after the item that passes it, since an entry can't end within one.
+const maxProposalBytes = 48 << 10
 
 // proposer gets this replica's commands into the log, each exactly once, through
 // whichever replica leads.
@@ -26,8 +26,8 @@ type proposer struct {
 	sent     []sentProposal
 	resendAt time.Duration
 	pacer    pace.Pacer
-	// reports has the ids of the shims' reports among those, and reported counts
-	// their commands.
+	// reports has the ids of the shims' reports among those, and reported is the
+	// room that they take.
 	reports  map[uint64]bool
 	reported int
 }
@@ -56,19 +56,20 @@ func countTasks(items []item) (tasks int) {
 	return tasks
 }
 
-func (i item) commands() []*wire.Command {
-	switch {
-	case i.report != nil:
-		return i.report.Commands
-	case i.request.Command != nil:
-		return []*wire.Command{i.request.Command}
+// isCommand is false of a read, which needs only to know where in the log its proposal fell.
+func (i item) isCommand() bool { return i.request != nil && i.request.Command != nil }
+
+func (i item) addTo(b *wire.Batch) {
+	if i.isCommand() {
+		b.Add(i.request.Command)
+	} else {
+		b.AddSections(i.report.GetSections())
 	}
-	return nil // A read needs only to know where in the log its proposal fell.
 }
 
-func (r *Replica) newProposal(commands []*wire.Command) *wire.Proposal {
+func (r *Replica) newProposal(sections []*wire.Section) *wire.Proposal {
 	r.proposer.seq = max(r.proposer.seq, r.applier.seqs[r.ID]) + 1
-	return &wire.Proposal{Replica: r.ID, Incarnation: r.Incarnation, Seq: r.proposer.seq, Commands: commands}
+	return &wire.Proposal{Replica: r.ID, Incarnation: r.Incarnation, Seq: r.proposer.seq, Sections: sections}
 }
 
 func (r *Replica) propose() {
@@ -88,12 +89,12 @@ func (r *Replica) propose() {
 	}
 	p.pacer.Sent(r.now)
 	for len(p.unsent) > 0 {
-		var commands []*wire.Command
+		var b wire.Batch
 		taken := 0
-		for ; taken < len(p.unsent) && len(commands) < maxProposalCommands; taken++ {
-			commands = append(commands, p.unsent[taken].commands()...)
+		for ; taken < len(p.unsent) && b.Bytes() < maxProposalBytes; taken++ {
+			p.unsent[taken].addTo(&b)
 		}
-		proposal := r.newProposal(commands)
+		proposal := r.newProposal(b.Take())
 		p.sent, p.unsent = append(p.sent, sentProposal{proposal, p.unsent[:taken:taken], r.now}), p.unsent[taken:]
 		r.sendProposal(proposal)
 	}
@@ -165,5 +166,5 @@ func (r *Replica) retire(item item) {
 		return
 	}
 	delete(r.proposer.reports, item.report.Id)
-	r.proposer.reported -= len(item.report.Commands)
+	r.proposer.reported -= roomFor(item.report)
 }

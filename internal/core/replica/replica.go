@@ -135,8 +135,6 @@ type Replica struct {
 	joined bool
 	// hadCharter says that it started with one: see charter.go.
 	hadCharter bool
-	// inspector decodes entries as they arrive.
-	inspector wire.EntryDecoder
 
 	effects Effects
 	failure error

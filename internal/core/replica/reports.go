@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -12,77 +11,47 @@ import (
 // has, so it is asked again for as long as the reply matters.
 const relayInterval = time.Second
 
-// RefusedReport is a command that a shim had no right to give. An honest shim gives
-// none, so its key may have been stolen.
-type RefusedReport struct {
-	Shim string
-	// Kind is the name of the command.
-	Kind string
-	// Position is the number in the id of the call that a reply was about. A call's id would name the task.
-	Position uint64
-}
+const (
+	// maxReportBytes is far more than an honest shim puts in a report. A longer one could make an
+	// entry that no peer can be sent.
+	maxReportBytes = 4 << 20
+	// maxReportedBytes bounds the reports that wait here for their entry, each counted as
+	// reportOverheadBytes more than it is. A shim keeps what is dropped, and reports it again.
+	maxReportedBytes, reportOverheadBytes = 32 << 20, 512
+)
 
-// vet returns the report without the commands that the shim may not give, as far as its
-// certificate can tell. The rest is committed and acknowledged, even if that is nothing: a
-// shim sends a report again until it is, and all its later ones wait behind that.
-//
-// Whether it may speak of a given call depends on the log, so each reply is marked with
-// the shim's name, for the engine to decide.
-func (r *Replica) vet(link *shimLink, report *wire.Report) *wire.Report {
-	vetted := &wire.Report{Id: report.Id, Commands: make([]*wire.Command, 0, len(report.Commands))}
-	for _, command := range report.Commands {
-		if !link.mayGive(command) {
-			r.refuse(link.name, command)
-			continue
-		}
-		if reply := command.GetReply(); reply != nil {
-			reply.Shim = link.name
-		} else if bad := command.GetBadReply(); bad != nil {
-			bad.Shim = link.name
-		}
-		vetted.Commands = append(vetted.Commands, command)
+// takeReport queues a report under its shim's name, and leaves its items for the engine to judge. It
+// is committed and acknowledged even if all of it is refused: a shim sends a report again until
+// it is, and all its later ones wait behind that.
+func (r *Replica) takeReport(link *shimLink, report *wire.Report) {
+	p := &r.proposer
+	if !r.serving() || p.reports[report.Id] || p.reported >= maxReportedBytes {
+		return
 	}
-	return vetted
-}
-
-func (l *shimLink) mayGive(command *wire.Command) bool {
-	switch kind := command.Kind.(type) {
-	case *wire.Command_Reply:
-		_, _, called := engine.ParseCall(kind.Reply.Call)
-		return called == l.system
-	case *wire.Command_BadReply:
-		_, _, called := engine.ParseCall(kind.BadReply.Call)
-		return called == l.system
-	case *wire.Command_OpenEpoch:
-		return kind.OpenEpoch.Shim == l.name && l.owns(kind.OpenEpoch)
-	case *wire.Command_CloseEpoch:
-		return l.owns(kind.CloseEpoch)
-	case *wire.Command_Testimony:
-		return kind.Testimony.Witness == l.name && kind.Testimony.System == l.system
-	case *wire.Command_Forwarded:
-		return l.owns(kind.Forwarded)
-	case *wire.Command_Unsent:
-		return l.owns(kind.Unsent)
+	if wire.Stamp(report.Sections, link.name, link.system); report.SizeVT() > maxReportBytes {
+		r.refuse(1, engine.RefusedReport{Shim: link.name, Kind: "too_long"})
+		report = &wire.Report{Id: report.Id}
 	}
-	return false
+	p.reports[report.Id] = true
+	p.reported += roomFor(report)
+	p.unsent = append(p.unsent, item{report: report, shim: link})
 }
 
-type aboutEpoch interface {
-	GetSystem() string
-	GetNonce() uint64
-	GetSecret() uint64
+func roomFor(report *wire.Report) int { return report.SizeVT() + reportOverheadBytes }
+
+func (r *Replica) refuse(count int, first engine.RefusedReport) {
+	r.refusedReports += uint64(count)
+	r.effects.Refused = append(r.effects.Refused, first)
 }
 
-// owns goes by the epoch's secret and not by the shim's name, which a second
-// connection with an old key would have too.
-func (l *shimLink) owns(command aboutEpoch) bool {
-	return command.GetSystem() == l.system && command.GetNonce() == wire.NonceOf(command.GetSecret())
-}
-
-func (r *Replica) refuse(shim string, command *wire.Command) {
-	r.refusedReports++
-	_, position := engine.ParseOrigin(cmp.Or(command.GetReply().GetCall(), command.GetBadReply().GetCall()))
-	r.effects.Refused = append(r.effects.Refused, RefusedReport{shim, wire.KindOfCommand(command), position})
+// sendBack has the shims give those replies again, whole. They hear of it in the very message that says
+// that the reports are committed, so none can forget a reply that the cell has yet to weigh.
+func (r *Replica) sendBack(replies []engine.Unplaced) {
+	for _, reply := range replies {
+		if link, call := r.shim(reply.Shim), reply.Call; link != nil {
+			link.unplaced = append(link.unplaced, &wire.Unplaced{Instance: call.Instance, Nonce: call.Nonce, Number: call.Number})
+		}
+	}
 }
 
 // RefusedReports counts those that this replica has seen since it started.

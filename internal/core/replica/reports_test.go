@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 func TestAShimSpeaksOnlyInItsOwnNameAndOnlyOfItsOwnEpoch(t *testing.T) {
@@ -15,7 +16,7 @@ func TestAShimSpeaksOnlyInItsOwnNameAndOnlyOfItsOwnEpoch(t *testing.T) {
 	r, reports := c.replicas[1], uint64(0)
 	report := func(shim string, command *wire.Command) {
 		reports++
-		r.FromShim(shim, "cabinet", &wire.FromShim{Nonce: nonce, Reports: []*wire.Report{{Id: reports, Commands: []*wire.Command{command}}}})
+		r.FromShim(shim, "cabinet", &wire.FromShim{Nonce: nonce, Reports: []*wire.Report{{Id: reports, Sections: wire.SectionsOf(command)}}})
 		for _, peer := range c.replicas[1:] {
 			peer.FromShim("shim", "cabinet", &wire.FromShim{Nonce: nonce})
 		}
@@ -53,12 +54,33 @@ func TestABadCommandCostsItsReportNothingElse(t *testing.T) {
 	r := c.replicas[1]
 	for i, commands := range [][]*wire.Command{{stray}, {stray, open, stray}} {
 		id := uint64(i + 1)
-		r.FromShim("shim", "cabinet", &wire.FromShim{Nonce: nonce, Reports: []*wire.Report{{Id: id, Commands: commands}}})
+		r.FromShim("shim", "cabinet", &wire.FromShim{Nonce: nonce, Reports: []*wire.Report{{Id: id, Sections: wire.SectionsOf(commands...)}}})
 		if c.run(300 * time.Millisecond); !slices.Contains(c.committedReports, id) {
 			t.Errorf("report %d was not acknowledged, so its shim would send it for ever", id)
 		}
 	}
 	if epoch := r.Engine().Epoch("cabinet"); epoch.Number != 1 || r.RefusedReports() != 3 {
 		t.Errorf("the epoch is %v, after %d refusals", epoch, r.RefusedReports())
+	}
+}
+
+func TestAReplyThatFindsNoCallIsSentBackWithItsReportsAcknowledgment(t *testing.T) {
+	c := newCell(t)
+	var b wire.Batch
+	b.AddReply(batch.Reply{Call: batch.NameCall(0, 77, 5, "gone"), Body: []byte("{}")})
+	c.replicas[2].FromShim("shim", "cabinet", &wire.FromShim{Reports: []*wire.Report{{Id: 9, Sections: b.Take()}}})
+	c.run(300 * time.Millisecond)
+	want := &wire.Unplaced{Nonce: 77, Number: 5}
+	if len(c.acks) != 1 || !slices.Equal(c.acks[0].Committed, []uint64{9}) || len(c.acks[0].Unplaced) != 1 || !c.acks[0].Unplaced[0].EqualVT(want) {
+		t.Errorf("the shim was told %v", c.acks)
+	}
+}
+
+func TestAReportTooLongForAnEntryIsRefusedAndAcknowledged(t *testing.T) {
+	c := newCell(t)
+	r := c.replicas[2]
+	r.FromShim("shim", "cabinet", &wire.FromShim{Reports: []*wire.Report{{Id: 9, Sections: []*wire.Section{{Items: make([]byte, 5<<20)}}}}})
+	if c.run(300 * time.Millisecond); !slices.Contains(c.committedReports, 9) || r.RefusedReports() != 1 {
+		t.Errorf("the reports %v were acknowledged, after %d refusals", c.committedReports, r.RefusedReports())
 	}
 }

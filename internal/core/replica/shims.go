@@ -8,10 +8,6 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// maxReported bounds the shims' reports and commands that wait here for their entry. A shim
-// keeps what is dropped, and reports it again.
-const maxReported = 1 << 16
-
 // A shimLink is what a replica knows of one shim, and has told it.
 type shimLink struct {
 	name, system string
@@ -27,6 +23,7 @@ type shimLink struct {
 	// that epoch which it has been sent.
 	nonce, voted uint64
 	committed    []uint64
+	unplaced     []*wire.Unplaced
 	// told is what it last heard from us, apart from votes.
 	told shimNews
 	// toldIndex is how far we had applied then.
@@ -45,13 +42,13 @@ type shimNews struct {
 }
 
 // FromShim takes a message from the shim with that name in its certificate, which
-// the configuration puts in front of that system.
+// the configuration puts in front of that system. The message is the replica's to keep.
 func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
-	i := slices.IndexFunc(r.shims, func(link *shimLink) bool { return link.name == name })
-	if i < 0 {
-		i, r.shims = len(r.shims), append(r.shims, &shimLink{name: name, system: system})
+	link := r.shim(name)
+	if link == nil {
+		link = &shimLink{name: name, system: system}
+		r.shims = append(r.shims, link)
 	}
-	link := r.shims[i]
 	link.noteGap(r.now)
 	link.able = message.Able
 	link.heardAt, link.hearsUs, link.clockMS = r.now, message.HearsYou, message.ClockMs
@@ -65,14 +62,17 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 		link.voted = min(link.voted, message.RevoteFrom-1)
 	}
 
-	p := &r.proposer
 	for _, report := range message.Reports {
-		if report = r.vet(link, report); r.serving() && !p.reports[report.Id] && p.reported+len(p.reports) < maxReported {
-			p.reports[report.Id] = true
-			p.reported += len(report.Commands)
-			p.unsent = append(p.unsent, item{report: report, shim: link})
-		}
+		r.takeReport(link, report)
 	}
+}
+
+// shim returns nil unless the shim has been heard on its present connection.
+func (r *Replica) shim(name string) *shimLink {
+	if i := slices.IndexFunc(r.shims, func(link *shimLink) bool { return link.name == name }); i >= 0 {
+		return r.shims[i]
+	}
+	return nil
 }
 
 // ShimLost says that the connection to a shim broke. On the next one, it gets
@@ -99,14 +99,14 @@ func (r *Replica) vote(heartbeat bool) {
 		}
 		// A shim sends a new leader all its reports afresh, and one that is not serving yet would drop them.
 		news := shimNews{r.leading() && r.serving(), epoch.Open, epoch.Number, r.engine.Summons(link.name)}
-		if !heartbeat && len(votes) == 0 && news == link.told {
+		if !heartbeat && len(votes) == 0 && len(link.unplaced) == 0 && news == link.told {
 			continue
 		}
 		lineage := r.engine.Lineage()
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
 			Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open,
-			First: link.voted + 1, Votes: votes, TimeLeadMs: r.timeLeadMS(link, epoch), Committed: link.committed, Relays: r.relays(link),
+			First: link.voted + 1, Votes: votes, TimeLeadMs: r.timeLeadMS(link, epoch), Committed: link.committed, Unplaced: link.unplaced, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(), Hashes: r.engine.HashesSince(link.toldIndex),
 			Fresh: r.fresh(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
@@ -114,7 +114,7 @@ func (r *Replica) vote(heartbeat bool) {
 			TakesReports: r.now-link.heardAt <= r.timeout() && r.serving(),
 		}})
 		link.voted += uint64(len(votes))
-		link.committed, link.told, link.toldIndex = nil, news, lineage.Index
+		link.committed, link.unplaced, link.told, link.toldIndex = nil, nil, news, lineage.Index
 	}
 }
 
@@ -166,7 +166,7 @@ func (r *Replica) closeSilentEpochs() {
 		}
 		if epoch.Open && deaf > Size-quorum {
 			closing := &wire.CloseEpoch{System: system, Number: epoch.Number, Nonce: epoch.Nonce}
-			r.enqueue(r.newProposal([]*wire.Command{{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}}}))
+			r.enqueue(r.newProposal(wire.SectionsOf(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})))
 		}
 	}
 }

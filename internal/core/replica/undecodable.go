@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // ErrUndecodable means that bytes which are intact make no sense to this build. Every
@@ -17,10 +19,10 @@ const shunElections = 3
 // shuns reports whether to ignore a peer's Raft message, because it or a recent one
 // had an entry that can't be decoded. Once committed, such an entry would stop every
 // replica for good. Refusing only the entry would not do: its leader would send it for
-// ever, and keep the lead by its heartbeats.
+// ever, and keep the lead by its heartbeats. The items of sections stop nobody, and are not looked at.
 func (r *Replica) shuns(peer *peer, m *raftpb.Message) bool {
 	undecodable := func(entry *raftpb.Entry) bool {
-		_, err := r.inspector.Decode(entry.Data)
+		_, err := wire.DecodeEntry(entry.Data)
 		return err != nil
 	}
 	if slices.ContainsFunc(m.Entries, undecodable) {

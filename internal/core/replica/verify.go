@@ -46,7 +46,7 @@ func (r *Replica) verifyRequests() {
 	reports, reported := 0, 0
 	for _, item := range items {
 		if item.request == nil {
-			reports, reported = reports+1, reported+len(item.report.Commands)
+			reports, reported = reports+1, reported+roomFor(item.report)
 		}
 	}
 	for _, request := range c.reading {

@@ -104,7 +104,7 @@ func (r *Replica) watchForks() {
 		}
 		if fork.point != nil && r.serving() {
 			testimony := &wire.Testimony{Witness: fmt.Sprint("replica ", id), Point: fork.point}
-			r.sendProposal(r.newProposal([]*wire.Command{{Kind: &wire.Command_Testimony{Testimony: testimony}}}))
+			r.sendProposal(r.newProposal(wire.SectionsOf(&wire.Command{Kind: &wire.Command_Testimony{Testimony: testimony}})))
 		}
 		if r.now-fork.since > forkPatience {
 			lasting++

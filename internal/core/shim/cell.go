@@ -59,7 +59,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 		patience: min(time.Duration(message.PatienceMs)*time.Millisecond, maxPatience),
 	}
 	c.replicas[id].echo.Hear(message.StampUs, s.now)
-	c.outbox.forget(message.Committed, s.now)
+	c.outbox.forget(message.Committed, message.Unplaced, s.now)
 	if !recognized {
 		return
 	}

@@ -26,7 +26,7 @@ const (
 // An outbox keeps what a cell must learn until the cell has committed it. It needs
 // no limit of its own: the engine binds no more calls while replies are owed.
 type outbox struct {
-	unsent    []*wire.Command
+	unsent    []news
 	sent      []sentReport
 	sentBytes int
 	// to is the replica that gets the reports. Any can take them, but the leader
@@ -42,24 +42,29 @@ type outbox struct {
 
 type sentReport struct {
 	*wire.Report
+	news []news
+	// short says that some of its replies are in the short form.
+	short     bool
 	madeAt    time.Duration
 	bytes     int
 	journaled bool
 }
 
-func (o *outbox) add(command *wire.Command) { o.unsent = append(o.unsent, command) }
+func (o *outbox) add(command *wire.Command) { o.unsent = append(o.unsent, news{command: command}) }
 
 func (o *outbox) empty() bool { return len(o.unsent) == 0 && len(o.sent) == 0 }
 
 // isAmong reports whether the testimony went in one of those reports.
 func (o *outbox) isAmong(testimony *wire.Testimony, reports []uint64) bool {
-	is := func(command *wire.Command) bool { return command.GetTestimony() == testimony }
+	is := func(n news) bool { return n.command.GetTestimony() == testimony }
 	return slices.ContainsFunc(o.sent, func(sent sentReport) bool {
-		return slices.Contains(reports, sent.Id) && slices.ContainsFunc(sent.Commands, is)
+		return slices.Contains(reports, sent.Id) && slices.ContainsFunc(sent.news, is)
 	})
 }
 
-func (o *outbox) forget(committed []uint64, now time.Duration) {
+// forget drops the reports that are committed, but for the replies that the cell could not place.
+func (o *outbox) forget(committed []uint64, unplaced []*wire.Unplaced, now time.Duration) {
+	o.repeatWhole(committed, unplaced)
 	for _, id := range committed {
 		if i := slices.IndexFunc(o.sent, func(sent sentReport) bool { return sent.Id == id }); i >= 0 {
 			o.pacer.Committed(now - o.sent[i].madeAt)
@@ -79,6 +84,7 @@ func (c *cell) report(heartbeat bool) {
 	}
 	if c.redirect() {
 		from, o.waitingSince = 0, s.now
+		o.spellOut()
 	}
 	c.seal(heartbeat)
 
@@ -145,10 +151,11 @@ func (c *cell) seal(heartbeat bool) {
 	for len(o.unsent) > 0 && o.sentBytes < maxSentBytes {
 		count, bytes := 0, 0
 		for ; count < len(o.unsent) && bytes < maxReportBytes; count++ {
-			bytes += o.unsent[count].SizeVT()
+			bytes += o.unsent[count].command.SizeVT()
 		}
-		report := &wire.Report{Id: s.random.Uint64(), Commands: o.unsent[:count:count]}
-		o.sent, o.unsent = append(o.sent, sentReport{Report: report, madeAt: s.now, bytes: bytes}), o.unsent[count:]
+		sent := sentReport{news: o.unsent[:count:count], madeAt: s.now, bytes: bytes}
+		sent.pack(s.random.Uint64(), true)
+		o.sent, o.unsent = append(o.sent, sent), o.unsent[count:]
 		o.sentBytes += bytes
 	}
 }
@@ -191,10 +198,10 @@ func (s *Shim) journal() {
 		for i := range c.outbox.sent {
 			sent := &c.outbox.sent[i]
 			sent.journaled = anyOverdue
-			for _, command := range sent.Commands {
+			for _, n := range sent.news {
 				// The journal is read by the next incarnation, which could not use this one's epoch.
-				if command.GetOpenEpoch() == nil {
-					saved.Commands = append(saved.Commands, command)
+				if n.command.GetOpenEpoch() == nil {
+					saved.Commands = append(saved.Commands, n.command)
 				}
 			}
 		}

@@ -212,7 +212,7 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 			conn.silent = false
 		}
 	}
-	call.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
+	call.cell.outbox.addReply(reply, s.shortName(call))
 	return true
 }
 

@@ -107,7 +107,7 @@ func (r *rig) vote(number uint64, request string, ids ...uint64) {
 func reported[T any](r *rig, kind func(*wire.Command) *T) (found []*T) {
 	for _, out := range r.sent {
 		for _, report := range out.Message.Reports {
-			for _, command := range report.Commands {
+			for _, command := range wire.CommandsOf(report.Sections) {
 				if one := kind(command); one != nil {
 					found = append(found, one)
 				}
@@ -118,8 +118,11 @@ func reported[T any](r *rig, kind func(*wire.Command) *T) (found []*T) {
 }
 
 // commit tells the shim that all it has reported is in the log.
-func (r *rig) commit() {
+func (r *rig) commit() { r.commitBut() }
+
+func (r *rig) commitBut(unplaced ...*wire.Unplaced) {
 	message := r.news(1)
+	message.Unplaced = unplaced
 	for _, out := range r.sent {
 		for _, report := range out.Message.Reports {
 			message.Committed = append(message.Committed, report.Id)

@@ -108,7 +108,9 @@ func New(config Config, journal []*wire.Journal_Cell) *Shim {
 		c := &cell{shim: s, index: i}
 		for _, saved := range journal {
 			if saved.Name == name {
-				c.outbox.unsent = saved.Commands
+				for _, command := range saved.Commands {
+					c.outbox.add(command)
+				}
 			}
 		}
 		s.cells = append(s.cells, c)

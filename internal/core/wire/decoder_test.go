@@ -3,10 +3,8 @@ package wire_test
 import (
 	"bytes"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
-	"weak"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,32 +16,55 @@ func absurdEntry(seed uint64) *wire.Entry {
 	return wiretest.Absurd(rand.New(rand.NewPCG(seed, 0)), &wire.Entry{}, "a", "word")
 }
 
-// Nothing of one entry may show in the next, whose commands have the same memory.
-func FuzzEntryDecoderAgreesWithTheGeneratedCode(f *testing.F) {
+func FuzzDecodeEntryAgreesWithTheGeneratedCode(f *testing.F) {
 	for seed := range uint64(200) {
-		f.Add(wire.Marshal(absurdEntry(seed)), wire.Marshal(absurdEntry(seed+1)))
+		f.Add(wire.Marshal(absurdEntry(seed)))
 	}
-	both := func(admit *wire.Admit, reply *wire.Reply) []byte {
-		return wire.Marshal(&wire.Entry{Proposals: []*wire.Proposal{{Commands: []*wire.Command{
-			{Kind: &wire.Command_Admit{Admit: admit}}, {Kind: &wire.Command_Reply{Reply: reply}},
-		}}}})
-	}
-	f.Add(both(&wire.Admit{Id: "o1"}, &wire.Reply{Call: "answered", Body: []byte("{}")}), both(&wire.Admit{}, &wire.Reply{Call: "void"}))
-	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var decoder wire.EntryDecoder
-		for _, data := range [][]byte{first, second} {
-			data = wire.WithChecksum(data)
-			got, err := decoder.Decode(data)
-			want := &wire.Entry{}
-			// The generated code lets through some bytes that are no protobuf at all.
-			if want.UnmarshalVT(data) != nil || proto.Unmarshal(data, &wire.Entry{}) != nil {
-				continue
-			}
-			if err != nil || !got.EqualVT(want) {
-				t.Fatalf("decoded %v, %v in place of %v", got, err, want)
-			}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		data = wire.WithChecksum(data)
+		got, err := wire.DecodeEntry(data)
+		want := &wire.Entry{}
+		// The generated code lets through some bytes that are no protobuf at all.
+		if want.UnmarshalVT(data) != nil || proto.Unmarshal(data, &wire.Entry{}) != nil {
+			return
+		}
+		if err != nil || !got.EqualVT(want) {
+			t.Fatalf("decoded %v, %v in place of %v", got, err, want)
+		}
+		clear(data)
+		if got.Proposals, want.Proposals = nil, nil; !got.EqualVT(want) {
+			t.Fatal("the header, which the engine keeps, points into the entry")
 		}
 	})
+}
+
+// This fails if Admit is given a field that batch.Admission lacks.
+func TestSectionsKeepEveryCommandWholeAndInOrder(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var commands []*wire.Command
+		for range 20 {
+			command := wiretest.Absurd(random, &wire.Command{}, "a", "word")
+			if random.IntN(3) > 0 {
+				command.Kind = &wire.Command_Admit{Admit: wiretest.Absurd(random, &wire.Admit{}, "a", "word")}
+			}
+			commands = append(commands, command)
+		}
+		if got := wire.CommandsOf(wire.SectionsOf(commands...)); !slices.EqualFunc(got, commands, (*wire.Command).EqualVT) {
+			t.Fatalf("seed %d: read %v in place of %v", seed, got, commands)
+		}
+	}
+}
+
+func TestABatchNeverAddsToASectionThatItWasGiven(t *testing.T) {
+	reported := wire.SectionsOf(&wire.Command{})
+	wire.Stamp(reported, "shim", "cabinet")
+	var b wire.Batch
+	b.AddSections(reported)
+	b.Add(&wire.Command{})
+	if sections := b.Take(); len(sections) != 2 || !sections[0].FromShim() || sections[1].FromShim() {
+		t.Errorf("a client's command would pass for a shim's: %v", sections)
+	}
 }
 
 func TestAppendingFieldsIsEncodingTheList(t *testing.T) {
@@ -56,20 +77,4 @@ func TestAppendingFieldsIsEncodingTheList(t *testing.T) {
 	if want := wire.Marshal(&wire.EngineState{Tasks: []*wire.Task{task}}); !bytes.Equal(state, want) {
 		t.Errorf("a state is %q, not %q", state, want)
 	}
-}
-
-func TestTheDecoderLetsGoOfAnEntryThatWasLongerThanTheNext(t *testing.T) {
-	entryOf := func(commands int) []byte {
-		admit := &wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Request: []byte("a request of some length")}}}
-		return wire.EncodeEntry(&wire.Entry{Proposals: []*wire.Proposal{{Commands: slices.Repeat([]*wire.Command{admit}, commands)}}})
-	}
-	var decoder wire.EntryDecoder
-	long := entryOf(3)
-	held := weak.Make(&long[0])
-	_, _ = decoder.Decode(long)
-	_, _ = decoder.Decode(entryOf(1))
-	if runtime.GC(); held.Value() != nil {
-		t.Error("the longer entry is still in memory")
-	}
-	runtime.KeepAlive(&decoder)
 }

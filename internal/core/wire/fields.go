@@ -62,7 +62,6 @@ func Append(buffer []byte, message encodable, size int) []byte {
 // The numbers of the lists that are handled in this way.
 const (
 	EntryProposals   protowire.Number = 4
-	ProposalCommands protowire.Number = 4
 	EngineStateTasks protowire.Number = 9
 	HistoryEntries   protowire.Number = 1
 )

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Section_Kind int32
+
+const (
+	// Each item is an encoded Command.
+	Section_COMMANDS   Section_Kind = 0
+	Section_ADMISSIONS Section_Kind = 1
+	// Replies with their calls' short names, which find only an attempt that is out. Any other
+	// is sent back as Unplaced. So the shim must keep each whole, to report it as a Command.
+	Section_REPLIES Section_Kind = 2
+)
+
+// Enum value maps for Section_Kind.
+var (
+	Section_Kind_name = map[int32]string{
+		0: "COMMANDS",
+		1: "ADMISSIONS",
+		2: "REPLIES",
+	}
+	Section_Kind_value = map[string]int32{
+		"COMMANDS":   0,
+		"ADMISSIONS": 1,
+		"REPLIES":    2,
+	}
+)
+
+func (x Section_Kind) Enum() *Section_Kind {
+	p := new(Section_Kind)
+	*p = x
+	return p
+}
+
+func (x Section_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Section_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_log_proto_enumTypes[0].Descriptor()
+}
+
+func (Section_Kind) Type() protoreflect.EnumType {
+	return &file_log_proto_enumTypes[0]
+}
+
+func (x Section_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Section_Kind.Descriptor instead.
+func (Section_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{6, 0}
+}
+
 // Entry is the payload of one Raft entry. Its fields apply in this order.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +551,7 @@ type Proposal struct {
 	Replica       uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	Sections      []*Section             `protobuf:"bytes,5,rep,name=sections,proto3" json:"sections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,9 +607,81 @@ func (x *Proposal) GetSeq() uint64 {
 	return 0
 }
 
-func (x *Proposal) GetCommands() []*Command {
+func (x *Proposal) GetSections() []*Section {
 	if x != nil {
-		return x.Commands
+		return x.Sections
+	}
+	return nil
+}
+
+// Section is items of one kind from one source. Only the engine reads them, and it skips any that
+// is malformed. Everybody else copies the bytes. See package batch, Batch and engine/sections.go.
+type Section struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Section_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=unidose.Section_Kind" json:"kind,omitempty"`
+	// The name in a shim's certificate, and the system that it stands in front of. The replica that
+	// takes the section in fills them in. If both are empty, the source is the proposal's replica.
+	Shim          string `protobuf:"bytes,2,opt,name=shim,proto3" json:"shim,omitempty"`
+	System        string `protobuf:"bytes,3,opt,name=system,proto3" json:"system,omitempty"`
+	Items         []byte `protobuf:"bytes,4,opt,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Section) Reset() {
+	*x = Section{}
+	mi := &file_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Section) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Section) ProtoMessage() {}
+
+func (x *Section) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Section.ProtoReflect.Descriptor instead.
+func (*Section) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Section) GetKind() Section_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Section_COMMANDS
+}
+
+func (x *Section) GetShim() string {
+	if x != nil {
+		return x.Shim
+	}
+	return ""
+}
+
+func (x *Section) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
+}
+
+func (x *Section) GetItems() []byte {
+	if x != nil {
+		return x.Items
 	}
 	return nil
 }
@@ -589,7 +713,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +725,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +738,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -896,7 +1020,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1032,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1045,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Act) GetId() uint64 {
@@ -1103,7 +1227,7 @@ func (*Act_Vouch) isAct_Kind() {}
 
 func (*Act_Replay) isAct_Kind() {}
 
-// Admit asks for a task. Its id is unique within its tenant.
+// Admit asks for a task. Its id is unique within its tenant. In the log it is a batch.Admission.
 type Admit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenant  string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1119,7 +1243,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1255,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1268,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Admit) GetTenant() string {
@@ -1197,7 +1321,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1333,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1346,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cancel) GetTenant() string {
@@ -1270,7 +1394,7 @@ type Reply struct {
 	Unasked bool `protobuf:"varint,3,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	// Unless empty, the shim did not hear this, but was asked to pass it on by a replica of that cell.
 	RelayedBy string `protobuf:"bytes,20,opt,name=relayed_by,json=relayedBy,proto3" json:"relayed_by,omitempty"`
-	// The name in the certificate of the shim that reported it. A replica fills it in.
+	// The name in the certificate of the shim that reported it. The engine takes it from the Section.
 	Shim          string `protobuf:"bytes,8,opt,name=shim,proto3" json:"shim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1278,7 +1402,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1414,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1427,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reply) GetCall() string {
@@ -1360,7 +1484,7 @@ type BadReply struct {
 
 func (x *BadReply) Reset() {
 	*x = BadReply{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1496,7 @@ func (x *BadReply) String() string {
 func (*BadReply) ProtoMessage() {}
 
 func (x *BadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1509,7 @@ func (x *BadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
 func (*BadReply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BadReply) GetCall() string {
@@ -1438,7 +1562,7 @@ type OpenEpoch struct {
 	// busy the other cells grow. See engine/window.go.
 	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
-	// See wire.NonceOf. A replica checks it, here and in the next three messages.
+	// See wire.NonceOf. The engine checks it, here and in the next three messages.
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1446,7 +1570,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1582,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1595,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -1563,7 +1687,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1699,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1712,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -1658,7 +1782,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1794,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1807,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -1752,7 +1876,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1888,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1901,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -1838,7 +1962,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1974,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1987,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -1953,12 +2077,22 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"deferrable\x18\x1e \x03(\tR\n" +
 	"deferrable\x12!\n" +
-	"\fmax_deferred\x18\x1f \x01(\rR\vmaxDeferred\"\x86\x01\n" +
+	"\fmax_deferred\x18\x1f \x01(\rR\vmaxDeferred\"\x8c\x01\n" +
 	"\bProposal\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12,\n" +
-	"\bcommands\x18\x04 \x03(\v2\x10.unidose.CommandR\bcommands\"\xf2\x05\n" +
+	"\bsections\x18\x05 \x03(\v2\x10.unidose.SectionR\bsectionsJ\x04\b\x04\x10\x05\"\xa9\x01\n" +
+	"\aSection\x12)\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x15.unidose.Section.KindR\x04kind\x12\x12\n" +
+	"\x04shim\x18\x02 \x01(\tR\x04shim\x12\x16\n" +
+	"\x06system\x18\x03 \x01(\tR\x06system\x12\x14\n" +
+	"\x05items\x18\x04 \x01(\fR\x05items\"1\n" +
+	"\x04Kind\x12\f\n" +
+	"\bCOMMANDS\x10\x00\x12\x0e\n" +
+	"\n" +
+	"ADMISSIONS\x10\x01\x12\v\n" +
+	"\aREPLIES\x10\x02\"\xf2\x05\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -2079,76 +2213,80 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_log_proto_goTypes = []any{
-	(*Entry)(nil),        // 0: unidose.Entry
-	(*FirstWindow)(nil),  // 1: unidose.FirstWindow
-	(*Comparison)(nil),   // 2: unidose.Comparison
-	(*Digest)(nil),       // 3: unidose.Digest
-	(*Settings)(nil),     // 4: unidose.Settings
-	(*Proposal)(nil),     // 5: unidose.Proposal
-	(*Command)(nil),      // 6: unidose.Command
-	(*Act)(nil),          // 7: unidose.Act
-	(*Admit)(nil),        // 8: unidose.Admit
-	(*Cancel)(nil),       // 9: unidose.Cancel
-	(*Reply)(nil),        // 10: unidose.Reply
-	(*BadReply)(nil),     // 11: unidose.BadReply
-	(*OpenEpoch)(nil),    // 12: unidose.OpenEpoch
-	(*CloseEpoch)(nil),   // 13: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 14: unidose.Forwarded
-	(*Unsent)(nil),       // 15: unidose.Unsent
-	(*Resolve)(nil),      // 16: unidose.Resolve
-	(*Placement)(nil),    // 17: unidose.Placement
-	(*ClockReading)(nil), // 18: unidose.ClockReading
-	(*MoveStep)(nil),     // 19: unidose.MoveStep
-	(*Events)(nil),       // 20: unidose.Events
-	(*Testimony)(nil),    // 21: unidose.Testimony
-	(*ReplayStep)(nil),   // 22: unidose.ReplayStep
-	(*Evidence)(nil),     // 23: unidose.Evidence
-	(*Closure)(nil),      // 24: unidose.Closure
-	(*ConfirmTime)(nil),  // 25: unidose.ConfirmTime
-	(*Fence)(nil),        // 26: unidose.Fence
-	(*Revocations)(nil),  // 27: unidose.Revocations
-	(*Tokens)(nil),       // 28: unidose.Tokens
+	(Section_Kind)(0),    // 0: unidose.Section.Kind
+	(*Entry)(nil),        // 1: unidose.Entry
+	(*FirstWindow)(nil),  // 2: unidose.FirstWindow
+	(*Comparison)(nil),   // 3: unidose.Comparison
+	(*Digest)(nil),       // 4: unidose.Digest
+	(*Settings)(nil),     // 5: unidose.Settings
+	(*Proposal)(nil),     // 6: unidose.Proposal
+	(*Section)(nil),      // 7: unidose.Section
+	(*Command)(nil),      // 8: unidose.Command
+	(*Act)(nil),          // 9: unidose.Act
+	(*Admit)(nil),        // 10: unidose.Admit
+	(*Cancel)(nil),       // 11: unidose.Cancel
+	(*Reply)(nil),        // 12: unidose.Reply
+	(*BadReply)(nil),     // 13: unidose.BadReply
+	(*OpenEpoch)(nil),    // 14: unidose.OpenEpoch
+	(*CloseEpoch)(nil),   // 15: unidose.CloseEpoch
+	(*Forwarded)(nil),    // 16: unidose.Forwarded
+	(*Unsent)(nil),       // 17: unidose.Unsent
+	(*Resolve)(nil),      // 18: unidose.Resolve
+	(*Placement)(nil),    // 19: unidose.Placement
+	(*ClockReading)(nil), // 20: unidose.ClockReading
+	(*MoveStep)(nil),     // 21: unidose.MoveStep
+	(*Events)(nil),       // 22: unidose.Events
+	(*Testimony)(nil),    // 23: unidose.Testimony
+	(*ReplayStep)(nil),   // 24: unidose.ReplayStep
+	(*Evidence)(nil),     // 25: unidose.Evidence
+	(*Closure)(nil),      // 26: unidose.Closure
+	(*ConfirmTime)(nil),  // 27: unidose.ConfirmTime
+	(*Fence)(nil),        // 28: unidose.Fence
+	(*Revocations)(nil),  // 29: unidose.Revocations
+	(*Tokens)(nil),       // 30: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
-	4,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	17, // 1: unidose.Entry.placement:type_name -> unidose.Placement
-	1,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	18, // 3: unidose.Entry.clocks:type_name -> unidose.ClockReading
-	5,  // 4: unidose.Entry.proposals:type_name -> unidose.Proposal
-	3,  // 5: unidose.Entry.decided:type_name -> unidose.Digest
-	2,  // 6: unidose.Entry.comparison:type_name -> unidose.Comparison
-	6,  // 7: unidose.Proposal.commands:type_name -> unidose.Command
-	8,  // 8: unidose.Command.admit:type_name -> unidose.Admit
-	10, // 9: unidose.Command.reply:type_name -> unidose.Reply
-	11, // 10: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	12, // 11: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	13, // 12: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	14, // 13: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	15, // 14: unidose.Command.unsent:type_name -> unidose.Unsent
-	16, // 15: unidose.Command.resolve:type_name -> unidose.Resolve
-	7,  // 16: unidose.Command.act:type_name -> unidose.Act
-	19, // 17: unidose.Command.move:type_name -> unidose.MoveStep
-	20, // 18: unidose.Command.events:type_name -> unidose.Events
-	21, // 19: unidose.Command.testimony:type_name -> unidose.Testimony
-	22, // 20: unidose.Command.replay:type_name -> unidose.ReplayStep
-	23, // 21: unidose.Command.evidence:type_name -> unidose.Evidence
-	24, // 22: unidose.Command.closure:type_name -> unidose.Closure
-	9,  // 23: unidose.Command.cancel:type_name -> unidose.Cancel
-	4,  // 24: unidose.Act.change_settings:type_name -> unidose.Settings
-	25, // 25: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	26, // 26: unidose.Act.unfence:type_name -> unidose.Fence
-	27, // 27: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	28, // 28: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	19, // 29: unidose.Act.move:type_name -> unidose.MoveStep
-	22, // 30: unidose.Act.replay:type_name -> unidose.ReplayStep
-	10, // 31: unidose.Resolve.reply:type_name -> unidose.Reply
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
+	19, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
+	20, // 3: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	6,  // 4: unidose.Entry.proposals:type_name -> unidose.Proposal
+	4,  // 5: unidose.Entry.decided:type_name -> unidose.Digest
+	3,  // 6: unidose.Entry.comparison:type_name -> unidose.Comparison
+	7,  // 7: unidose.Proposal.sections:type_name -> unidose.Section
+	0,  // 8: unidose.Section.kind:type_name -> unidose.Section.Kind
+	10, // 9: unidose.Command.admit:type_name -> unidose.Admit
+	12, // 10: unidose.Command.reply:type_name -> unidose.Reply
+	13, // 11: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	14, // 12: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	15, // 13: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	16, // 14: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	17, // 15: unidose.Command.unsent:type_name -> unidose.Unsent
+	18, // 16: unidose.Command.resolve:type_name -> unidose.Resolve
+	9,  // 17: unidose.Command.act:type_name -> unidose.Act
+	21, // 18: unidose.Command.move:type_name -> unidose.MoveStep
+	22, // 19: unidose.Command.events:type_name -> unidose.Events
+	23, // 20: unidose.Command.testimony:type_name -> unidose.Testimony
+	24, // 21: unidose.Command.replay:type_name -> unidose.ReplayStep
+	25, // 22: unidose.Command.evidence:type_name -> unidose.Evidence
+	26, // 23: unidose.Command.closure:type_name -> unidose.Closure
+	11, // 24: unidose.Command.cancel:type_name -> unidose.Cancel
+	5,  // 25: unidose.Act.change_settings:type_name -> unidose.Settings
+	27, // 26: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	28, // 27: unidose.Act.unfence:type_name -> unidose.Fence
+	29, // 28: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	30, // 29: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	21, // 30: unidose.Act.move:type_name -> unidose.MoveStep
+	24, // 31: unidose.Act.replay:type_name -> unidose.ReplayStep
+	12, // 32: unidose.Resolve.reply:type_name -> unidose.Reply
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2164,7 +2302,7 @@ func file_log_proto_init() {
 	file_tokens_proto_init()
 	file_trail_proto_init()
 	file_witness_proto_init()
-	file_log_proto_msgTypes[6].OneofWrappers = []any{
+	file_log_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_Admit)(nil),
 		(*Command_Reply)(nil),
 		(*Command_BadReply)(nil),
@@ -2182,7 +2320,7 @@ func file_log_proto_init() {
 		(*Command_Closure)(nil),
 		(*Command_Cancel)(nil),
 	}
-	file_log_proto_msgTypes[7].OneofWrappers = []any{
+	file_log_proto_msgTypes[8].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
 		(*Act_ConfirmTime)(nil),
 		(*Act_Unfence)(nil),
@@ -2193,19 +2331,20 @@ func file_log_proto_init() {
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[13].OneofWrappers = []any{}
+	file_log_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   17,
+			NumEnums:      1,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_log_proto_goTypes,
 		DependencyIndexes: file_log_proto_depIdxs,
+		EnumInfos:         file_log_proto_enumTypes,
 		MessageInfos:      file_log_proto_msgTypes,
 	}.Build()
 	File_log_proto = out.File

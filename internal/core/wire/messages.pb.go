@@ -771,6 +771,8 @@ type ToShim struct {
 	Votes []*Vote `protobuf:"bytes,8,rep,name=votes,proto3" json:"votes,omitempty"`
 	// Reports that are now committed.
 	Committed []uint64 `protobuf:"fixed64,9,rep,packed,name=committed,proto3" json:"committed,omitempty"`
+	// The replies of those reports that the shim must report again, with their calls' whole ids.
+	Unplaced []*Unplaced `protobuf:"bytes,14,rep,name=unplaced,proto3" json:"unplaced,omitempty"`
 	// How far this replica has applied, as in a Point and a Lineage. They are not nested,
 	// which would cost every vote an allocation at each end.
 	Stretch   uint64 `protobuf:"fixed64,10,opt,name=stretch,proto3" json:"stretch,omitempty"`
@@ -889,6 +891,13 @@ func (x *ToShim) GetVotes() []*Vote {
 func (x *ToShim) GetCommitted() []uint64 {
 	if x != nil {
 		return x.Committed
+	}
+	return nil
+}
+
+func (x *ToShim) GetUnplaced() []*Unplaced {
+	if x != nil {
+		return x.Unplaced
 	}
 	return nil
 }
@@ -1153,9 +1162,10 @@ func (x *FromShim) GetClockMs() int64 {
 
 // Report is commands that a shim keeps until it hears that they are committed.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The replica fills in their source.
+	Sections      []*Section `protobuf:"bytes,3,rep,name=sections,proto3" json:"sections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,11 +1207,72 @@ func (x *Report) GetId() uint64 {
 	return 0
 }
 
-func (x *Report) GetCommands() []*Command {
+func (x *Report) GetSections() []*Section {
 	if x != nil {
-		return x.Commands
+		return x.Sections
 	}
 	return nil
+}
+
+// Unplaced is the short name of a reply's call, which found no attempt that is out. See batch.CallName.
+type Unplaced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      uint64                 `protobuf:"varint,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unplaced) Reset() {
+	*x = Unplaced{}
+	mi := &file_messages_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unplaced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unplaced) ProtoMessage() {}
+
+func (x *Unplaced) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unplaced.ProtoReflect.Descriptor instead.
+func (*Unplaced) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Unplaced) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Unplaced) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Unplaced) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // Journal is a shim's file of what it had to report, and had not heard committed.
@@ -1216,7 +1287,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1299,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1312,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{10}
+	return file_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Journal) GetVersion() uint32 {
@@ -1275,7 +1346,7 @@ type Journal_Cell struct {
 
 func (x *Journal_Cell) Reset() {
 	*x = Journal_Cell{}
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1358,7 @@ func (x *Journal_Cell) String() string {
 func (*Journal_Cell) ProtoMessage() {}
 
 func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1371,7 @@ func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal_Cell.ProtoReflect.Descriptor instead.
 func (*Journal_Cell) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{10, 0}
+	return file_messages_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Journal_Cell) GetName() string {
@@ -1391,7 +1462,7 @@ const file_messages_proto_rawDesc = "" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\x93\x05\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xc2\x05\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1401,7 +1472,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x04open\x18\x06 \x01(\bR\x04open\x12\x14\n" +
 	"\x05first\x18\a \x01(\x04R\x05first\x12#\n" +
 	"\x05votes\x18\b \x03(\v2\r.unidose.VoteR\x05votes\x12\x1c\n" +
-	"\tcommitted\x18\t \x03(\x06R\tcommitted\x12\x18\n" +
+	"\tcommitted\x18\t \x03(\x06R\tcommitted\x12-\n" +
+	"\bunplaced\x18\x0e \x03(\v2\x11.unidose.UnplacedR\bunplaced\x12\x18\n" +
 	"\astretch\x18\n" +
 	" \x01(\x06R\astretch\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x1a\n" +
@@ -1432,10 +1504,14 @@ const file_messages_proto_rawDesc = "" +
 	"\thears_you\x18\x04 \x01(\bR\bhearsYou\x12\x12\n" +
 	"\x04able\x18\x14 \x01(\bR\x04able\x12\x17\n" +
 	"\aecho_us\x18F \x01(\x03R\x06echoUs\x12\x1a\n" +
-	"\bclock_ms\x18\xb4\x01 \x01(\x03R\aclockMs\"F\n" +
+	"\bclock_ms\x18\xb4\x01 \x01(\x03R\aclockMs\"L\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12,\n" +
-	"\bcommands\x18\x02 \x03(\v2\x10.unidose.CommandR\bcommands\"\xba\x01\n" +
+	"\bsections\x18\x03 \x03(\v2\x10.unidose.SectionR\bsectionsJ\x04\b\x02\x10\x03\"T\n" +
+	"\bUnplaced\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xba\x01\n" +
 	"\aJournal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1458,7 +1534,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_messages_proto_goTypes = []any{
 	(*PeerMessage)(nil),   // 0: unidose.PeerMessage
 	(*Synced)(nil),        // 1: unidose.Synced
@@ -1470,38 +1546,41 @@ var file_messages_proto_goTypes = []any{
 	(*Relay)(nil),         // 7: unidose.Relay
 	(*FromShim)(nil),      // 8: unidose.FromShim
 	(*Report)(nil),        // 9: unidose.Report
-	(*Journal)(nil),       // 10: unidose.Journal
-	(*Journal_Cell)(nil),  // 11: unidose.Journal.Cell
-	(*Proposal)(nil),      // 12: unidose.Proposal
-	(*Digest)(nil),        // 13: unidose.Digest
-	(*Point)(nil),         // 14: unidose.Point
-	(*Vote)(nil),          // 15: unidose.Vote
-	(*Reply)(nil),         // 16: unidose.Reply
-	(*Command)(nil),       // 17: unidose.Command
+	(*Unplaced)(nil),      // 10: unidose.Unplaced
+	(*Journal)(nil),       // 11: unidose.Journal
+	(*Journal_Cell)(nil),  // 12: unidose.Journal.Cell
+	(*Proposal)(nil),      // 13: unidose.Proposal
+	(*Digest)(nil),        // 14: unidose.Digest
+	(*Point)(nil),         // 15: unidose.Point
+	(*Vote)(nil),          // 16: unidose.Vote
+	(*Reply)(nil),         // 17: unidose.Reply
+	(*Section)(nil),       // 18: unidose.Section
+	(*Command)(nil),       // 19: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
-	12, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
+	13, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
 	2,  // 1: unidose.PeerMessage.heartbeat:type_name -> unidose.Heartbeat
-	13, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
+	14, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
 	1,  // 3: unidose.PeerMessage.synced:type_name -> unidose.Synced
-	13, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
+	14, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
 	4,  // 5: unidose.Heartbeat.syncs:type_name -> unidose.Range
 	4,  // 6: unidose.Heartbeat.cost:type_name -> unidose.Range
 	3,  // 7: unidose.Heartbeat.majority:type_name -> unidose.Majority
-	14, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
-	13, // 9: unidose.Heartbeat.acted:type_name -> unidose.Digest
-	15, // 10: unidose.ToShim.votes:type_name -> unidose.Vote
-	7,  // 11: unidose.ToShim.relays:type_name -> unidose.Relay
-	16, // 12: unidose.Relay.reply:type_name -> unidose.Reply
-	9,  // 13: unidose.FromShim.reports:type_name -> unidose.Report
-	17, // 14: unidose.Report.commands:type_name -> unidose.Command
-	11, // 15: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	17, // 16: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
+	14, // 9: unidose.Heartbeat.acted:type_name -> unidose.Digest
+	16, // 10: unidose.ToShim.votes:type_name -> unidose.Vote
+	10, // 11: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
+	7,  // 12: unidose.ToShim.relays:type_name -> unidose.Relay
+	17, // 13: unidose.Relay.reply:type_name -> unidose.Reply
+	9,  // 14: unidose.FromShim.reports:type_name -> unidose.Report
+	18, // 15: unidose.Report.sections:type_name -> unidose.Section
+	12, // 16: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	19, // 17: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -1518,7 +1597,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,10 +39,10 @@ var plantedBugs = []plantedBug{
 		"new(c.epoch.next - 1)", "new(max(c.epoch.next, 2) - 2)"},
 	{"a call is issued from an uncommitted entry", "internal/core/replica/apply.go",
 		"a.index < r.status.GetCommit() &&", "a.index < r.log.last().index &&"},
-	{"a reply is used before it is committed", "internal/core/replica/shims.go",
+	{"a reply is used before it is committed", "internal/core/replica/reports.go",
 		"p.reports[report.Id] = true", `p.reports[report.Id] = true
-			if report.Commands[0].GetReply() != nil {
-				r.engine.Apply(report.Commands[0])
+			if len(report.Sections) > 0 && report.Sections[0].Kind == wire.Section_REPLIES {
+				r.engine.ApplySections(report.Sections[:1], nil)
 			}`},
 	{"an entry is acknowledged before its sync", "internal/core/replica/raft.go",
 		"l.held = append(l.held, response)", `if response.GetTo() != r.ID {
@@ -202,10 +202,12 @@ var plantedBugs = []plantedBug{
 		"c.relay(id, message.Relays)", ""},
 	{"only the latest shim that was asked to settle is believed", "internal/core/engine/doubt.go",
 		"binding.Settlers = append(binding.Settlers, system.Shim)", "binding.Settlers = []string{system.Shim}"},
+	{"a reply that the cell could not place is forgotten", "internal/core/shim/outbox.go",
+		"o.repeatWhole(committed, unplaced)", ""},
 	{"a lane's length is never counted down", "internal/core/engine/lane.go",
 		"l.claims--", ""},
 	{"a report's room is never given back", "internal/core/replica/propose.go",
-		"r.proposer.reported -= len(item.report.Commands)", ""},
+		"r.proposer.reported -= roomFor(item.report)", ""},
 	{"a shim skips the votes to settle", "internal/core/shim/tally.go",
 		"c.shim.send(c, e.next, winner)", "if len(winner.Request) > 0 { c.shim.send(c, e.next, winner) }"},
 	{"a replay passes over the parked orders", "internal/core/engine/trace.go",

@@ -123,6 +123,9 @@ func (r *replicaNode) flush() {
 	}
 	for _, out := range effects.Shims {
 		shim := r.w.shim(out.To)
+		if len(out.Message.Unplaced) > 0 {
+			r.w.reached["reply sent back for its id"]++
+		}
 		if r.lying && len(out.Message.Votes) > 0 {
 			out.Message.Votes, r.wrongVoteStands = falsify(out.Message.Votes), true
 		}

@@ -92,8 +92,10 @@ func (s *shimNode) flush() {
 	}
 	for _, out := range effects.Replicas {
 		r := w.cells[out.Cell].replicas[out.To-1]
-		if w.trace != nil && len(out.Message.Reports) > 0 {
-			w.logf("%s reports to %s %v", s, r, out.Message.Reports)
+		for _, report := range out.Message.Reports {
+			if w.trace != nil {
+				w.logf("%s reports %d to %s %v", s, report.Id, r, wire.CommandsOf(report.Sections))
+			}
 		}
 		send(s.process, r.process, out.Message, func(m *wire.FromShim) { r.core.FromShim(s.name, s.system.name, m) })
 	}

@@ -4,13 +4,13 @@ import (
 	"log/slog"
 	"time"
 
-	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // refusalLogInterval keeps a stranger from filling the log. Every refusal is counted.
 const refusalLogInterval = time.Second
 
-func (n *Node) logRefusals(refused []replica.RefusedReport) {
+func (n *Node) logRefusals(refused []engine.RefusedReport) {
 	if len(refused) == 0 || time.Since(n.refusalLoggedAt) < refusalLogInterval {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +64,8 @@ type Cell struct {
 	Machines [5]Machine
 	// Stamps has each entry carry Now as the leader's clock.
 	Stamps bool
+	// Leftovers are those of the last proposal.
+	Leftovers engine.Leftovers
 
 	t     testing.TB
 	name  string
@@ -114,7 +117,13 @@ func (c *Cell) restore() *engine.Engine {
 // Commit applies an entry with one command.
 func (c *Cell) Commit(command *wire.Command) engine.Receipt {
 	c.t.Helper()
-	return c.commit(&wire.Entry{Proposals: []*wire.Proposal{{Commands: []*wire.Command{command}}}})
+	return c.CommitSections(wire.SectionsOf(command))
+}
+
+// CommitSections applies an entry with one proposal, and returns the last receipt.
+func (c *Cell) CommitSections(sections []*wire.Section) engine.Receipt {
+	c.t.Helper()
+	return c.commit(&wire.Entry{Proposals: []*wire.Proposal{{Sections: sections}}})
 }
 
 // Found applies an entry that brings a placement.
@@ -193,7 +202,7 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 // apply gives the engine a copy of the entry, as a log would.
 func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Receipt) {
 	data := wire.EncodeEntry(original)
-	entry, err := new(wire.EntryDecoder).Decode(data)
+	entry, err := wire.DecodeEntry(data)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -201,8 +210,9 @@ func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Rec
 	e.Begin(entry)
 	e.HashEntry(data)
 	for _, proposal := range entry.Proposals {
-		for _, command := range proposal.Commands {
-			receipt = e.Apply(command)
+		c.Leftovers = e.ApplySections(proposal.Sections, func(r engine.Receipt) { receipt = r })
+		for i := range c.Leftovers.Unplaced {
+			c.Leftovers.Unplaced[i].Shim = strings.Clone(c.Leftovers.Unplaced[i].Shim)
 		}
 	}
 	e.End()

@@ -7,6 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // extremes are where arithmetic goes wrong.
@@ -39,10 +42,30 @@ func (f filler) fill(message protoreflect.Message, depth int) {
 			message.Set(field, f.value(field, message.NewField(field), depth))
 		}
 	}
+	if section, is := message.Interface().(*wire.Section); is && f.IntN(4) > 0 {
+		f.pack(section)
+	}
 }
 
+// pack gives a section items that can be read, since random bytes would seldom get any further.
+func (f filler) pack(section *wire.Section) {
+	var b wire.Batch
+	if command := new(wire.Command); f.IntN(8) > 0 {
+		f.fill(command.ProtoReflect(), 1)
+		b.Add(command)
+	} else {
+		b.AddReply(batch.Reply{Call: batch.NameCall(f.extreme(), f.extreme(), f.extreme(), f.word()), Body: []byte(f.word())})
+	}
+	packed := b.Take()[0]
+	section.Kind, section.Items = packed.Kind, packed.Items
+}
+
+func (f filler) extreme() uint64 { return extremes[f.IntN(len(extremes))] }
+
+func (f filler) word() string { return f.words[f.IntN(len(f.words))] }
+
 func (f filler) value(field protoreflect.FieldDescriptor, blank protoreflect.Value, depth int) protoreflect.Value {
-	number, word := extremes[f.IntN(len(extremes))], f.words[f.IntN(len(f.words))]
+	number, word := f.extreme(), f.word()
 	switch blank.Interface().(type) {
 	case bool:
 		return protoreflect.ValueOf(f.IntN(2) == 0)
