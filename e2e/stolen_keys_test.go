@@ -64,7 +64,7 @@ func hold(conn *transport.Conn) {
 	defer ended.Store(true)
 	go func() {
 		for ; !ended.Load(); time.Sleep(50 * time.Millisecond) {
-			conn.Send(&wire.Vote{})
+			conn.Send(&wire.Reply{})
 		}
 	}()
 	for conn.Receive(&unread{}) == nil {
@@ -72,7 +72,7 @@ func hold(conn *transport.Conn) {
 }
 
 // unread takes any message.
-type unread struct{ wire.Vote }
+type unread struct{ wire.Reply }
 
 func (*unread) UnmarshalVT([]byte) error { return nil }
 

@@ -116,7 +116,7 @@ func (c *cell[R]) want(id, state string) {
 func (c *cell[R]) wantSent(system string, requests ...string) {
 	c.t.Helper()
 	var got []string
-	for _, vote := range c.engine.Epoch(system).Stream {
+	for _, vote := range c.engine.Epoch(system).Stream() {
 		got = append(got, string(vote.Request))
 	}
 	if !slices.Equal(got, requests) {

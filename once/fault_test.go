@@ -32,7 +32,7 @@ func TestOneTenantsFaultsDoNotHaltTheCell(t *testing.T) {
 	c.apply(&wire.Entry{}, admits...)
 	for range 8 { // The calls go out some hundreds at a time.
 		replies = nil
-		for _, vote := range c.engine.Epoch("bank").Stream {
+		for _, vote := range c.engine.Epoch("bank").Stream() {
 			replies = append(replies, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(yes)}}})
 		}
 		c.apply(&wire.Entry{}, replies...)
@@ -41,7 +41,7 @@ func TestOneTenantsFaultsDoNotHaltTheCell(t *testing.T) {
 		t.Fatalf("after %d faults of one tenant, the cell is halted: %s", c.engine.OpenIncidents(), halt)
 	}
 	c.commit(&wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Tenant: "other", Id: "1", Request: []byte(`{"Cents":5}`)}}})
-	for _, vote := range c.engine.Epoch("bank").Stream[len(replies):] {
+	for _, vote := range c.engine.Epoch("bank").Stream()[len(replies):] {
 		c.commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(yes)}}})
 	}
 	record := &wire.Task{}

@@ -26,13 +26,13 @@ func TestABacklogOfLongCallsIsSentAFewMegabytesAtATime(t *testing.T) {
 
 	for sent := 0; sent < tasks; {
 		epoch := c.engine.Epoch("fraud")
-		votes := epoch.Stream
+		votes := epoch.Stream()
 		if len(votes) == 0 || epoch.SizeVT() > mostBytes {
 			t.Fatalf("after %d calls the stream has %d, of %d bytes", sent, len(votes), epoch.SizeVT())
 		}
 		sent += len(votes)
 		c.commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "fraud", Nonce: 1, Through: uint64(sent)}}})
-		if more := len(c.engine.Epoch("fraud").Stream); more > 0 {
+		if more := len(c.engine.Epoch("fraud").Stream()); more > 0 {
 			t.Fatalf("%d more calls were bound before any reply", more)
 		}
 		var replies []*wire.Command

@@ -46,7 +46,7 @@ func TestNeitherOfTwoSideBySideCallsCarriesADeadline(t *testing.T) {
 		return nil
 	})
 	c.submit("1", transfer{"a", "b", 5})
-	if votes := c.engine.Epoch("bank").Stream; len(votes) != 2 || votes[0].DeadlineMs != 0 || votes[1].DeadlineMs != 0 {
+	if votes := c.engine.Epoch("bank").Stream(); len(votes) != 2 || votes[0].DeadlineMs != 0 || votes[1].DeadlineMs != 0 {
 		t.Errorf("the votes are %v", votes)
 	}
 }
@@ -59,7 +59,7 @@ func TestATaskFailsIfItsSideBySideCallsAreHeldUpForAWholeDeadline(t *testing.T) 
 	})
 	c.submit("1", transfer{"a", "b", 5})
 	staleMS := c.engine.NowMS() + c.engine.Settings().DeadlineMs
-	if votes := c.engine.Epoch("bank").Stream; votes[0].StaleMs != staleMS || votes[1].StaleMs != staleMS {
+	if votes := c.engine.Epoch("bank").Stream(); votes[0].StaleMs != staleMS || votes[1].StaleMs != staleMS {
 		t.Fatalf("the votes are %v, and are not stale at %d", votes, staleMS)
 	}
 	c.wait(hourMS)
@@ -89,7 +89,7 @@ func TestALaneIsAskedAboutInTurnIfItsTasksHaveAnotherCallToSend(t *testing.T) {
 	}
 	reopen(3, true)
 	c.reply("19", debit, "")
-	votes := c.engine.Epoch("bank").Stream
+	votes := c.engine.Epoch("bank").Stream()
 	if last := votes[len(votes)-1].Call; last != engine.AttemptID(c.record("18"), debit.Name(), 1) {
 		t.Errorf("the last question is about %s", last)
 	}

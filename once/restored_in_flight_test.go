@@ -18,8 +18,8 @@ func (r *region) answer() {
 	for _, name := range r.Names() {
 		c := r.cells[name]
 		epoch := proto.CloneOf(c.engine.Epoch("bank"))
-		c.commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "bank", Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream))}}})
-		for _, vote := range epoch.Stream {
+		c.commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "bank", Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream()))}}})
+		for _, vote := range epoch.Stream() {
 			r.t.Logf("  %s sends %s", name, vote.Call)
 			trace := r.traceOf(vote.Call)
 			if slices.ContainsFunc(trace.Attempts, func(made *wire.Evidence) bool { return engine.CallName(made.Call) == engine.CallName(vote.Call) }) {
@@ -84,7 +84,7 @@ func playInFlight(t *testing.T, random *rand.Rand, restored []string) {
 	for _, name := range r.Names() {
 		_ = r.mover(1000).Undo(t.Context(), name) // Most have no move to undo.
 	}
-	for r.owner().engine.InFlight() > 0 && len(r.owner().engine.Epoch("bank").Stream) > 0 {
+	for r.owner().engine.InFlight() > 0 && len(r.owner().engine.Epoch("bank").Stream()) > 0 {
 		r.answer()
 	}
 	cents := int64(0)

@@ -153,7 +153,7 @@ func playMovesAndRestores(t *testing.T, random *rand.Rand, anyCell bool) {
 			payments[payment.To]++
 			t.Logf("%s pays %v in %s", id, payment, r.owner().name)
 			epoch := r.owner().engine.Epoch("bank") // Its stream is cleared of the earlier payments' votes.
-			r.owner().commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "bank", Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream))}}})
+			r.owner().commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "bank", Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream()))}}})
 			r.traces = append(r.traces, pay(r.owner(), id, payment, debit, credit))
 			if r.owner().wantNotes(id, notes); t.Failed() {
 				return

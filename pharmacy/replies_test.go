@@ -23,7 +23,7 @@ func FuzzReplies(f *testing.F) {
 			Listed   bool
 			MaxDaily int64 `json:"max_daily"`
 		}
-		if asked := len(c.Epoch("cabinet").Stream) > 0; asked && (json.Unmarshal([]byte(listing), &drug) != nil || !drug.Listed || drug.MaxDaily < 1) {
+		if asked := len(c.Epoch("cabinet").Stream()) > 0; asked && (json.Unmarshal([]byte(listing), &drug) != nil || !drug.Listed || drug.MaxDaily < 1) {
 			t.Fatalf("the cabinet was called on the word %q", listing)
 		}
 		c.Reply("cabinet", "o1", release)

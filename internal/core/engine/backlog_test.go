@@ -38,7 +38,7 @@ func (b *backlog) apply(command *wire.Command) {
 
 func (b *backlog) answer(system, reply string) {
 	epoch := b.Epoch(system)
-	for _, vote := range epoch.Stream {
+	for _, vote := range epoch.Stream() {
 		b.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: system, Nonce: 1, Through: epoch.Forwarded + 1}}})
 		b.apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(reply)}}})
 	}

@@ -77,12 +77,12 @@ func TestABadReplyIsAskedForEverMoreRarelyEvenIfItWasEndless(t *testing.T) {
 		var asked []int
 		for tick := 1; tick < 60; tick++ {
 			c.Open("cabinet", et.Settle)
-			if len(c.Epoch("cabinet").Stream) == 0 {
+			if len(c.Epoch("cabinet").Stream()) == 0 {
 				c.Tick(100 * time.Millisecond)
 			}
-			if len(c.Epoch("cabinet").Stream) > 0 {
+			if len(c.Epoch("cabinet").Stream()) > 0 {
 				asked = append(asked, tick)
-				if !c.Epoch("cabinet").Stream[0].Apart {
+				if !c.Epoch("cabinet").Stream()[0].Apart {
 					t.Error("it was asked for on the socket that other replies need")
 				}
 				badReply(c, "cabinet", "o1", &wire.BadReply{})
@@ -99,7 +99,7 @@ func TestAQuestionThatGotNoAnswerIsNextAskedApart(t *testing.T) {
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
 	for _, apart := range []bool{false, true, true} {
 		c.Open("cabinet", et.Settle)
-		if stream := c.Epoch("cabinet").Stream; len(stream) != 1 || stream[0].Apart != apart {
+		if stream := c.Epoch("cabinet").Stream(); len(stream) != 1 || stream[0].Apart != apart {
 			t.Fatalf("the votes are %v, want one question with apart %v", stream, apart)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // loseBatch begins a new epoch, and voids the newest call, which is asked about alone.
@@ -14,14 +15,14 @@ func loseBatch(t *testing.T, c *et.Cell, ids []string) (apart []string) {
 	t.Helper()
 	newest, rest := ids[len(ids)-1], ids[:len(ids)-1]
 	c.Open("cabinet", et.Ordered|et.Settle)
-	if !c.Epoch("cabinet").Stream[0].Apart {
+	if !c.Epoch("cabinet").Stream()[0].Apart {
 		t.Fatal("the newest call's answer may have stopped the last connection, and is asked for with the calls")
 	}
 	c.WantSent("cabinet", "settle "+newest)
 	c.Reply("cabinet", newest, et.Void)
 	for _, id := range rest {
-		isApart := func(vote *wire.Vote) bool { return vote.Apart && vote.Call == c.Call("cabinet", id, 1) }
-		if slices.ContainsFunc(c.Epoch("cabinet").Stream, isApart) {
+		isApart := func(vote *batch.Vote) bool { return vote.Apart && vote.Call == c.Call("cabinet", id, 1) }
+		if slices.ContainsFunc(c.Epoch("cabinet").Stream(), isApart) {
 			apart = append(apart, id)
 		}
 	}

@@ -157,17 +157,16 @@ func (c *call) bind(request []byte) {
 	if c.state() == probing {
 		e.noteProbe(c.system)
 	}
-	e.vote(c, request, false)
+	e.vote(c, batch.Vote{Request: request, StaleMs: c.staleMS()})
 	e.wakeBehind(&c.claim)
 }
 
 // vote asks the system's shim to make the call or, with no request, to settle it.
-func (e *Engine) vote(c *call, request []byte, apart bool) {
+func (e *Engine) vote(c *call, vote batch.Vote) {
 	e.assert(c.system.Open && e.Halt() == "", "a vote is cast only in an open epoch of a cell that is not halted")
-	vote := &wire.Vote{Call: c.attemptID(), Request: request, Apart: apart}
-	c.system.Stream = append(c.system.Stream, vote)
-	c.system.streamBytes += len(request)
-	e.table.digest.add(vote.Call, request)
+	vote.Call = c.attemptID()
+	c.system.addVote(vote)
+	e.table.digest.add(vote.Call, vote.Request)
 }
 
 // overtake tells the calls ahead in the lane that this one was performed.

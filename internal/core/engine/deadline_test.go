@@ -18,15 +18,15 @@ func handBackLate(c *et.Cell, id string, number uint64) {
 func TestOnlyTheVoteForTheDoseCarriesTheDeadline(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o", "p", "d"), et.Controlled)
-	if got, want := c.Epoch("cabinet").Stream[0].DeadlineMs, c.Now.Add(et.Deadline).UnixMilli(); got != want {
+	if got, want := c.Epoch("cabinet").Stream()[0].DeadlineMs, c.Now.Add(et.Deadline).UnixMilli(); got != want {
 		t.Errorf("the vote for the dose has the deadline %d, want %d", got, want)
 	}
-	if c.Epoch("cabinet").Stream[0].StaleMs != 0 {
+	if c.Epoch("cabinet").Stream()[0].StaleMs != 0 {
 		t.Error("the vote for the dose could close the cabinet's epoch")
 	}
 	c.Reply("cabinet", "o", et.Released)
 	for _, system := range []string{"billing", "register"} {
-		if vote := c.Epoch(system).Stream[0]; vote.DeadlineMs != 0 || vote.StaleMs != 0 {
+		if vote := c.Epoch(system).Stream()[0]; vote.DeadlineMs != 0 || vote.StaleMs != 0 {
 			t.Errorf("the call to %s could be held back, though the dose has left", system)
 		}
 	}

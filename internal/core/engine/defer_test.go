@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 func deferBilling(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 1000 }
@@ -35,7 +36,7 @@ func release(c *et.Cell, ids ...string) {
 
 // bill answers the calls that must be billing's next.
 func bill(c *et.Cell, ids ...string) {
-	stream := c.Epoch("billing").Stream
+	stream := c.Epoch("billing").Stream()
 	c.WantSent("billing", ids...)
 	for _, vote := range stream {
 		c.ReplyTo(vote.Call, et.Done)
@@ -125,9 +126,9 @@ func TestParkedOrdersLeaveRoomForNewOnesAsTheyDrain(t *testing.T) {
 }
 
 // refuseAll is a gateway that says 502. It returns the votes.
-func refuseAll(c *et.Cell) []*wire.Vote {
+func refuseAll(c *et.Cell) []*batch.Vote {
 	epoch := c.Epoch("billing")
-	votes := epoch.Stream
+	votes := epoch.Stream()
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
 		System: "billing", Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(votes)),
 	}}})
@@ -146,7 +147,7 @@ func behindABadGateway(t *testing.T, abilities et.Abilities) (c *et.Cell, probes
 	}
 	c.Open("billing", abilities)
 	for ticks := range 160 {
-		if slices.ContainsFunc(refuseAll(c), func(vote *wire.Vote) bool { return len(vote.Request) > 0 }) {
+		if slices.ContainsFunc(refuseAll(c), func(vote *batch.Vote) bool { return len(vote.Request) > 0 }) {
 			probes = append(probes, ticks)
 		}
 		tick(c, 1)
@@ -172,8 +173,8 @@ func TestLostProbesBackOffAndHoldUpNeitherDosesNorOtherCalls(t *testing.T) {
 func TestASystemThatCanSettleIsBackToNormalWithinASecond(t *testing.T) {
 	c, _ := behindABadGateway(t, et.Settle)
 	for range 10 {
-		for epoch := c.Epoch("billing"); len(epoch.Stream) > 0; {
-			vote, body := epoch.Stream[0], et.Done
+		for epoch := c.Epoch("billing"); len(epoch.Stream()) > 0; {
+			vote, body := epoch.Stream()[0], et.Done
 			if len(vote.Request) == 0 {
 				body = et.Void
 			}

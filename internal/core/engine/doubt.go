@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // trySettle asks the system what became of a call in doubt, if it can be asked
@@ -22,7 +23,7 @@ func (e *Engine) trySettle(call *call) {
 // askIfDue is for a call in doubt, and has no regard for its lane.
 func (e *Engine) askIfDue(call *call, inBatch bool) {
 	system, binding := call.system, call.Binding
-	if binding.Stopped || !system.Open || !system.Settle || len(system.Stream) >= e.maxOut() || e.Halt() != "" {
+	if binding.Stopped || !system.Open || !system.Settle || system.votesKept() >= e.maxOut() || e.Halt() != "" {
 		return
 	}
 	early := call.mayAskEarly()
@@ -35,7 +36,7 @@ func (e *Engine) askIfDue(call *call, inBatch bool) {
 	if call.inGrace() {
 		return
 	}
-	e.vote(call, nil, call.isAskedApart(inBatch))
+	e.vote(call, batch.Vote{Apart: call.isAskedApart(inBatch)})
 	if inBatch {
 		binding.Batches++
 	}

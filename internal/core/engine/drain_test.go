@@ -55,7 +55,7 @@ func (q *queuedBilling) reply(call, body string) {
 // work lets one tick pass, in which billing performs up to that many calls.
 func (q *queuedBilling) work(calls int) {
 	epoch := q.Epoch("billing")
-	votes := epoch.Stream
+	votes := epoch.Stream()
 	q.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "billing", Nonce: 2, Through: epoch.Forwarded + uint64(len(votes))}}})
 	for _, vote := range votes {
 		if len(vote.Request) > 0 && q.drops != "" && strings.Contains(vote.Call, q.drops) {

@@ -25,11 +25,8 @@ type system struct {
 	totals
 	// needers counts its needed calls by their tenants.
 	needers fair.Share
-	// streamBytes is the length of the requests in its epoch's stream.
-	streamBytes int
+	starts  voteStarts
 }
-
-func (s *system) nextNumber() uint64 { return s.Forwarded + uint64(len(s.Stream)) + 1 }
 
 func (s *system) unavailable() Outcome { return Outcome{Failed, s.Name + "_unavailable"} }
 
@@ -116,7 +113,7 @@ func (e *Engine) shut(system *system, doubt bool) {
 		return
 	}
 	e.noteLoss(system)
-	system.Open, system.Stream, system.streamBytes = false, nil, 0
+	system.Open, system.Votes, system.starts = false, nil, nil
 	for call := range e.callsTo(system) {
 		if call.counted.isAwaited() {
 			call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })
@@ -133,9 +130,7 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 		e.noteLostCalls(system)
 	}
 	if forwarded.Through > system.Forwarded && forwarded.Through < system.nextNumber() {
-		done := forwarded.Through - system.Forwarded
-		system.streamBytes -= requestBytes(system.Stream[:done])
-		system.Stream, system.Forwarded = system.Stream[done:], forwarded.Through
+		system.dropVotes(forwarded.Through)
 		system.Window, system.SureWindow = forwarded.Window, forwarded.SureWindow
 	}
 }

@@ -54,7 +54,7 @@ func wantHalt(t *testing.T, c *et.Cell, want string) {
 
 // answerOnlyVote returns the id of the call.
 func answerOnlyVote(c *et.Cell, system, id, body string) string {
-	stream := c.Epoch(system).Stream
+	stream := c.Epoch(system).Stream()
 	c.WantSent(system, id)
 	c.ReplyTo(stream[0].Call, body)
 	return stream[0].Call

@@ -8,6 +8,7 @@ import (
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/core/wire/wiretest"
 )
 
@@ -51,7 +52,7 @@ func FuzzRestoringMidFlightChangesNothing(f *testing.F) {
 		c := et.New(t, func(s *wire.Settings) { s.Total, s.MaxInFlight = seed%4 == 0, 24 })
 		type call struct {
 			system string
-			*wire.Vote
+			*batch.Vote
 		}
 		var out []call
 		for step := range 400 {
@@ -67,11 +68,11 @@ func FuzzRestoringMidFlightChangesNothing(f *testing.F) {
 				c.Open(system, et.Abilities(random.IntN(4)))
 			case draw < 65 || len(out) == 0:
 				epoch := c.Epoch(system)
-				for _, vote := range epoch.Stream {
+				for _, vote := range epoch.Stream() {
 					out = append(out, call{system, vote})
 				}
 				c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-					System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream)),
+					System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream())),
 				}}})
 			default:
 				i := random.IntN(len(out))

@@ -44,7 +44,7 @@ func askedAgainAfter(t *testing.T, countEvery int) (ticks int) {
 	c.Dispense(c.Order("other", "bob", "saline"))
 	tick(c, longCallTicks-1)
 	c.WantSent("cabinet", "settle lost")
-	for len(c.Epoch("cabinet").Stream) == 0 && ticks < 500 {
+	for len(c.Epoch("cabinet").Stream()) == 0 && ticks < 500 {
 		ticks++
 		c.Now = c.Now.Add(100 * time.Millisecond)
 		c.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(c.Now.UnixMilli()), Lagging: ticks%countEvery > 0})
@@ -52,7 +52,7 @@ func askedAgainAfter(t *testing.T, countEvery int) (ticks int) {
 	}
 	c.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(c.Now.UnixMilli() + 100)})
 	c.End()
-	if stream := c.Epoch("cabinet").Stream; len(stream) != 1 || len(stream[0].Request) > 0 {
+	if stream := c.Epoch("cabinet").Stream(); len(stream) != 1 || len(stream[0].Request) > 0 {
 		t.Fatalf("the cabinet was sent %v, want one question", stream)
 	}
 	return ticks

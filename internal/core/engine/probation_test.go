@@ -156,8 +156,8 @@ func TestABacklogGoesOutOnlyAsFastAsItsSystemsAnswer(t *testing.T) {
 		for _, command := range commands {
 			c.Apply(command)
 		}
-		if c.End(); len(c.Epoch("cabinet").Stream) != wantReleased {
-			t.Fatalf("%d doses are released, not %d", len(c.Epoch("cabinet").Stream), wantReleased)
+		if c.End(); len(c.Epoch("cabinet").Stream()) != wantReleased {
+			t.Fatalf("%d doses are released, not %d", len(c.Epoch("cabinet").Stream()), wantReleased)
 		}
 	}
 	reply := func(system, body string) *wire.Command {

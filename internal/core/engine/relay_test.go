@@ -17,7 +17,7 @@ func TestARelayedReplyAnswersNoCall(t *testing.T) {
 	a, b := owingCells(t, "o1")
 	move(t, a, b)
 	tick(b, 1)
-	report(b, &wire.Reply{Call: b.Epoch("billing").Stream[0].Call, Body: []byte(et.Done), RelayedBy: "a"})
+	report(b, &wire.Reply{Call: b.Epoch("billing").Stream()[0].Call, Body: []byte(et.Done), RelayedBy: "a"})
 	b.Want("o1", "pending")
 
 	b.Offer(b.Order("o2", "ann", "saline"))

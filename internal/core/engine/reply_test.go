@@ -63,7 +63,7 @@ func TestADoubtWaitsForAPersonIfItsSystemIgnoresSettle(t *testing.T) {
 	for range 10 {
 		c.Open("cabinet", et.Settle)
 		c.TimeOut()
-		for _, vote := range c.Epoch("cabinet").Stream {
+		for _, vote := range c.Epoch("cabinet").Stream() {
 			if len(vote.Request) > 0 {
 				t.Fatalf("%s was made, though nothing was proven", vote.Call)
 			}
@@ -97,7 +97,7 @@ func TestACallIsMadeAgainHoweverOftenItIsVoidAndProofOfAnyAttemptStillCounts(t *
 }
 
 func tickUntilAsked(c *et.Cell, system string) {
-	for ticks := 0; len(c.Epoch(system).Stream) == 0 && ticks < 100; ticks++ {
+	for ticks := 0; len(c.Epoch(system).Stream()) == 0 && ticks < 100; ticks++ {
 		tick(c, 1)
 	}
 }
@@ -133,7 +133,7 @@ func TestCallsThatTheirOwnShimNeverForwardedAreMadeAgainAtOnce(t *testing.T) {
 
 // awaitSettle opens a new epoch, and counts the ticks until its system is asked to settle.
 func awaitSettle(c *et.Cell) (ticks int) {
-	for c.Open("cabinet", et.Settle); len(c.Epoch("cabinet").Stream) == 0 && ticks < 100; ticks++ {
+	for c.Open("cabinet", et.Settle); len(c.Epoch("cabinet").Stream()) == 0 && ticks < 100; ticks++ {
 		c.Tick(0)
 	}
 	return ticks
@@ -157,7 +157,7 @@ func TestASecondDoubtLastsNoLongerInACellWhoseTicksLag(t *testing.T) {
 	c.ReplyTo(c.Call("cabinet", "o1", 1), et.Void)
 	c.Open("cabinet", et.Settle)
 	ticks := uint32(0)
-	for ; len(c.Epoch("cabinet").Stream) == 0 && ticks < 100; ticks++ {
+	for ; len(c.Epoch("cabinet").Stream()) == 0 && ticks < 100; ticks++ {
 		c.Now = c.Now.Add(100 * time.Millisecond)
 		c.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(c.Now.UnixMilli()), Lagging: ticks%4 > 0})
 		c.End()

@@ -40,7 +40,7 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 			epoch = e.retired[at]
 			e.retired = slices.Delete(e.retired, at, at+1)
 		}
-		e.systems = append(e.systems, &system{Name: name, Epoch: epoch, index: i, harmless: true, streamBytes: requestBytes(epoch.Stream)})
+		e.systems = append(e.systems, &system{Name: name, Epoch: epoch, index: i, harmless: true, starts: startsOf(epoch.Votes)})
 	}
 	for i, spec := range rules.Calls() {
 		e.calls = append(e.calls, declaredCall{spec, i, e.system(SystemOf(spec.Name))})

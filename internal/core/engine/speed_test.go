@@ -74,7 +74,7 @@ func BenchmarkAnOrder(b *testing.B) {
 		for system, reply := range replies {
 			epoch := e.Epoch(system)
 			var reports [slowestCall]wire.Batch
-			for i, vote := range epoch.Stream {
+			for i, vote := range epoch.Stream() {
 				at := (entry + quickestCall + rand.IntN(slowestCall-quickestCall)) % slowestCall
 				reports[at].AddReply(batch.Reply{Call: batch.NameCall(0, epoch.Nonce, epoch.Forwarded+1+uint64(i), vote.Call), Body: []byte(reply)})
 			}
@@ -87,7 +87,7 @@ func BenchmarkAnOrder(b *testing.B) {
 					due[at][i].Items = append(due[at][i].Items, report[0].Items...)
 				}
 			}
-			forwarded := &wire.Forwarded{System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream))}
+			forwarded := &wire.Forwarded{System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream()))}
 			e.Apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
 		}
 		b.StartTimer()

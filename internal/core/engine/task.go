@@ -156,7 +156,6 @@ func (t *Task) Send(index int, request []byte) {
 		}
 		call.RequestMark = mark
 		call.bind(request)
-		call.limitWait()
 	}
 	t.endStep()
 }

@@ -94,8 +94,9 @@ func (e *Engine) verifyCalls() {
 			}
 		}
 		e.assert(recount == system.totals && needers.Equal(&system.needers), "a system's totals equal a recount")
-		e.assert(system.streamBytes == requestBytes(system.Stream), "the length of a stream equals a recount")
-		e.assert(system.Open || len(system.Stream) == 0, "a closed epoch has no votes")
+		e.assert(slices.EqualFunc(system.starts, startsOf(system.Votes), func(kept, found int) bool { return kept-system.starts[0] == found }),
+			"the places of an epoch's votes equal a recount")
+		e.assert(system.Open || len(system.Votes) == 0, "a closed epoch has no votes")
 	}
 	e.assert(bound == len(e.bound) && bound == e.byNumber.count, "every bound call is out")
 	e.assert(stuck.Equal(&e.stuck), "each tenant's stuck calls equal a recount")

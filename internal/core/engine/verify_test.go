@@ -39,8 +39,8 @@ func TestRulesCannotHideABrokenInvariant(t *testing.T) {
 	e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "ledger", Number: 1, Nonce: 1}}})
 	e.Apply(&wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Tenant: "t", Id: "1"}}})
 	e.End()
-	if _, broken := errors.AsType[invariant.Violation](e.Err()); !broken || len(e.Epoch("ledger").Stream) != 1 {
-		t.Fatalf("the error is %v, and the votes are %v", e.Err(), e.Epoch("ledger").Stream)
+	if _, broken := errors.AsType[invariant.Violation](e.Err()); !broken || len(e.Epoch("ledger").Stream()) != 1 {
+		t.Fatalf("the error is %v, and the votes are %v", e.Err(), e.Epoch("ledger").Stream())
 	}
 }
 

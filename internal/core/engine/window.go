@@ -6,7 +6,7 @@ import "larchfield.example/unidose/internal/core/wire"
 // its system can take at once. The other tasks wait in the engine, where their deadline still
 // reaches them and nothing about them can be in doubt.
 
-// maxOutBytes bounds the requests that are awaited, and those in the stream. Either may be
+// maxOutBytes bounds the requests that are awaited, and the votes in the stream. Either may be
 // sent in one piece, which must fit a frame and a connection's spool.
 const maxOutBytes = 8 << 20
 
@@ -47,13 +47,6 @@ func (s *system) isStepped() bool { return s.Number > 0 && !s.Ordered }
 
 // hasRoom is false in a fenced cell, whose tasks may run in a replay but must bind nothing.
 func (e *Engine) hasRoom(s *system) bool {
-	return e.state.Fence == nil && e.takesCalls(s) && s.awaited < e.window(s) && len(s.Stream) < e.maxOut() &&
-		s.awaitedBytes < maxOutBytes && s.streamBytes < maxOutBytes
-}
-
-func requestBytes(votes []*wire.Vote) (bytes int) {
-	for _, vote := range votes {
-		bytes += len(vote.Request)
-	}
-	return bytes
+	return e.state.Fence == nil && e.takesCalls(s) && s.awaited < e.window(s) && s.votesKept() < e.maxOut() &&
+		s.awaitedBytes < maxOutBytes && len(s.Votes) < maxOutBytes
 }

@@ -116,7 +116,7 @@ func (r *rush) step() {
 	var due []*wire.Command
 	for system := range r.Systems() {
 		epoch := r.Epoch(system)
-		for _, vote := range epoch.Stream {
+		for _, vote := range epoch.Stream() {
 			body := `{"ref":"r","released":true,"remaining":1,"entry":1}`
 			if system == "formulary" {
 				_, admission := engine.ParseOrigin(vote.Call)
@@ -127,7 +127,7 @@ func (r *rush) step() {
 			due = append(due, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(body)}}})
 		}
 		r.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-			System: system, Nonce: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream)), Window: epoch.Window, SureWindow: epoch.SureWindow,
+			System: system, Nonce: 1, Through: epoch.Forwarded + uint64(len(epoch.Stream())), Window: epoch.Window, SureWindow: epoch.SureWindow,
 		}}})
 	}
 	r.nowMS += 100

@@ -39,6 +39,8 @@ type cell struct {
 	committedReports []uint64
 	// acks has the messages to shims that say what became of a report.
 	acks []*wire.ToShim
+	// streams counts those that shims have been sent.
+	streams int
 	// garble, unless nil, changes a message on its way.
 	garble func(from uint64, message *wire.PeerMessage)
 }
@@ -102,6 +104,7 @@ func (c *cell) step(id uint64) []replica.Answer {
 	c.dequeued += len(effects.Dequeued)
 	for _, out := range effects.Shims {
 		c.committedReports = append(c.committedReports, out.Message.Committed...)
+		c.streams += len(out.Message.Streams)
 		if len(out.Message.Committed)+len(out.Message.Unplaced) > 0 {
 			c.acks = append(c.acks, out.Message)
 		}

@@ -16,9 +16,9 @@ func TestAShimSpeaksOnlyInItsOwnNameAndOnlyOfItsOwnEpoch(t *testing.T) {
 	r, reports := c.replicas[1], uint64(0)
 	report := func(shim string, command *wire.Command) {
 		reports++
-		r.FromShim(shim, "cabinet", &wire.FromShim{Nonce: nonce, Reports: []*wire.Report{{Id: reports, Sections: wire.SectionsOf(command)}}})
+		r.FromShim(shim, "cabinet", &wire.FromShim{Holds: []*wire.Hold{{Nonce: nonce}}, Reports: []*wire.Report{{Id: reports, Sections: wire.SectionsOf(command)}}})
 		for _, peer := range c.replicas[1:] {
-			peer.FromShim("shim", "cabinet", &wire.FromShim{Nonce: nonce})
+			peer.FromShim("shim", "cabinet", &wire.FromShim{Holds: []*wire.Hold{{Nonce: nonce}}})
 		}
 		c.run(100 * time.Millisecond)
 	}
@@ -54,7 +54,7 @@ func TestABadCommandCostsItsReportNothingElse(t *testing.T) {
 	r := c.replicas[1]
 	for i, commands := range [][]*wire.Command{{stray}, {stray, open, stray}} {
 		id := uint64(i + 1)
-		r.FromShim("shim", "cabinet", &wire.FromShim{Nonce: nonce, Reports: []*wire.Report{{Id: id, Sections: wire.SectionsOf(commands...)}}})
+		r.FromShim("shim", "cabinet", &wire.FromShim{Holds: []*wire.Hold{{Nonce: nonce}}, Reports: []*wire.Report{{Id: id, Sections: wire.SectionsOf(commands...)}}})
 		if c.run(300 * time.Millisecond); !slices.Contains(c.committedReports, id) {
 			t.Errorf("report %d was not acknowledged, so its shim would send it for ever", id)
 		}
@@ -82,5 +82,30 @@ func TestAReportTooLongForAnEntryIsRefusedAndAcknowledged(t *testing.T) {
 	r.FromShim("shim", "cabinet", &wire.FromShim{Reports: []*wire.Report{{Id: 9, Sections: []*wire.Section{{Items: make([]byte, 5<<20)}}}}})
 	if c.run(300 * time.Millisecond); !slices.Contains(c.committedReports, 9) || r.RefusedReports() != 1 {
 		t.Errorf("the reports %v were acknowledged, after %d refusals", c.committedReports, r.RefusedReports())
+	}
+}
+
+func TestAnIdleStreamIsSentOnlyToAShimThatDoesNotHoldIt(t *testing.T) {
+	const secret = 7
+	c, holds := newCell(t), []*wire.Hold{{Nonce: wire.NonceOf(secret)}}
+	open := &wire.OpenEpoch{System: "cabinet", Number: 1, Nonce: holds[0].Nonce, Secret: secret, Shim: "shim"}
+	report := &wire.Report{Id: 1, Sections: wire.SectionsOf(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})}
+	c.replicas[1].FromShim("shim", "cabinet", &wire.FromShim{Incarnation: 1, Holds: holds, Reports: []*wire.Report{report}})
+	streamsAfter := func(message *wire.FromShim) int {
+		for _, r := range c.replicas[1:] {
+			r.FromShim("shim", "cabinet", message)
+		}
+		c.streams = 0
+		c.run(150 * time.Millisecond)
+		return c.streams
+	}
+	if streamsAfter(&wire.FromShim{Incarnation: 1, Holds: holds}) == 0 {
+		t.Error("the shim was not told that its epoch is open")
+	}
+	if streams := streamsAfter(&wire.FromShim{Incarnation: 1}); streams > 0 {
+		t.Errorf("the holder was sent an idle stream %d times", streams)
+	}
+	if streamsAfter(&wire.FromShim{Incarnation: 2}) == 0 {
+		t.Error("its next incarnation was not told of the epoch")
 	}
 }

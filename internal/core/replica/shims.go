@@ -13,8 +13,9 @@ type shimLink struct {
 	name, system string
 	heardAt      time.Duration
 	hearsUs      bool
-	// clockMS is what its own clock said in the message that came at heardAt.
-	clockMS int64
+	// incarnation sent the message that came at heardAt, and clockMS is what its clock said then.
+	incarnation uint64
+	clockMS     int64
 	// able says that it could hold an epoch. gaps has its silences, and trips the round trips to it.
 	able  bool
 	gaps  latency.Peak
@@ -25,7 +26,8 @@ type shimLink struct {
 	committed    []uint64
 	unplaced     []*wire.Unplaced
 	// told is what it last heard from us, apart from votes.
-	told shimNews
+	told      shimNews
+	toldEpoch epochNews
 	// toldIndex is how far we had applied then.
 	toldIndex uint64
 	// relayAt is when it may next be asked to relay replies.
@@ -36,9 +38,27 @@ func (l *shimLink) holds(epoch *wire.Epoch) bool {
 	return l.nonce == epoch.Nonce && l.name == epoch.Shim
 }
 
+// takeHold knows of one instance to a system.
+func (l *shimLink) takeHold(hold *wire.Hold) {
+	if hold.Instance != 0 {
+		return
+	}
+	if l.nonce != hold.Nonce {
+		l.nonce, l.voted = hold.Nonce, 0
+	}
+	if hold.RevoteFrom != 0 {
+		l.voted = min(l.voted, hold.RevoteFrom-1)
+	}
+}
+
 type shimNews struct {
-	leading, open   bool
-	epoch, rollCall uint64
+	leading  bool
+	rollCall uint64
+}
+
+type epochNews struct {
+	number uint64
+	open   bool
 }
 
 // FromShim takes a message from the shim with that name in its certificate, which
@@ -55,13 +75,12 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 	if trip, ok := latency.RoundTrip(message.EchoUs, r.now); ok {
 		link.trips.Add(trip)
 	}
-	if link.nonce != message.Nonce {
-		link.nonce, link.voted = message.Nonce, 0
+	if link.incarnation != message.Incarnation {
+		link.incarnation, link.nonce, link.voted = message.Incarnation, 0, 0
 	}
-	if message.RevoteFrom != 0 {
-		link.voted = min(link.voted, message.RevoteFrom-1)
+	for _, hold := range message.Holds {
+		link.takeHold(hold)
 	}
-
 	for _, report := range message.Reports {
 		r.takeReport(link, report)
 	}
@@ -91,40 +110,50 @@ func (r *Replica) vote(heartbeat bool) {
 		stampUS = latency.Stamp(r.now)
 	}
 	for _, link := range r.shims {
-		epoch := r.engine.Epoch(link.system)
-		var votes []*wire.Vote
-		if epoch.Open && link.holds(epoch) && !r.engine.InRollCall() {
-			link.voted = max(link.voted, epoch.Forwarded)
-			votes = epoch.Stream[min(link.voted-epoch.Forwarded, uint64(len(epoch.Stream))):]
-		}
+		streams := r.streamsFor(link, heartbeat)
 		// A shim sends a new leader all its reports afresh, and one that is not serving yet would drop them.
-		news := shimNews{r.leading() && r.serving(), epoch.Open, epoch.Number, r.engine.Summons(link.name)}
-		if !heartbeat && len(votes) == 0 && len(link.unplaced) == 0 && news == link.told {
+		news := shimNews{r.leading() && r.serving(), r.engine.Summons(link.name)}
+		if !heartbeat && len(streams) == 0 && len(link.unplaced) == 0 && news == link.told {
 			continue
 		}
 		lineage := r.engine.Lineage()
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
-			Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open,
-			First: link.voted + 1, Votes: votes, TimeLeadMs: r.timeLeadMS(link, epoch), Committed: link.committed, Unplaced: link.unplaced, Relays: r.relays(link),
+			Streams: streams, ForIncarnation: link.incarnation, TimeLeadMs: r.timeLeadMS(link),
+			Committed: link.committed, Unplaced: link.unplaced, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(), Hashes: r.engine.HashesSince(link.toldIndex),
 			Fresh: r.fresh(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
 			PatienceMs:   uint32(r.stallAllowance().Milliseconds()),
 			TakesReports: r.now-link.heardAt <= r.timeout() && r.serving(),
 		}})
-		link.voted += uint64(len(votes))
 		link.committed, link.unplaced, link.told, link.toldIndex = nil, nil, news, lineage.Index
 	}
 }
 
+// streamsFor returns the streams that have work for the shim, and counts their votes as sent. Since messages
+// may be lost, a heartbeat repeats each, unless the shim holds it and has forwarded all of it.
+func (r *Replica) streamsFor(link *shimLink, heartbeat bool) []*wire.Stream {
+	epoch := r.engine.Epoch(link.system)
+	held := epoch.Open && link.holds(epoch)
+	var votes []byte
+	var last uint64
+	if held && !r.engine.InRollCall() {
+		link.voted = max(link.voted, epoch.Forwarded)
+		votes, last = r.engine.VotesAfter(link.system, link.voted)
+	}
+	news, idle := epochNews{epoch.Number, epoch.Open}, held && len(epoch.Votes) == 0
+	if len(votes) == 0 && news == link.toldEpoch && (idle || !heartbeat) {
+		return nil
+	}
+	stream := &wire.Stream{Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open, First: link.voted + 1, Votes: votes}
+	link.voted, link.toldEpoch = max(link.voted, last), news
+	return []*wire.Stream{stream}
+}
+
 // timeLeadMS is how far the cell's time is ahead of the shim's clock. It is too long by the time that
 // the shim's last message took to come, so a call may be held back that much early, but is not sent late.
-// It is zero unless that message was from the incarnation that holds the epoch, since another has another clock.
-func (r *Replica) timeLeadMS(link *shimLink, epoch *wire.Epoch) int64 {
-	if !link.holds(epoch) {
-		return 0
-	}
+func (r *Replica) timeLeadMS(link *shimLink) int64 {
 	return r.engine.TimeAtMS(r.ID, r.Boot, r.uptimeMS(r.now)) - link.clockMS - (r.now - link.heardAt).Milliseconds()
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // Where calls share a socket, one answer that never ends holds up all the others. So a question
@@ -55,7 +56,7 @@ func (s *Shim) ask() {
 	q := &s.questions
 	for _, call := range q.returning {
 		if s.outside.current != nil {
-			s.write(q.askers[call], ticket{vote: &wire.Vote{Call: call}})
+			s.write(q.askers[call], ticket{vote: &batch.Vote{Call: call}})
 		}
 		delete(q.askers, call)
 	}

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // askInVain begins an epoch with a question about each call, which goes with the calls and gets no answer.
 func (r *rig) askInVain(calls ...string) {
 	for i, call := range calls {
-		r.ask(uint64(i+1), &wire.Vote{Call: call})
+		r.ask(uint64(i+1), &batch.Vote{Call: call})
 	}
 	r.forwarded = nil
 }
@@ -20,7 +21,7 @@ func TestQuestionsThatWereLostOnTheWayToTheShimAllGoWithTheCallsAtOnce(t *testin
 	const questions = 100
 	r := newRig(t)
 	for number := range uint64(questions) {
-		r.ask(number+1, &wire.Vote{Call: fmt.Sprint("call", number), Apart: true})
+		r.ask(number+1, &batch.Vote{Call: fmt.Sprint("call", number), Apart: true})
 	}
 	if len(r.forwarded) != questions || len(r.asked) != 0 {
 		t.Errorf("it asked %d times with the calls, and %d times apart", len(r.forwarded), len(r.asked))
@@ -46,7 +47,7 @@ func TestAQuestionIsAskedApartOnlyAfterTheSystemHasFailedToAnswer(t *testing.T) 
 			r := newRig(t)
 			test.before(r)
 			r.forwarded = nil
-			r.ask(2, &wire.Vote{Call: "dose", Apart: true})
+			r.ask(2, &batch.Vote{Call: "dose", Apart: true})
 			if len(r.asked) != test.apart || len(r.forwarded) != 1-test.apart {
 				t.Errorf("it asked %d times with the calls, and %d times apart", len(r.forwarded), len(r.asked))
 			}
@@ -63,7 +64,7 @@ func TestSuspectQuestionsTakeTurnsAwayFromTheCallsSocket(t *testing.T) {
 	}
 	r.askInVain(calls...)
 	for number := range uint64(2 * questions) {
-		r.ask(questions+number+1, &wire.Vote{Call: calls[number%questions], Apart: true})
+		r.ask(questions+number+1, &batch.Vote{Call: calls[number%questions], Apart: true})
 	}
 	if r.wantForwarded(); len(r.asked) != 16 {
 		t.Fatalf("it has %d questions out", len(r.asked))
@@ -83,8 +84,8 @@ func TestSuspectQuestionsTakeTurnsAwayFromTheCallsSocket(t *testing.T) {
 func TestAnAnswerOnAnotherSocketDoesNotKeepADeadOneInUse(t *testing.T) {
 	r := newRig(t)
 	r.vote(1, "dose", 1, 2, 3)
-	r.ask(2, &wire.Vote{Call: "dose"})
-	r.ask(3, &wire.Vote{Call: "dose", Apart: true})
+	r.ask(2, &batch.Vote{Call: "dose"})
+	r.ask(3, &batch.Vote{Call: "dose", Apart: true})
 	r.Answered("dose", &wire.Reply{Call: "dose"}, nil)
 	if r.wait(r.Call + heartbeat); len(reported(r, (*wire.Command).GetCloseEpoch)) == 0 {
 		t.Error("it still uses the connection")
@@ -97,7 +98,7 @@ func TestAQuestionThatGetsNoByteApartGoesWithTheCallsEverMoreRarely(t *testing.T
 	var withCalls []uint64
 	for try := uint64(1); try <= 50; try++ {
 		before := len(r.forwarded)
-		r.ask(try+1, &wire.Vote{Call: "dose", Apart: true})
+		r.ask(try+1, &batch.Vote{Call: "dose", Apart: true})
 		r.Unheard("dose")
 		if r.flush(); len(r.forwarded) > before {
 			withCalls = append(withCalls, try)
@@ -116,7 +117,7 @@ func TestAQuestionWhoseAnswerNeverEndsStaysApart(t *testing.T) {
 	r := newRig(t)
 	r.askInVain("dose")
 	for try := range uint64(50) {
-		r.ask(try+2, &wire.Vote{Call: "dose", Apart: true})
+		r.ask(try+2, &batch.Vote{Call: "dose", Apart: true})
 		r.Answered("dose", nil, nil)
 	}
 	r.flush()
@@ -128,13 +129,13 @@ func TestOverHTTPAQuestionThatStillHoldsAnOldSocketIsAskedApart(t *testing.T) {
 	r := newRig(t)
 	r.Sockets = 1
 	for number := range uint64(2) {
-		r.ask(number+1, &wire.Vote{Call: "dose", Apart: true})
+		r.ask(number+1, &batch.Vote{Call: "dose", Apart: true})
 	}
 	r.Worn(r.connection)
 	r.wait(heartbeat)
 	r.commit()
 	r.reopen()
-	r.ask(1, &wire.Vote{Call: "dose", Apart: true})
+	r.ask(1, &batch.Vote{Call: "dose", Apart: true})
 	if len(r.forwarded) != 2 || len(r.asked) != 1 {
 		t.Errorf("it asked %d times with the calls, and %d times apart", len(r.forwarded), len(r.asked))
 	}
@@ -143,7 +144,7 @@ func TestOverHTTPAQuestionThatStillHoldsAnOldSocketIsAskedApart(t *testing.T) {
 func TestProofThatComesToAQuestionAskedApartIsReportedAheadOfItsVoid(t *testing.T) {
 	r := newRig(t)
 	r.askInVain("call")
-	r.ask(2, &wire.Vote{Call: "call", Apart: true})
+	r.ask(2, &batch.Vote{Call: "call", Apart: true})
 	r.Proved(&wire.Reply{Call: r.asked[0], Body: []byte("done"), Unasked: true})
 	r.Answered(r.asked[0], &wire.Reply{Call: r.asked[0]}, nil)
 	r.wait(heartbeat)

@@ -32,6 +32,10 @@ type cell struct {
 	announce bool
 	outbox   outbox
 	memory   memory
+	// toldNonce has the epoch that each replica was last told that it holds.
+	toldNonce [cellSize + 1]uint64
+	// timeLeadMS has how far the cell's time is ahead of the shim's clock, by each replica's latest word.
+	timeLeadMS [cellSize + 1]int64
 	// relayAt is when each replica may next ask for relays.
 	relayAt [cellSize + 1]time.Duration
 }
@@ -49,7 +53,7 @@ type replica struct {
 	echo         latency.Echo
 }
 
-// FromReplica takes a message from the replica whose certificate has that id.
+// FromReplica takes a message from the replica whose certificate has that id. The message is the shim's to keep.
 func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	c := s.cells[cellIndex]
 	recognized := c.check(id, message)
@@ -63,13 +67,40 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	if !recognized {
 		return
 	}
-	if latest := &c.latest; message.Epoch > latest.number || message.Epoch == latest.number && !message.Open {
-		latest.number, latest.nonce, latest.shim, latest.open = message.Epoch, message.Nonce, message.Shim, message.Open
+	if message.ForIncarnation == s.incarnation { // Another has another clock.
+		c.timeLeadMS[id] = message.TimeLeadMs
 	}
 	c.relay(id, message.Relays)
-	if c.epoch != nil && message.Open && message.Nonce == c.epoch.nonce {
-		c.count(id, message)
+	for _, stream := range message.Streams {
+		c.takeStream(id, stream)
 	}
+}
+
+// takeStream knows of one instance to a system.
+func (c *cell) takeStream(id uint64, stream *wire.Stream) {
+	if stream.Instance != 0 {
+		return
+	}
+	if latest := &c.latest; stream.Epoch > latest.number || stream.Epoch == latest.number && !stream.Open {
+		latest.number, latest.nonce, latest.shim, latest.open = stream.Epoch, stream.Nonce, stream.Shim, stream.Open
+	}
+	if c.epoch != nil && stream.Open && stream.Nonce == c.epoch.nonce {
+		c.count(id, stream)
+	}
+}
+
+// holdsFor returns what the replica must be told of the epoch that the shim holds. Since
+// messages may be lost, a heartbeat repeats it.
+func (c *cell) holdsFor(id uint64, heartbeat bool) []*wire.Hold {
+	var nonce, lost uint64
+	if c.epoch != nil {
+		nonce, lost = c.epoch.nonce, c.epoch.lostVote(id)
+	}
+	if !heartbeat && lost == 0 && nonce == c.toldNonce[id] {
+		return nil
+	}
+	c.toldNonce[id] = nonce
+	return []*wire.Hold{{Nonce: nonce, RevoteFrom: lost}}
 }
 
 // ReplicaLost says that the connection to a replica broke.

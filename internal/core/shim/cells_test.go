@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 func TestACellAddedLaterIsNotPutBehindAnothersBacklog(t *testing.T) {
@@ -26,21 +27,21 @@ func TestACellAddedLaterIsNotPutBehindAnothersBacklog(t *testing.T) {
 
 	const backlog = 5000
 	flood := r.news(1)
-	flood.First = 1
+	flood.Streams[0].First = 1
 	for i := range backlog {
-		flood.Votes = append(flood.Votes, &wire.Vote{Call: fmt.Sprint("a", i), Request: []byte("{}")})
+		flood.Streams[0].Votes = batch.AppendVote(flood.Streams[0].Votes, batch.Vote{Call: fmt.Sprint("a", i), Request: []byte("{}")})
 	}
 	for id := uint64(1); id <= 3; id++ {
 		r.FromReplica(0, id, flood)
 	}
-	hearB(&wire.ToShim{Epoch: 1, Nonce: opens[0].Nonce, Open: true, First: 1, Votes: []*wire.Vote{{Call: "b", Request: []byte("{}")}}})
+	hearB(&wire.ToShim{Streams: []*wire.Stream{{Epoch: 1, Nonce: opens[0].Nonce, Open: true, First: 1, Votes: batch.PackVotes(&batch.Vote{Call: "b", Request: []byte("{}")})}}})
 
-	var forwarded []*wire.Vote
+	var forwarded []*batch.Vote
 	for more := true; more; {
 		effects := r.Flush()
 		forwarded, more = append(forwarded, effects.Forward...), effects.More
 	}
-	ahead := slices.IndexFunc(forwarded, func(vote *wire.Vote) bool { return vote.Call == "b" })
+	ahead := slices.IndexFunc(forwarded, func(vote *batch.Vote) bool { return vote.Call == "b" })
 	if len(forwarded) != backlog+1 || ahead > backlog/10 {
 		t.Errorf("%d calls were forwarded, %d of them ahead of b's", len(forwarded), ahead)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // hang probes a silent system as often as the shim lets it. It returns each probe's connection.
@@ -31,7 +32,7 @@ func (r *rig) hang(length time.Duration) map[string]uint64 {
 
 func (r *rig) reopen() {
 	r.Connected(r.connection)
-	r.FromReplica(0, 1, &wire.ToShim{Epoch: r.epoch.Number})
+	r.FromReplica(0, 1, &wire.ToShim{Streams: []*wire.Stream{{Epoch: r.epoch.Number}}})
 	r.flush()
 	r.commitEpoch()
 }
@@ -103,10 +104,10 @@ func TestEveryReplyIsHeardAfterAnHourOfConnectionsThatWoreBeforeTheyWentSilent(t
 
 // voidOnItsConnection makes a call and settles it on one connection, which it returns.
 func (r *rig) voidOnItsConnection(call string) uint64 {
-	for number, vote := range []*wire.Vote{{Call: call, Request: []byte(call)}, {Call: call}} {
+	for number, vote := range []*batch.Vote{{Call: call, Request: []byte(call)}, {Call: call}} {
 		for id := range uint64(3) {
 			message := r.news(id + 1)
-			message.First, message.Votes = uint64(number+1), []*wire.Vote{vote}
+			setVotes(message, uint64(number+1), vote)
 			r.FromReplica(0, id+1, message)
 			r.flush()
 		}

@@ -92,12 +92,9 @@ func (c *cell) report(heartbeat bool) {
 		if !heartbeat && !c.announce && (id != o.to || from == len(o.sent)) {
 			continue
 		}
-		message := &wire.FromShim{HearsYou: c.hears(id), Able: c.able(), ClockMs: s.now.Milliseconds()}
+		message := &wire.FromShim{Incarnation: s.incarnation, Holds: c.holdsFor(id, heartbeat), HearsYou: c.hears(id), Able: c.able(), ClockMs: s.now.Milliseconds()}
 		if heartbeat {
 			message.EchoUs = c.replicas[id].echo.Take(s.now)
-		}
-		if c.epoch != nil {
-			message.Nonce, message.RevoteFrom = c.epoch.nonce, c.epoch.lostVote(id)
 		}
 		if id == o.to {
 			for _, sent := range o.sent[from:] {

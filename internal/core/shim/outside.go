@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 const (
@@ -142,7 +143,7 @@ func (s *Shim) hangUp(conn *connection) {
 	s.outside.connections = slices.DeleteFunc(s.outside.connections, func(other *connection) bool { return other == conn })
 }
 
-func (s *Shim) send(c *cell, number uint64, vote *wire.Vote) {
+func (s *Shim) send(c *cell, number uint64, vote *batch.Vote) {
 	conn, settling := s.outside.current, len(vote.Request) == 0
 	c.epoch.sent, c.epoch.sentAt = c.epoch.sent+1, s.now
 	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 func TestABadReplyIsReportedOnceAndIsNotSilence(t *testing.T) {
@@ -80,7 +81,7 @@ func TestAReplyThatFollowsItsOwnVoidIsReported(t *testing.T) {
 	r.vote(1, call, 1, 2, 3)
 	for id := uint64(1); id <= 3; id++ {
 		settle := r.news(id)
-		settle.First, settle.Votes = 2, []*wire.Vote{{Call: call}}
+		setVotes(settle, 2, &batch.Vote{Call: call})
 		r.FromReplica(0, id, settle)
 	}
 	r.flush()
@@ -170,7 +171,7 @@ func TestCallsThatHangLeaveSocketsForTheNextDial(t *testing.T) {
 		}
 		r.commit()
 		r.Connected(r.connection)
-		r.FromReplica(0, 1, &wire.ToShim{Epoch: r.epoch.Number})
+		r.FromReplica(0, 1, &wire.ToShim{Streams: []*wire.Stream{{Epoch: r.epoch.Number}}})
 		r.flush()
 		r.commitEpoch()
 	}
@@ -207,7 +208,7 @@ func TestOnlyTheEpochThatFollowsTheSystemsOwnHangUpSaysThatItRestarted(t *testin
 		r.wait(2 * heartbeat)
 		r.commit()
 		r.Connected(r.connection)
-		r.FromReplica(0, 1, &wire.ToShim{Epoch: r.epoch.Number})
+		r.FromReplica(0, 1, &wire.ToShim{Streams: []*wire.Stream{{Epoch: r.epoch.Number}}})
 		r.flush()
 		if r.commitEpoch(); r.epoch.Restarted != wantRestarted {
 			t.Errorf("after %s it asked for the epoch %v", after, r.epoch)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 func TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing(t *testing.T) {
@@ -13,7 +14,7 @@ func TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing(t *testing.T) {
 	r.Advance(r.now)
 	for id := uint64(1); id <= 5; id++ {
 		message := r.news(id)
-		message.First, message.Votes = 1, []*wire.Vote{{Call: "late", Request: []byte("late")}}
+		setVotes(message, 1, &batch.Vote{Call: "late", Request: []byte("late")})
 		r.FromReplica(0, id, message)
 	}
 	r.flush()
@@ -27,8 +28,8 @@ func TestVotesThatWaitedThroughAPauseOfTheShimForwardNothing(t *testing.T) {
 func (r *rig) voteBy(deadline, lead time.Duration, number uint64, request string, ids ...uint64) {
 	for _, id := range ids {
 		message := r.news(id)
-		message.First, message.TimeLeadMs = number, lead.Milliseconds()
-		message.Votes = []*wire.Vote{{Call: request, Request: []byte(request), DeadlineMs: deadline.Milliseconds()}}
+		message.Streams[0].First, message.ForIncarnation, message.TimeLeadMs = number, r.incarnation, lead.Milliseconds()
+		message.Streams[0].Votes = batch.PackVotes(&batch.Vote{Call: request, Request: []byte(request), DeadlineMs: deadline.Milliseconds()})
 		r.FromReplica(0, id, message)
 		r.flush()
 	}
@@ -60,7 +61,7 @@ func TestReplicasThatHaveNotVotedYetCanFindACallLate(t *testing.T) {
 	r := newRig(t)
 	for _, id := range []uint64{4, 5} {
 		message := r.news(id)
-		message.First, message.TimeLeadMs = 1, time.Hour.Milliseconds()
+		message.Streams[0].First, message.ForIncarnation, message.TimeLeadMs = 1, r.incarnation, time.Hour.Milliseconds()
 		r.FromReplica(0, id, message)
 	}
 	r.voteBy(time.Minute, time.Second, 1, "late", 1, 2)
@@ -91,12 +92,12 @@ func TestAStaleCallEndsItsEpochAndSoNoLaterCallPassesIt(t *testing.T) {
 	r := newRig(t)
 	for id := uint64(1); id <= 3; id++ {
 		message := r.news(id)
-		message.First, message.TimeLeadMs = 1, time.Hour.Milliseconds()
-		message.Votes = []*wire.Vote{
+		message.Streams[0].First, message.ForIncarnation, message.TimeLeadMs = 1, r.incarnation, time.Hour.Milliseconds()
+		message.Streams[0].Votes = batch.PackVotes([]*batch.Vote{
 			{Call: "fresh", Request: []byte("fresh"), StaleMs: 2 * time.Hour.Milliseconds()},
 			{Call: "stale", Request: []byte("stale"), StaleMs: time.Hour.Milliseconds()},
 			{Call: "later", Request: []byte("later")},
-		}
+		}...)
 		r.FromReplica(0, id, message)
 	}
 	r.wait(heartbeat)
@@ -104,4 +105,16 @@ func TestAStaleCallEndsItsEpochAndSoNoLaterCallPassesIt(t *testing.T) {
 	if closes := reported(r, (*wire.Command).GetCloseEpoch); len(closes) == 0 || closes[0].GetForwarded() != 1 || !closes[0].Draining {
 		t.Errorf("the shim reported %v, and not that it closed its epoch after one call", closes)
 	}
+}
+
+func TestTheLeadOverAnotherIncarnationsClockMakesNoCallLate(t *testing.T) {
+	r := newRig(t)
+	for id := uint64(1); id <= 3; id++ {
+		message := r.news(id)
+		message.ForIncarnation, message.TimeLeadMs = r.incarnation+1, time.Hour.Milliseconds()
+		setVotes(message, 1, &batch.Vote{Call: "in time", Request: []byte("in time"), DeadlineMs: time.Minute.Milliseconds()})
+		r.FromReplica(0, id, message)
+	}
+	r.flush()
+	r.wantForwarded("in time")
 }

@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 const (
@@ -26,14 +27,15 @@ type rig struct {
 	fenced, takesReports bool
 
 	// What the shim has done so far.
-	connection uint64
-	hungUp     []uint64
-	asked      []string
-	forwarded  []*wire.Vote
-	dissent    []shim.Dissent
-	sent       []shim.ToReplica
-	journal    []*wire.Journal_Cell
-	memory     []*wire.Testimony
+	incarnation uint64
+	connection  uint64
+	hungUp      []uint64
+	asked       []string
+	forwarded   []*batch.Vote
+	dissent     []shim.Dissent
+	sent        []shim.ToReplica
+	journal     []*wire.Journal_Cell
+	memory      []*wire.Testimony
 }
 
 // newRig returns a shim that has connected, and whose epoch the cell has opened.
@@ -63,6 +65,9 @@ func (r *rig) flush() {
 	r.forwarded = append(r.forwarded, effects.Forward...)
 	r.dissent = append(r.dissent, effects.Dissent...)
 	r.sent = append(r.sent, effects.Replicas...)
+	for _, out := range effects.Replicas {
+		r.incarnation = out.Message.Incarnation
+	}
 	if effects.Memory != nil {
 		r.memory = effects.Memory
 	}
@@ -76,8 +81,19 @@ func (r *rig) news(id uint64) *wire.ToShim {
 	return &wire.ToShim{
 		Leading: id == 1, Term: 1, Fresh: true, Fenced: r.fenced, TakesReports: r.takesReports,
 		Stretch: r.lineage.Stretch, Index: r.lineage.Index, Parent: r.lineage.Parent, ParentEnd: r.lineage.ParentEnd, Hashes: r.lineage.Hashes,
-		Epoch: r.epoch.GetNumber(), Nonce: r.epoch.GetNonce(), Shim: r.epoch.GetShim(), Open: r.epoch != nil,
+		Streams: []*wire.Stream{{Epoch: r.epoch.GetNumber(), Nonce: r.epoch.GetNonce(), Shim: r.epoch.GetShim(), Open: r.epoch != nil}},
 	}
+}
+
+func setVotes(message *wire.ToShim, first uint64, votes ...*batch.Vote) {
+	message.Streams[0].First, message.Streams[0].Votes = first, batch.PackVotes(votes...)
+}
+
+func revoteFrom(message *wire.FromShim) uint64 {
+	if len(message.Holds) == 0 {
+		return 0
+	}
+	return message.Holds[0].RevoteFrom
 }
 
 // wait lets time pass, in which all five replicas heartbeat.
@@ -97,7 +113,7 @@ func (r *rig) waitHearing(d time.Duration, ids ...uint64) {
 func (r *rig) vote(number uint64, request string, ids ...uint64) {
 	for _, id := range ids {
 		message := r.news(id)
-		message.First, message.Votes = number, []*wire.Vote{{Call: request, Request: []byte(request)}}
+		setVotes(message, number, &batch.Vote{Call: request, Request: []byte(request)})
 		r.FromReplica(0, id, message)
 		r.flush()
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 const (
@@ -49,7 +50,7 @@ type Effects struct {
 	Dial uint64
 	// Forward is to be written to connection On, in order and at most once.
 	On      uint64
-	Forward []*wire.Vote
+	Forward []*batch.Vote
 	// Ask has the calls to settle, each on a connection of its own. The shell calls Answered
 	// or Unheard once for each, within a call's time.
 	Ask []string
@@ -85,7 +86,9 @@ type Dissent struct {
 // Shim is not safe for concurrent use. Cells are named by their index in Config.
 type Shim struct {
 	Config
-	random      *rand.Rand
+	random *rand.Rand
+	// incarnation is the name that replicas know it by. The one in Config would give away its secrets.
+	incarnation uint64
 	now         time.Duration
 	heartbeatAt time.Duration
 	cells       []*cell
@@ -103,6 +106,7 @@ type Shim struct {
 // is reported again. What it lacks proves nothing.
 func New(config Config, journal []*wire.Journal_Cell) *Shim {
 	s := &Shim{Config: config, random: rand.New(rand.NewPCG(config.Incarnation[0], config.Incarnation[1])), journaled: len(journal) > 0}
+	s.incarnation = s.random.Uint64()
 	s.questions = questions{askers: map[string]*cell{}, unheard: map[string]int{}, suspects: map[string]time.Duration{}}
 	for i, name := range config.Cells {
 		c := &cell{shim: s, index: i}

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 const (
@@ -43,26 +44,17 @@ type epoch struct {
 	// voted has the highest number that each replica says it has voted for.
 	voted     [cellSize + 1]uint64
 	forwarded [remembered]uint64
-	// timeLeadMS has how far the cell's time is ahead of the shim's clock, by each replica's latest word.
-	timeLeadMS [cellSize + 1]int64
 	// dissented keeps one wrong replica from flooding the log with reports.
 	dissented [cellSize + 1]bool
 }
 
-// A ballot has each replica's vote for one number.
-type ballot [cellSize + 1]*wire.Vote
+// A ballot has each replica's vote for one number, as it was packed. It points into their messages.
+type ballot [cellSize + 1][]byte
 
-func same(a, b *wire.Vote) bool {
-	return a != nil && b != nil && a.Call == b.Call && a.Apart == b.Apart &&
-		a.DeadlineMs == b.DeadlineMs && a.StaleMs == b.StaleMs && bytes.Equal(a.Request, b.Request)
-}
-
-func fingerprint(vote *wire.Vote) uint64 {
-	return xxhash.Sum64String(vote.Call) ^ xxhash.Sum64(vote.Request)
-}
+func same(a, b []byte) bool { return a != nil && b != nil && bytes.Equal(a, b) }
 
 // winner returns the vote that three replicas have cast, or nil.
-func (b *ballot) winner() *wire.Vote {
+func (b *ballot) winner() []byte {
 	for _, vote := range b {
 		matching := 0
 		for _, other := range b {
@@ -79,34 +71,32 @@ func (b *ballot) winner() *wire.Vote {
 
 // disputes reports whether another replica's vote differs from this one's.
 func (b *ballot) disputes(id uint64) bool {
-	return slices.ContainsFunc(b[:], func(other *wire.Vote) bool { return other != nil && !same(other, b[id]) })
+	return slices.ContainsFunc(b[:], func(other []byte) bool { return other != nil && !same(other, b[id]) })
 }
 
-func (c *cell) count(id uint64, message *wire.ToShim) {
-	e, first, votes := c.epoch, message.First, message.Votes
-	if first == 0 {
+func (c *cell) count(id uint64, stream *wire.Stream) {
+	if stream.First == 0 {
 		return
 	}
-	if message.TimeLeadMs != 0 {
-		e.timeLeadMS[id] = message.TimeLeadMs
+	number := stream.First
+	for vote, rest := []byte(nil), stream.Votes; len(rest) > 0; number++ {
+		vote, rest = batch.CutItem(rest)
+		c.cast(id, number, vote)
 	}
-	e.voted[id] = first - 1 + uint64(len(votes))
-	for i, vote := range votes {
-		number := first + uint64(i)
-		if number < e.next {
-			if number > 0 && e.next-number <= remembered && e.forwarded[number%remembered] != fingerprint(vote) {
-				c.dissent(id, number)
-			}
-			continue
+	c.epoch.voted[id] = number - 1
+}
+
+func (c *cell) cast(id, number uint64, vote []byte) {
+	switch e := c.epoch; {
+	case number < e.next:
+		if number > 0 && e.next-number <= remembered && e.forwarded[number%remembered] != xxhash.Sum64(vote) {
+			c.dissent(id, number)
 		}
-		ahead := number - e.next
-		if ahead >= maxAhead {
-			return
-		}
-		for uint64(len(e.ballots)) <= ahead {
+	case number-e.next < maxAhead:
+		for uint64(len(e.ballots)) <= number-e.next {
 			e.ballots, e.begunAt = append(e.ballots, ballot{}), append(e.begunAt, c.shim.now)
 		}
-		e.ballots[ahead][id] = vote
+		e.ballots[number-e.next][id] = vote
 	}
 }
 
@@ -125,7 +115,9 @@ func (c *cell) forward() {
 			c.closeEpoch(true)
 			return
 		}
-		if c.isPast(winner.StaleMs) {
+		// It is copied because it is kept until its reply, and would keep the whole of its message.
+		call, sound := batch.ReadVote(bytes.Clone(winner))
+		if !sound || c.isPast(call.StaleMs) {
 			c.closeEpoch(true)
 			return
 		}
@@ -138,8 +130,9 @@ func (c *cell) forward() {
 				c.dissent(uint64(id), e.next)
 			}
 		}
-		e.forwarded[e.next%remembered] = fingerprint(winner)
-		c.shim.send(c, e.next, winner)
+		e.forwarded[e.next%remembered] = xxhash.Sum64(winner)
+		c.shim.send(c, e.next, &call)
+		clear(ballot[:])
 		e.next, e.ballots, e.begunAt = e.next+1, e.ballots[1:], e.begunAt[1:]
 	}
 }
@@ -148,7 +141,7 @@ func (c *cell) forward() {
 // voted yet, or one slow machine among the first three would let the call go.
 func (c *cell) isPast(limitMS int64) bool {
 	return limitMS != 0 && c.quorumOf(func(id uint64) bool {
-		return c.hears(id) && c.shim.now.Milliseconds()+c.epoch.timeLeadMS[id] >= limitMS
+		return c.hears(id) && c.shim.now.Milliseconds()+c.timeLeadMS[id] >= limitMS
 	})
 }
 

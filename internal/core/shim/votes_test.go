@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/core/wire/wiretest"
 )
 
@@ -35,12 +36,12 @@ func TestAReplicaVotingDifferentBytesIsOutvotedAndReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			for _, id := range voters {
-				vote := &wire.Vote{Call: "call", Request: []byte("one tablet")}
+				vote := &batch.Vote{Call: "call", Request: []byte("one tablet")}
 				if id == 4 {
 					vote.Request = []byte("ten tablets")
 				}
 				message := r.news(id)
-				message.First, message.Votes = 1, []*wire.Vote{vote}
+				setVotes(message, 1, vote)
 				r.FromReplica(0, id, message)
 				r.flush()
 				if id == 2 {
@@ -61,7 +62,7 @@ func TestCallsGoInNumberOrderAndALostVoteIsAskedForAgain(t *testing.T) {
 	r.vote(2, "second", 1, 2, 3)
 	r.wait(heartbeat)
 	r.wantForwarded()
-	if !slices.ContainsFunc(r.sent, func(out shim.ToReplica) bool { return out.To == 3 && out.Message.RevoteFrom == 1 }) {
+	if !slices.ContainsFunc(r.sent, func(out shim.ToReplica) bool { return out.To == 3 && revoteFrom(out.Message) == 1 }) {
 		t.Error("replica 3 was not asked to vote again")
 	}
 	r.vote(1, "first", 3)
@@ -94,7 +95,9 @@ func FuzzFromReplica(f *testing.F) {
 				return
 			}
 			if knowsTheEpoch {
-				message.Epoch, message.Nonce, message.Open = r.epoch.Number, r.epoch.Nonce, true
+				for _, stream := range message.Streams {
+					stream.Instance, stream.Epoch, stream.Nonce, stream.Open = 0, r.epoch.Number, r.epoch.Nonce, true
+				}
 			}
 			r.FromReplica(0, id, message)
 			r.wait(heartbeat)
@@ -110,12 +113,36 @@ func TestAWrongVoteDoesNotHideTheLossOfTheRightOne(t *testing.T) {
 
 	// Replica 3 restarts and votes rightly. That is lost, and its heartbeat says so.
 	afterVoting := r.news(3)
-	afterVoting.First, r.sent = 2, nil
+	afterVoting.Streams[0].First, r.sent = 2, nil
 	r.Advance(r.now + heartbeat)
 	r.FromReplica(0, 3, afterVoting)
 	r.flush()
 
-	if !slices.ContainsFunc(r.sent, func(out shim.ToReplica) bool { return out.To == 3 && out.Message.RevoteFrom == 1 }) {
+	if !slices.ContainsFunc(r.sent, func(out shim.ToReplica) bool { return out.To == 3 && revoteFrom(out.Message) == 1 }) {
 		t.Error("replica 3 was not asked to vote again")
 	}
+}
+
+func TestAVoteForAnotherInstanceCountsForNothing(t *testing.T) {
+	r := newRig(t)
+	for id := uint64(1); id <= 3; id++ {
+		message := r.news(id)
+		setVotes(message, 1, &batch.Vote{Call: "dose", Request: []byte("dose")})
+		message.Streams[0].Instance = 1
+		r.FromReplica(0, id, message)
+	}
+	r.flush()
+	r.wantForwarded()
+}
+
+func TestThreeVotesThatCannotBeReadEndTheEpoch(t *testing.T) {
+	r := newRig(t)
+	for id := uint64(1); id <= 3; id++ {
+		message := r.news(id)
+		message.Streams[0].First, message.Streams[0].Votes = 1, []byte{2, 0, 9}
+		r.FromReplica(0, id, message)
+	}
+	r.wait(heartbeat)
+	r.wantForwarded()
+	r.wantClosedAfter(0)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // Where each call needs a socket to itself, a shim tells each cell how many calls it may have
@@ -34,7 +35,7 @@ func SureWindow(sockets, cells int) uint32 { return uint32(min(sockets, max(1, s
 
 // A ticket is what it takes to hand back one vote for a call.
 type ticket struct {
-	vote           *wire.Vote
+	vote           *batch.Vote
 	secret, number uint64
 }
 
@@ -46,7 +47,7 @@ func (c *cell) handBack(t ticket, late bool) {
 
 // Unsent takes back a vote that was forwarded on that connection, and of which no byte has
 // been or will be written. A question is only forgotten: it says nothing of its call.
-func (s *Shim) Unsent(number uint64, vote *wire.Vote) {
+func (s *Shim) Unsent(number uint64, vote *batch.Vote) {
 	conn, call, asked := s.outside.find(number, vote.Call)
 	if !asked {
 		return

@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // ask has three replicas vote to settle a call.
-func (r *rig) ask(number uint64, question *wire.Vote) {
+func (r *rig) ask(number uint64, question *batch.Vote) {
 	for id := uint64(1); id <= 3; id++ {
 		message := r.news(id)
-		message.First, message.Votes = number, []*wire.Vote{question}
+		setVotes(message, number, question)
 		r.FromReplica(0, id, message)
 	}
 	r.flush()
@@ -21,8 +22,8 @@ func TestACallThatNoSocketTookIsHandedBackUnderItsNumberEvenAfterItsEpoch(t *tes
 	r := newRig(t)
 	r.vote(1, "sent", 1, 2, 3)
 	r.vote(2, "queued", 1, 2, 3)
-	r.ask(3, &wire.Vote{Call: "sent"})
-	r.ask(4, &wire.Vote{Call: "queued"})
+	r.ask(3, &batch.Vote{Call: "sent"})
+	r.ask(4, &batch.Vote{Call: "queued"})
 	connection := r.connection
 	r.Worn(connection)
 	for _, vote := range r.forwarded[1:] {
@@ -56,7 +57,7 @@ func TestCellsShareTheSocketsByTheirDemand(t *testing.T) {
 			t.Errorf("beside a cell with %d calls out, another's window is %d and at least %d, want %d and 30", calls, open.Window, open.SureWindow, want)
 		}
 		for id := uint64(1); id <= 3; id++ {
-			r.FromReplica(1, id, &wire.ToShim{Epoch: 1, Nonce: open.Nonce, Open: true, First: 1, Votes: []*wire.Vote{{Call: "b", Request: []byte("{}")}}})
+			r.FromReplica(1, id, &wire.ToShim{Streams: []*wire.Stream{{Epoch: 1, Nonce: open.Nonce, Open: true, First: 1, Votes: batch.PackVotes(&batch.Vote{Call: "b", Request: []byte("{}")})}}})
 		}
 		r.flush()
 		r.wait(heartbeat)

@@ -761,14 +761,8 @@ type ToShim struct {
 	// The sender leads, and takes reports.
 	Leading bool   `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
 	Term    uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// The system's latest epoch, as far as this replica has applied.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Shim  string `protobuf:"bytes,5,opt,name=shim,proto3" json:"shim,omitempty"`
-	Open  bool   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
-	// votes[0] has the number first.
-	First uint64  `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
-	Votes []*Vote `protobuf:"bytes,8,rep,name=votes,proto3" json:"votes,omitempty"`
+	// Only those that the shim may need to hear of. One that is left out is as it was.
+	Streams []*Stream `protobuf:"bytes,15,rep,name=streams,proto3" json:"streams,omitempty"`
 	// Reports that are now committed.
 	Committed []uint64 `protobuf:"fixed64,9,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	// The replies of those reports that the shim must report again, with their calls' whole ids.
@@ -787,10 +781,11 @@ type ToShim struct {
 	PatienceMs uint32 `protobuf:"varint,140,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// The replica has applied a tick lately.
 	Fresh bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// To the holder of the epoch: how far the cell's time is ahead of the shim's clock. Unlike a span
+	// How far the cell's time is ahead of the clock of that incarnation of the shim. Unlike a span
 	// of time, that stays true however long the message is on its way.
-	TimeLeadMs int64 `protobuf:"zigzag64,180,opt,name=time_lead_ms,json=timeLeadMs,proto3" json:"time_lead_ms,omitempty"`
-	Fenced     bool  `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	TimeLeadMs     int64  `protobuf:"zigzag64,180,opt,name=time_lead_ms,json=timeLeadMs,proto3" json:"time_lead_ms,omitempty"`
+	ForIncarnation uint64 `protobuf:"fixed64,16,opt,name=for_incarnation,json=forIncarnation,proto3" json:"for_incarnation,omitempty"`
+	Fenced         bool   `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Unless zero, the roll call that waits for this shim's testimony.
 	RollCall uint64   `protobuf:"fixed64,55,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Relays   []*Relay `protobuf:"bytes,60,rep,name=relays,proto3" json:"relays,omitempty"`
@@ -846,44 +841,9 @@ func (x *ToShim) GetTerm() uint64 {
 	return 0
 }
 
-func (x *ToShim) GetEpoch() uint64 {
+func (x *ToShim) GetStreams() []*Stream {
 	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ToShim) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *ToShim) GetShim() string {
-	if x != nil {
-		return x.Shim
-	}
-	return ""
-}
-
-func (x *ToShim) GetOpen() bool {
-	if x != nil {
-		return x.Open
-	}
-	return false
-}
-
-func (x *ToShim) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *ToShim) GetVotes() []*Vote {
-	if x != nil {
-		return x.Votes
+		return x.Streams
 	}
 	return nil
 }
@@ -972,6 +932,13 @@ func (x *ToShim) GetTimeLeadMs() int64 {
 	return 0
 }
 
+func (x *ToShim) GetForIncarnation() uint64 {
+	if x != nil {
+		return x.ForIncarnation
+	}
+	return 0
+}
+
 func (x *ToShim) GetFenced() bool {
 	if x != nil {
 		return x.Fenced
@@ -1007,6 +974,101 @@ func (x *ToShim) GetStampUs() int64 {
 	return 0
 }
 
+// Stream is the latest epoch of one instance of the shim's system, as far as a replica has applied.
+type Stream struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Instances count from zero within their system.
+	Instance uint64 `protobuf:"varint,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Nonce    uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Shim     string `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
+	Open     bool   `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
+	// A batch of votes, of which the first has this number. Those before it have been sent, or are not needed.
+	First         uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
+	Votes         []byte `protobuf:"bytes,7,opt,name=votes,proto3" json:"votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stream) Reset() {
+	*x = Stream{}
+	mi := &file_messages_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stream) ProtoMessage() {}
+
+func (x *Stream) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stream.ProtoReflect.Descriptor instead.
+func (*Stream) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Stream) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Stream) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Stream) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Stream) GetShim() string {
+	if x != nil {
+		return x.Shim
+	}
+	return ""
+}
+
+func (x *Stream) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *Stream) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Stream) GetVotes() []byte {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
 // Relay asks a shim to report a reply of its own once more, to the cell that the
 // call's tenant has moved to.
 type Relay struct {
@@ -1019,7 +1081,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1093,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1106,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{7}
+	return file_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relay) GetCell() string {
@@ -1064,11 +1126,11 @@ func (x *Relay) GetReply() *Reply {
 // FromShim goes from a shim to a replica, with reports or just as a heartbeat.
 type FromShim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The nonce of the epoch that the shim holds, or zero.
-	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// Unless zero, asks for the votes from this number on once more.
-	RevoteFrom uint64    `protobuf:"varint,2,opt,name=revote_from,json=revoteFrom,proto3" json:"revote_from,omitempty"`
-	Reports    []*Report `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	// Random, and new each time the shim starts.
+	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Only those that the replica may need to hear of. One that is left out is as this incarnation last said.
+	Holds   []*Hold   `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
+	Reports []*Report `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	// The shim has heard the receiver lately.
 	HearsYou bool `protobuf:"varint,4,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`
 	// It could take over the system's calls now.
@@ -1083,7 +1145,7 @@ type FromShim struct {
 
 func (x *FromShim) Reset() {
 	*x = FromShim{}
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1157,7 @@ func (x *FromShim) String() string {
 func (*FromShim) ProtoMessage() {}
 
 func (x *FromShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,21 +1170,21 @@ func (x *FromShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromShim.ProtoReflect.Descriptor instead.
 func (*FromShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{8}
+	return file_messages_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *FromShim) GetNonce() uint64 {
+func (x *FromShim) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Nonce
+		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *FromShim) GetRevoteFrom() uint64 {
+func (x *FromShim) GetHolds() []*Hold {
 	if x != nil {
-		return x.RevoteFrom
+		return x.Holds
 	}
-	return 0
+	return nil
 }
 
 func (x *FromShim) GetReports() []*Report {
@@ -1160,6 +1222,69 @@ func (x *FromShim) GetClockMs() int64 {
 	return 0
 }
 
+// Hold says which epoch of an instance a shim holds.
+type Hold struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Instance uint64                 `protobuf:"varint,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	// Zero if it holds none.
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Unless zero, asks for the votes from this number on once more.
+	RevoteFrom    uint64 `protobuf:"varint,3,opt,name=revote_from,json=revoteFrom,proto3" json:"revote_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_messages_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Hold) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Hold) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Hold) GetRevoteFrom() uint64 {
+	if x != nil {
+		return x.RevoteFrom
+	}
+	return 0
+}
+
 // Report is commands that a shim keeps until it hears that they are committed.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1172,7 +1297,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1309,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1322,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{9}
+	return file_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetId() uint64 {
@@ -1226,7 +1351,7 @@ type Unplaced struct {
 
 func (x *Unplaced) Reset() {
 	*x = Unplaced{}
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1363,7 @@ func (x *Unplaced) String() string {
 func (*Unplaced) ProtoMessage() {}
 
 func (x *Unplaced) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1376,7 @@ func (x *Unplaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unplaced.ProtoReflect.Descriptor instead.
 func (*Unplaced) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{10}
+	return file_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Unplaced) GetInstance() uint64 {
@@ -1287,7 +1412,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1424,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1437,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{11}
+	return file_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Journal) GetVersion() uint32 {
@@ -1346,7 +1471,7 @@ type Journal_Cell struct {
 
 func (x *Journal_Cell) Reset() {
 	*x = Journal_Cell{}
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1483,7 @@ func (x *Journal_Cell) String() string {
 func (*Journal_Cell) ProtoMessage() {}
 
 func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1496,7 @@ func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal_Cell.ProtoReflect.Descriptor instead.
 func (*Journal_Cell) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{11, 0}
+	return file_messages_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Journal_Cell) GetName() string {
@@ -1392,7 +1517,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\vstate.proto\x1a\rwitness.proto\"\x95\x03\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rwitness.proto\"\x95\x03\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0ffor_incarnation\x18\x02 \x01(\x06R\x0eforIncarnation\x12\x12\n" +
@@ -1462,16 +1587,11 @@ const file_messages_proto_rawDesc = "" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\xc2\x05\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\x8d\x05\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x12\n" +
-	"\x04shim\x18\x05 \x01(\tR\x04shim\x12\x12\n" +
-	"\x04open\x18\x06 \x01(\bR\x04open\x12\x14\n" +
-	"\x05first\x18\a \x01(\x04R\x05first\x12#\n" +
-	"\x05votes\x18\b \x03(\v2\r.unidose.VoteR\x05votes\x12\x1c\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
+	"\astreams\x18\x0f \x03(\v2\x0f.unidose.StreamR\astreams\x12\x1c\n" +
 	"\tcommitted\x18\t \x03(\x06R\tcommitted\x12-\n" +
 	"\bunplaced\x18\x0e \x03(\v2\x11.unidose.UnplacedR\bunplaced\x12\x18\n" +
 	"\astretch\x18\n" +
@@ -1487,24 +1607,37 @@ const file_messages_proto_rawDesc = "" +
 	"patienceMs\x12\x14\n" +
 	"\x05fresh\x185 \x01(\bR\x05fresh\x12!\n" +
 	"\ftime_lead_ms\x18\xb4\x01 \x01(\x12R\n" +
-	"timeLeadMs\x12\x16\n" +
+	"timeLeadMs\x12'\n" +
+	"\x0ffor_incarnation\x18\x10 \x01(\x06R\x0eforIncarnation\x12\x16\n" +
 	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x1b\n" +
 	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
 	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\x12#\n" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
-	"\bstamp_us\x18F \x01(\x03R\astampUsJ\x06\b\x8f\x01\x10\x90\x01\"A\n" +
+	"\bstamp_us\x18F \x01(\x03R\astampUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xa4\x01\n" +
+	"\x06Stream\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x12\n" +
+	"\x04shim\x18\x04 \x01(\tR\x04shim\x12\x12\n" +
+	"\x04open\x18\x05 \x01(\bR\x04open\x12\x14\n" +
+	"\x05first\x18\x06 \x01(\x04R\x05first\x12\x14\n" +
+	"\x05votes\x18\a \x01(\fR\x05votes\"A\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
-	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xd2\x01\n" +
-	"\bFromShim\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1f\n" +
-	"\vrevote_from\x18\x02 \x01(\x04R\n" +
-	"revoteFrom\x12)\n" +
+	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xee\x01\n" +
+	"\bFromShim\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12#\n" +
+	"\x05holds\x18\x06 \x03(\v2\r.unidose.HoldR\x05holds\x12)\n" +
 	"\areports\x18\x03 \x03(\v2\x0f.unidose.ReportR\areports\x12\x1b\n" +
 	"\thears_you\x18\x04 \x01(\bR\bhearsYou\x12\x12\n" +
 	"\x04able\x18\x14 \x01(\bR\x04able\x12\x17\n" +
 	"\aecho_us\x18F \x01(\x03R\x06echoUs\x12\x1a\n" +
-	"\bclock_ms\x18\xb4\x01 \x01(\x03R\aclockMs\"L\n" +
+	"\bclock_ms\x18\xb4\x01 \x01(\x03R\aclockMsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"Y\n" +
+	"\x04Hold\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1f\n" +
+	"\vrevote_from\x18\x03 \x01(\x04R\n" +
+	"revoteFrom\"L\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12,\n" +
 	"\bsections\x18\x03 \x03(\v2\x10.unidose.SectionR\bsectionsJ\x04\b\x02\x10\x03\"T\n" +
@@ -1534,7 +1667,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_messages_proto_goTypes = []any{
 	(*PeerMessage)(nil),   // 0: unidose.PeerMessage
 	(*Synced)(nil),        // 1: unidose.Synced
@@ -1543,44 +1676,46 @@ var file_messages_proto_goTypes = []any{
 	(*Range)(nil),         // 4: unidose.Range
 	(*SnapshotOffer)(nil), // 5: unidose.SnapshotOffer
 	(*ToShim)(nil),        // 6: unidose.ToShim
-	(*Relay)(nil),         // 7: unidose.Relay
-	(*FromShim)(nil),      // 8: unidose.FromShim
-	(*Report)(nil),        // 9: unidose.Report
-	(*Unplaced)(nil),      // 10: unidose.Unplaced
-	(*Journal)(nil),       // 11: unidose.Journal
-	(*Journal_Cell)(nil),  // 12: unidose.Journal.Cell
-	(*Proposal)(nil),      // 13: unidose.Proposal
-	(*Digest)(nil),        // 14: unidose.Digest
-	(*Point)(nil),         // 15: unidose.Point
-	(*Vote)(nil),          // 16: unidose.Vote
-	(*Reply)(nil),         // 17: unidose.Reply
-	(*Section)(nil),       // 18: unidose.Section
-	(*Command)(nil),       // 19: unidose.Command
+	(*Stream)(nil),        // 7: unidose.Stream
+	(*Relay)(nil),         // 8: unidose.Relay
+	(*FromShim)(nil),      // 9: unidose.FromShim
+	(*Hold)(nil),          // 10: unidose.Hold
+	(*Report)(nil),        // 11: unidose.Report
+	(*Unplaced)(nil),      // 12: unidose.Unplaced
+	(*Journal)(nil),       // 13: unidose.Journal
+	(*Journal_Cell)(nil),  // 14: unidose.Journal.Cell
+	(*Proposal)(nil),      // 15: unidose.Proposal
+	(*Digest)(nil),        // 16: unidose.Digest
+	(*Point)(nil),         // 17: unidose.Point
+	(*Reply)(nil),         // 18: unidose.Reply
+	(*Section)(nil),       // 19: unidose.Section
+	(*Command)(nil),       // 20: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
-	13, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
+	15, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
 	2,  // 1: unidose.PeerMessage.heartbeat:type_name -> unidose.Heartbeat
-	14, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
+	16, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
 	1,  // 3: unidose.PeerMessage.synced:type_name -> unidose.Synced
-	14, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
+	16, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
 	4,  // 5: unidose.Heartbeat.syncs:type_name -> unidose.Range
 	4,  // 6: unidose.Heartbeat.cost:type_name -> unidose.Range
 	3,  // 7: unidose.Heartbeat.majority:type_name -> unidose.Majority
-	15, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
-	14, // 9: unidose.Heartbeat.acted:type_name -> unidose.Digest
-	16, // 10: unidose.ToShim.votes:type_name -> unidose.Vote
-	10, // 11: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
-	7,  // 12: unidose.ToShim.relays:type_name -> unidose.Relay
-	17, // 13: unidose.Relay.reply:type_name -> unidose.Reply
-	9,  // 14: unidose.FromShim.reports:type_name -> unidose.Report
-	18, // 15: unidose.Report.sections:type_name -> unidose.Section
-	12, // 16: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	19, // 17: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
+	16, // 9: unidose.Heartbeat.acted:type_name -> unidose.Digest
+	7,  // 10: unidose.ToShim.streams:type_name -> unidose.Stream
+	12, // 11: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
+	8,  // 12: unidose.ToShim.relays:type_name -> unidose.Relay
+	18, // 13: unidose.Relay.reply:type_name -> unidose.Reply
+	10, // 14: unidose.FromShim.holds:type_name -> unidose.Hold
+	11, // 15: unidose.FromShim.reports:type_name -> unidose.Report
+	19, // 16: unidose.Report.sections:type_name -> unidose.Section
+	14, // 17: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	20, // 18: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -1589,7 +1724,6 @@ func file_messages_proto_init() {
 		return
 	}
 	file_log_proto_init()
-	file_state_proto_init()
 	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1597,7 +1731,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

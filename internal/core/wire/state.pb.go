@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10, 0}
+	return file_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14, 0}
+	return file_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -863,9 +863,9 @@ type Epoch struct {
 	Window uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	// Unless zero, how many of those it keeps however busy the other cells grow.
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
-	// The votes that the shim may still need: stream[0] has number forwarded+1.
-	Forwarded uint64  `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	Stream    []*Vote `protobuf:"bytes,9,rep,name=stream,proto3" json:"stream,omitempty"`
+	// The votes that the shim may still need, as a batch. The first has the number forwarded+1.
+	Forwarded uint64 `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Votes     []byte `protobuf:"bytes,11,opt,name=votes,proto3" json:"votes,omitempty"`
 	// It belongs to the system, so each epoch takes it over from the last.
 	Health *SystemHealth `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
 	// The system whose epoch it is.
@@ -967,9 +967,9 @@ func (x *Epoch) GetForwarded() uint64 {
 	return 0
 }
 
-func (x *Epoch) GetStream() []*Vote {
+func (x *Epoch) GetVotes() []byte {
 	if x != nil {
-		return x.Stream
+		return x.Votes
 	}
 	return nil
 }
@@ -1254,86 +1254,6 @@ func (x *SystemHealth) GetProbeNeedsMs() int64 {
 	return 0
 }
 
-// Vote asks a shim to send a call, or, with no request, to settle it.
-type Vote struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Call    string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Request []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	// The answer to this question may hold up others, so it is not to go with the calls.
-	Apart bool `protobuf:"varint,3,opt,name=apart,proto3" json:"apart,omitempty"`
-	// Unless zero, the cell's time from which the call must not be sent. See engine/deadline.go.
-	DeadlineMs int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	// The same for a call that can't be handed back alone. Its shim closes the epoch instead.
-	StaleMs       int64 `protobuf:"varint,5,opt,name=stale_ms,json=staleMs,proto3" json:"stale_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Vote) Reset() {
-	*x = Vote{}
-	mi := &file_state_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Vote) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Vote) ProtoMessage() {}
-
-func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
-func (*Vote) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Vote) GetCall() string {
-	if x != nil {
-		return x.Call
-	}
-	return ""
-}
-
-func (x *Vote) GetRequest() []byte {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-func (x *Vote) GetApart() bool {
-	if x != nil {
-		return x.Apart
-	}
-	return false
-}
-
-func (x *Vote) GetDeadlineMs() int64 {
-	if x != nil {
-		return x.DeadlineMs
-	}
-	return 0
-}
-
-func (x *Vote) GetStaleMs() int64 {
-	if x != nil {
-		return x.StaleMs
-	}
-	return 0
-}
-
 // Task is a request in flight and, once ended_ms is set, its record.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1415,7 +1335,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1347,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1360,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Task) GetCell() string {
@@ -1741,7 +1661,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1673,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1686,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sending) GetDoor() string {
@@ -1802,7 +1722,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1734,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1747,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Wait) GetCall() string {
@@ -1882,7 +1802,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1814,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1827,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -1934,7 +1854,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +1866,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +1879,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -2038,7 +1958,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +1970,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +1983,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settled) GetCall() string {
@@ -2158,7 +2078,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2090,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2103,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -2367,7 +2287,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2299,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2312,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -2570,7 +2490,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2502,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2515,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -2695,7 +2615,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2627,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2640,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -2757,7 +2677,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2689,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2702,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -2817,7 +2737,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2749,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2762,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -2870,7 +2790,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2802,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2815,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -2996,7 +2916,7 @@ const file_state_proto_rawDesc = "" +
 	"\barriving\x18\b \x01(\x04R\barriving\x12\x16\n" +
 	"\x06copied\x18\t \x01(\x04R\x06copied\x12\x17\n" +
 	"\aleft_ms\x18\n" +
-	" \x01(\x03R\x06leftMs\"\xd6\x02\n" +
+	" \x01(\x03R\x06leftMs\"\xcb\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -3007,11 +2927,12 @@ const file_state_proto_rawDesc = "" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x1c\n" +
-	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12%\n" +
-	"\x06stream\x18\t \x03(\v2\r.unidose.VoteR\x06stream\x12-\n" +
+	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12\x14\n" +
+	"\x05votes\x18\v \x01(\fR\x05votes\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06system\"\xa0\x06\n" +
+	" \x01(\tR\x06systemJ\x04\b\t\x10\n" +
+	"\"\xa0\x06\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -3044,14 +2965,7 @@ const file_state_proto_rawDesc = "" +
 	"\x0eturns_given_up\x18\x0e \x01(\rR\fturnsGivenUp\x12\x1d\n" +
 	"\n" +
 	"probe_lost\x18\x0f \x01(\bR\tprobeLost\x12$\n" +
-	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\"\x86\x01\n" +
-	"\x04Vote\x12\x12\n" +
-	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
-	"\x05apart\x18\x03 \x01(\bR\x05apart\x12\x1f\n" +
-	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
-	"deadlineMs\x12\x19\n" +
-	"\bstale_ms\x18\x05 \x01(\x03R\astaleMs\"\x9b\n" +
+	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\"\x9b\n" +
 	"\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
@@ -3239,7 +3153,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -3250,70 +3164,68 @@ var file_state_proto_goTypes = []any{
 	(*ParkedQueue)(nil),    // 6: unidose.ParkedQueue
 	(*Epoch)(nil),          // 7: unidose.Epoch
 	(*SystemHealth)(nil),   // 8: unidose.SystemHealth
-	(*Vote)(nil),           // 9: unidose.Vote
-	(*Task)(nil),           // 10: unidose.Task
-	(*Sending)(nil),        // 11: unidose.Sending
-	(*Wait)(nil),           // 12: unidose.Wait
-	(*History)(nil),        // 13: unidose.History
-	(*HistoryEntry)(nil),   // 14: unidose.HistoryEntry
-	(*Settled)(nil),        // 15: unidose.Settled
-	(*Call)(nil),           // 16: unidose.Call
-	(*Binding)(nil),        // 17: unidose.Binding
-	(*LogHead)(nil),        // 18: unidose.LogHead
-	(*LogFrame)(nil),       // 19: unidose.LogFrame
-	(*Marker)(nil),         // 20: unidose.Marker
-	(*Round)(nil),          // 21: unidose.Round
-	(*LogFrame_Entry)(nil), // 22: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 23: unidose.Settings
-	(*Timekeeping)(nil),    // 24: unidose.Timekeeping
-	(*Tenancy)(nil),        // 25: unidose.Tenancy
-	(*TrailState)(nil),     // 26: unidose.TrailState
-	(*Lineage)(nil),        // 27: unidose.Lineage
-	(*RollCall)(nil),       // 28: unidose.RollCall
-	(*Fence)(nil),          // 29: unidose.Fence
-	(*Replay)(nil),         // 30: unidose.Replay
-	(*Incident)(nil),       // 31: unidose.Incident
-	(*Resolve)(nil),        // 32: unidose.Resolve
-	(*Signature)(nil),      // 33: unidose.Signature
+	(*Task)(nil),           // 9: unidose.Task
+	(*Sending)(nil),        // 10: unidose.Sending
+	(*Wait)(nil),           // 11: unidose.Wait
+	(*History)(nil),        // 12: unidose.History
+	(*HistoryEntry)(nil),   // 13: unidose.HistoryEntry
+	(*Settled)(nil),        // 14: unidose.Settled
+	(*Call)(nil),           // 15: unidose.Call
+	(*Binding)(nil),        // 16: unidose.Binding
+	(*LogHead)(nil),        // 17: unidose.LogHead
+	(*LogFrame)(nil),       // 18: unidose.LogFrame
+	(*Marker)(nil),         // 19: unidose.Marker
+	(*Round)(nil),          // 20: unidose.Round
+	(*LogFrame_Entry)(nil), // 21: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 22: unidose.Settings
+	(*Timekeeping)(nil),    // 23: unidose.Timekeeping
+	(*Tenancy)(nil),        // 24: unidose.Tenancy
+	(*TrailState)(nil),     // 25: unidose.TrailState
+	(*Lineage)(nil),        // 26: unidose.Lineage
+	(*RollCall)(nil),       // 27: unidose.RollCall
+	(*Fence)(nil),          // 28: unidose.Fence
+	(*Replay)(nil),         // 29: unidose.Replay
+	(*Incident)(nil),       // 30: unidose.Incident
+	(*Resolve)(nil),        // 31: unidose.Resolve
+	(*Signature)(nil),      // 32: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
-	23, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	24, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	22, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	23, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
 	7,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	10, // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	25, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	26, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
-	27, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	28, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	29, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	30, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
-	31, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
+	9,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
+	24, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	25, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
+	26, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	27, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	28, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
+	29, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
+	30, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
 	5,  // 11: unidose.EngineState.parking:type_name -> unidose.Parking
 	4,  // 12: unidose.EngineState.ends:type_name -> unidose.Ends
 	6,  // 13: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	9,  // 14: unidose.Epoch.stream:type_name -> unidose.Vote
-	8,  // 15: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	16, // 16: unidose.Task.calls:type_name -> unidose.Call
-	32, // 17: unidose.Task.resolutions:type_name -> unidose.Resolve
-	15, // 18: unidose.Task.settled:type_name -> unidose.Settled
-	21, // 19: unidose.Task.placed_round:type_name -> unidose.Round
-	21, // 20: unidose.Task.unplaced_round:type_name -> unidose.Round
-	12, // 21: unidose.Task.waits:type_name -> unidose.Wait
-	11, // 22: unidose.Task.resends:type_name -> unidose.Sending
-	33, // 23: unidose.Task.cancellation:type_name -> unidose.Signature
-	0,  // 24: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	14, // 25: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 26: unidose.Call.stage:type_name -> unidose.Call.Stage
-	17, // 27: unidose.Call.binding:type_name -> unidose.Binding
-	20, // 28: unidose.LogHead.marker:type_name -> unidose.Marker
-	20, // 29: unidose.LogHead.inherited:type_name -> unidose.Marker
-	18, // 30: unidose.LogFrame.head:type_name -> unidose.LogHead
-	22, // 31: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 14: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	15, // 15: unidose.Task.calls:type_name -> unidose.Call
+	31, // 16: unidose.Task.resolutions:type_name -> unidose.Resolve
+	14, // 17: unidose.Task.settled:type_name -> unidose.Settled
+	20, // 18: unidose.Task.placed_round:type_name -> unidose.Round
+	20, // 19: unidose.Task.unplaced_round:type_name -> unidose.Round
+	11, // 20: unidose.Task.waits:type_name -> unidose.Wait
+	10, // 21: unidose.Task.resends:type_name -> unidose.Sending
+	32, // 22: unidose.Task.cancellation:type_name -> unidose.Signature
+	0,  // 23: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	13, // 24: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 25: unidose.Call.stage:type_name -> unidose.Call.Stage
+	16, // 26: unidose.Call.binding:type_name -> unidose.Binding
+	19, // 27: unidose.LogHead.marker:type_name -> unidose.Marker
+	19, // 28: unidose.LogHead.inherited:type_name -> unidose.Marker
+	17, // 29: unidose.LogFrame.head:type_name -> unidose.LogHead
+	21, // 30: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3334,7 +3246,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

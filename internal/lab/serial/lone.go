@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // A lone machine runs one task at a time. Each task gets a new engine, whose clock stands
@@ -88,9 +89,9 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
 }
 
-func (l *lone) nextCall(e *engine.Engine, answered map[string]bool) *wire.Vote {
+func (l *lone) nextCall(e *engine.Engine, answered map[string]bool) *batch.Vote {
 	for system := range e.Systems() {
-		for _, vote := range e.Epoch(system).Stream {
+		for _, vote := range e.Epoch(system).Stream() {
 			if !answered[vote.Call] {
 				return vote
 			}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // A connection joins a shim to its system. Like TCP it keeps the order of lines,
@@ -16,13 +17,13 @@ type connection struct {
 	// question is the call that it was made to settle, until that has ended. It then has no number.
 	question string
 
-	unread       []*wire.Vote
+	unread       []*batch.Vote
 	stalledUntil time.Duration
 	// closed says that the shim has let go of it, and dead that the system has.
 	closed, dead bool
 }
 
-func (c *connection) write(line *wire.Vote) {
+func (c *connection) write(line *batch.Vote) {
 	if c.closed || c.dead {
 		return
 	}

@@ -209,7 +209,7 @@ var plantedBugs = []plantedBug{
 	{"a report's room is never given back", "internal/core/replica/propose.go",
 		"r.proposer.reported -= roomFor(item.report)", ""},
 	{"a shim skips the votes to settle", "internal/core/shim/tally.go",
-		"c.shim.send(c, e.next, winner)", "if len(winner.Request) > 0 { c.shim.send(c, e.next, winner) }"},
+		"c.shim.send(c, e.next, &call)", "if len(call.Request) > 0 { c.shim.send(c, e.next, &call) }"},
 	{"a replay passes over the parked orders", "internal/core/engine/trace.go",
 		"task = e.unpark(held)", "return nil; task = e.unpark(held)"},
 	{"a hospital's old cell still bills its parked orders", "internal/core/engine/move.go",

@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // A replicaNode is the shell around one replica's core, and its machine.
@@ -126,8 +127,10 @@ func (r *replicaNode) flush() {
 		if len(out.Message.Unplaced) > 0 {
 			r.w.reached["reply sent back for its id"]++
 		}
-		if r.lying && len(out.Message.Votes) > 0 {
-			out.Message.Votes, r.wrongVoteStands = falsify(out.Message.Votes), true
+		for _, stream := range out.Message.Streams {
+			if r.lying && len(stream.Votes) > 0 {
+				stream.Votes, r.wrongVoteStands = batch.PackVotes(falsify(batch.UnpackVotes(stream.Votes))...), true
+			}
 		}
 		send(r.process, shim.process, out.Message, func(m *wire.ToShim) { shim.core.FromReplica(r.cell.index, r.id, m) })
 	}
@@ -205,10 +208,10 @@ func (r *replicaNode) observe(status replica.Status) {
 const falsehood = `"falsified":true}`
 
 // falsify is how a replica goes wrong. Both liars tell the same lie.
-func falsify(votes []*wire.Vote) []*wire.Vote {
-	lies := make([]*wire.Vote, len(votes))
+func falsify(votes []*batch.Vote) []*batch.Vote {
+	lies := make([]*batch.Vote, len(votes))
 	for i, vote := range votes {
-		lies[i] = &wire.Vote{Call: vote.Call}
+		lies[i] = &batch.Vote{Call: vote.Call}
 		if len(vote.Request) > 0 {
 			lies[i].Request = slices.Concat(vote.Request[:len(vote.Request)-1], []byte(","+falsehood))
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // A shimNode is the shell around one shim's core, and its machine.
@@ -145,7 +146,7 @@ func (s *shimNode) ask(call string) {
 		}
 		c := s.system.accept(s, 0)
 		c.question = call
-		c.write(&wire.Vote{Call: call})
+		c.write(&batch.Vote{Call: call})
 		s.after(s.w.setup.call, func() { c.endQuestion(nil, nil) })
 	})
 }

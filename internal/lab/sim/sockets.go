@@ -3,7 +3,7 @@ package sim
 import (
 	"math/rand/v2"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // drawSockets gives some unordered systems a socket for each call, as over HTTP, and so a window.
@@ -18,7 +18,7 @@ func (s *setup) drawSockets(seed uint64) {
 
 // handsBack reports whether a vote finds no socket. If so it is handed back, perhaps much later,
 // and perhaps because its connection has worn.
-func (c *connection) handsBack(vote *wire.Vote) bool {
+func (c *connection) handsBack(vote *batch.Vote) bool {
 	w := c.system.w
 	if c.system.spec.Sockets == 0 || w.healed || !w.chance(0.05) {
 		return false

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -90,7 +90,7 @@ func (s *system) accept(shim *shimNode, number uint64) *connection {
 	return c
 }
 
-func (s *system) receive(from *connection, line *wire.Vote) {
+func (s *system) receive(from *connection, line *batch.Vote) {
 	if len(line.Request) == 0 {
 		s.settle(from, line.Call)
 		return

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // Ask settles one call on a connection of its own, and gives up after CallTime. It returns
@@ -35,7 +36,7 @@ func (c *Connector) Ask(ctx context.Context, call string, proved func(*BadReply)
 		return nil, nil, false
 	}
 	context.AfterFunc(ctx, connection.Close)
-	connection.Send([]*wire.Vote{{Call: call}})
+	connection.Send([]*batch.Vote{{Call: call}})
 	reply, bad = awaitAnswer(connection, call, proved)
 	return reply, bad, anyByte.Load()
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -31,14 +32,14 @@ const (
 var ErrWorn = errors.New("the connection should be replaced")
 
 // Unsent is the error for a vote that no socket took. No byte of it was written, and none will be.
-type Unsent struct{ Vote *wire.Vote }
+type Unsent struct{ Vote *batch.Vote }
 
 func (*Unsent) Error() string { return "no socket took the call" }
 
 // Connection is one connection to an outside system.
 type Connection interface {
 	// Send queues calls, to be written in order and at most once. It never waits.
-	Send(votes []*wire.Vote)
+	Send(votes []*batch.Vote)
 	// Receive waits for the next reply. After any error but ErrWorn, a *BadReply or an
 	// *Unsent, there are no more.
 	Receive() (*wire.Reply, error)

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/node/zcall"
 	"larchfield.example/unidose/internal/sys/spool"
 	"larchfield.example/unidose/once/er7"
@@ -42,7 +43,7 @@ func newHL7(socket net.Conn, application, system string) *hl7 {
 	}
 }
 
-func (h *hl7) Send(votes []*wire.Vote) {
+func (h *hl7) Send(votes []*batch.Vote) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var frames []byte

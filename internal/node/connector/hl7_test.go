@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/once/mllp"
@@ -24,8 +25,8 @@ func TestAnACKIsCreditedOnlyToTheCallThatItAnswers(t *testing.T) {
 
 	reader := mllp.NewReader(system, wire.MaxReplyBytes)
 	var controlIDs []string
-	for _, vote := range []*wire.Vote{callVote("slow"), callVote("next"), {Call: "settled"}} {
-		connection.Send([]*wire.Vote{vote})
+	for _, vote := range []*batch.Vote{callVote("slow"), callVote("next"), {Call: "settled"}} {
+		connection.Send([]*batch.Vote{vote})
 		frame, err := reader.Next()
 		must(t, err)
 		message, err := er7.Parse(frame)
@@ -97,7 +98,7 @@ func TestABadACKIsBlamedOnItsCallAndDoesNotEndTheConnection(t *testing.T) {
 		{"MSH|^~\\&|\rMSA|AE|CONTROL", "no answer [c]"},
 		{performed + "r", `c {"ref":"r"}`},
 	} {
-		connection.Send([]*wire.Vote{callVote("c")})
+		connection.Send([]*batch.Vote{callVote("c")})
 		frame, err := reader.Next()
 		must(t, err)
 		message, err := er7.Parse(frame)
@@ -114,7 +115,7 @@ func TestAnACKThatIsNotAAAnswersNothingButIsProofIfItSaysPerformed(t *testing.T)
 	must(t, err)
 	defer system.Close()
 
-	connection.Send([]*wire.Vote{callVote("c")})
+	connection.Send([]*batch.Vote{callVote("c")})
 	frame, err := mllp.NewReader(system, wire.MaxReplyBytes).Next()
 	must(t, err)
 	message, err := er7.Parse(frame)

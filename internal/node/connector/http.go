@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 const (
@@ -49,7 +50,7 @@ type pool struct {
 }
 
 type queued struct {
-	vote *wire.Vote
+	vote *batch.Vote
 	at   time.Time
 }
 
@@ -95,7 +96,7 @@ func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, erro
 	return p, nil
 }
 
-func (p *pool) Send(votes []*wire.Vote) {
+func (p *pool) Send(votes []*batch.Vote) {
 	now := time.Now()
 	for _, vote := range votes {
 		select {
@@ -195,7 +196,7 @@ func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 }
 
 // post sends no Idempotency-Key, which a proxy could take as leave to retry.
-func (p *pool) post(socket net.Conn, vote *wire.Vote) error {
+func (p *pool) post(socket net.Conn, vote *batch.Vote) error {
 	request, err := http.NewRequest(http.MethodPost, "http://"+p.System.Address+p.System.Path, bytes.NewReader(appendLine(nil, vote)))
 	if err != nil {
 		return err
@@ -234,7 +235,7 @@ func isSuccess(response *http.Response) bool {
 //
 // But it reads on after a reply to the socket's previous call, which came twice or late. Were that
 // taken for this call's, each later call on the socket would get the one before's, and be in doubt.
-func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vote *wire.Vote, previous string) (reusable bool) {
+func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vote *batch.Vote, previous string) (reusable bool) {
 	response, body, err := readResponse(responses)
 	for err == nil && previous != vote.Call && p.passOn(response, body, previous) {
 		response, body, err = readResponse(responses)
@@ -271,7 +272,7 @@ func (p *pool) passOn(response *http.Response, body []byte, previous string) boo
 	return true
 }
 
-func decodeBody(body []byte, vote *wire.Vote) (*wire.Reply, error) {
+func decodeBody(body []byte, vote *batch.Vote) (*wire.Reply, error) {
 	calls := []string{vote.Call}
 	reply, err := DecodeLine(body)
 	if bad, isBad := errors.AsType[*BadReply](err); isBad {

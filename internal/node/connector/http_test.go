@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -72,10 +72,10 @@ func TestASocketDroppedMidCallYieldsExactlyOneRequest(t *testing.T) {
 	system := startWebSystem(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	connection := system.connect(t, 2, time.Minute)
 	for range 4 {
-		connection.Send([]*wire.Vote{callVote("good")})
+		connection.Send([]*batch.Vote{callVote("good")})
 		nextReply(t, connection)
 	}
-	connection.Send([]*wire.Vote{callVote("dropped")})
+	connection.Send([]*batch.Vote{callVote("dropped")})
 	wantReceived(t, connection, "no answer [dropped]")
 	if unsent := drain(t, connection); len(unsent) > 0 {
 		t.Errorf("%q was written, and yet handed back", unsent)
@@ -89,11 +89,11 @@ func TestCallsHeldAcrossARestartNeverReachTheSystem(t *testing.T) {
 	arrived, restarted := make(chan struct{}, 3), make(chan struct{})
 	system := startWebSystem(t, func(http.ResponseWriter, *http.Request) { arrived <- struct{}{}; <-restarted })
 	connection := system.connect(t, 1, time.Minute)
-	connection.Send([]*wire.Vote{callVote("out"), callVote("queued")})
+	connection.Send([]*batch.Vote{callVote("out"), callVote("queued")})
 	<-arrived
 	system.CloseClientConnections()
 	close(restarted)
-	connection.Send([]*wire.Vote{callVote("from a shim that was paused")})
+	connection.Send([]*batch.Vote{callVote("from a shim that was paused")})
 	if unsent := drain(t, connection); !slices.Equal(unsent, []string{"queued", "from a shim that was paused"}) {
 		t.Errorf("it handed back %q", unsent)
 	}
@@ -117,7 +117,7 @@ func TestOnlyASuccessThatNamesTheCallIsAReply(t *testing.T) {
 			fmt.Fprint(w, c.body)
 		})
 		connection := system.connect(t, 1, time.Minute)
-		connection.Send([]*wire.Vote{callVote("c"), callVote("good")})
+		connection.Send([]*batch.Vote{callVote("c"), callVote("good")})
 		if got := nextGoodReply(t, connection); got.Call != "good" || system.others.Load() != 1 {
 			t.Errorf("%v gave %v after %d requests", c, got, system.others.Load())
 		}
@@ -133,7 +133,7 @@ func TestABadResponseIsBlamedOnItsCallAndKeepsItsSocket(t *testing.T) {
 	} {
 		system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) })
 		connection := system.connect(t, 1, time.Minute)
-		connection.Send([]*wire.Vote{callVote("c"), callVote("good")})
+		connection.Send([]*batch.Vote{callVote("c"), callVote("good")})
 		wantReceived(t, connection, want, "good {}")
 	}
 }
@@ -141,7 +141,7 @@ func TestABadResponseIsBlamedOnItsCallAndKeepsItsSocket(t *testing.T) {
 func TestAnErrorStatusIsNoAnswerAndAnEndlessBodyIsGivenUp(t *testing.T) {
 	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
 	connection := system.connect(t, 1, time.Minute)
-	connection.Send([]*wire.Vote{callVote("c")})
+	connection.Send([]*batch.Vote{callVote("c")})
 	wantReceived(t, connection, "no answer [c]")
 
 	system = startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) {
@@ -150,14 +150,14 @@ func TestAnErrorStatusIsNoAnswerAndAnEndlessBodyIsGivenUp(t *testing.T) {
 		}
 	})
 	connection = system.connect(t, 1, time.Minute)
-	connection.Send([]*wire.Vote{callVote("c")})
+	connection.Send([]*batch.Vote{callVote("c")})
 	wantReceived(t, connection, "endless [c]")
 }
 
 func TestAnOverdueCallWearsTheConnectionAndStillGetsItsReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := (&pipeServer{latency: time.Minute}).connect(t, 1)
-		connection.Send([]*wire.Vote{callVote("c"), callVote("queued")})
+		connection.Send([]*batch.Vote{callVote("c"), callVote("queued")})
 		wantWorn(t, connection)
 		connection.Retire()
 		wantUnsent(t, connection, "queued")
@@ -168,7 +168,7 @@ func TestAnOverdueCallWearsTheConnectionAndStillGetsItsReply(t *testing.T) {
 func TestACallThatHasWaitedLongForASocketIsHandedBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := (&pipeServer{latency: 2 * time.Second}).connect(t, 1)
-		connection.Send([]*wire.Vote{callVote("c"), callVote("queued")})
+		connection.Send([]*batch.Vote{callVote("c"), callVote("queued")})
 		nextReply(t, connection)
 		wantUnsent(t, connection, "queued")
 	})
@@ -188,7 +188,7 @@ func TestARetiredConnectionLetsGoOfItsIdleSockets(t *testing.T) {
 	const sockets = 32
 	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
 	connection := system.connect(t, sockets, time.Minute)
-	connection.Send([]*wire.Vote{callVote("c")})
+	connection.Send([]*batch.Vote{callVote("c")})
 	wantReceived(t, connection, "no answer [c]")
 	drain(t, connection)
 	for end := time.Now().Add(time.Minute); system.closed.Load() < system.sockets.Load()-maxCanaries; time.Sleep(time.Millisecond) {

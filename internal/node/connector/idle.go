@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // lastWordsTime is how long a socket that stirred while idle is read before it is closed.
@@ -31,7 +31,7 @@ type idleSocket struct {
 //
 // A socket that has been idle for too long and can't be renewed wears the pool. Unless it is spent, it
 // stays until the pool is retired, for the calls that were given to the pool before its owner heard.
-func (p *pool) next(socket *idleSocket) (vote *wire.Vote, renewed net.Conn) {
+func (p *pool) next(socket *idleSocket) (vote *batch.Vote, renewed net.Conn) {
 	stale := time.NewTimer(p.safeIdle(socket.keepAlive))
 	defer stale.Stop()
 	for waiting := true; waiting && renewed == nil && !socket.spent; {

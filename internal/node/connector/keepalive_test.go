@@ -16,7 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -27,7 +27,7 @@ func TestIdleSocketsAreRenewedWithinTheirSetBeforeTheServerClosesAnyOfThem(t *te
 			connection := server.connect(t, 4)
 			for range 20 {
 				time.Sleep(timeout * 7 / 5)
-				connection.Send([]*wire.Vote{callVote("c")})
+				connection.Send([]*batch.Vote{callVote("c")})
 				nextReply(t, connection) // and not ErrWorn
 			}
 			if idle := server.longestIdle(); idle > timeout*4/5 {
@@ -50,7 +50,7 @@ func TestASetTooSmallForCanariesIsRenewedOnceTheServerHasClosedASocket(t *testin
 		must(t, err)
 		defer second.Close()
 		time.Sleep(time.Minute)
-		second.Send([]*wire.Vote{callVote("c")})
+		second.Send([]*batch.Vote{callVote("c")})
 		nextReply(t, second)
 	})
 }
@@ -70,7 +70,7 @@ func TestNoSocketIsRenewedAcrossARestartOfItsSystem(t *testing.T) {
 				server.restart()
 				server.onDial(nil)
 				time.Sleep(5 * time.Second)
-				connection.Send([]*wire.Vote{callVote("c")})
+				connection.Send([]*batch.Vote{callVote("c")})
 				if unsent := drain(t, connection); len(unsent) != 1 {
 					t.Errorf("it handed back %q", unsent)
 				}
@@ -156,7 +156,7 @@ func TestCanariesTakeNoWorkerThatASetNeeds(t *testing.T) {
 				must(t, err)
 				synctest.Wait()
 				sent := time.Now()
-				connection.Send(slices.Repeat([]*wire.Vote{callVote("c")}, workers))
+				connection.Send(slices.Repeat([]*batch.Vote{callVote("c")}, workers))
 				for replies := 0; replies < workers; {
 					if _, err := connection.Receive(); err == nil {
 						replies++

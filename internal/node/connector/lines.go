@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/sys/spool"
 	"larchfield.example/unidose/once/strictjson"
 )
@@ -25,7 +26,7 @@ func newLines(socket net.Conn) *lines {
 	return &lines{Spool: spool.New(socket), reader: bufio.NewReaderSize(socket, wire.MaxReplyBytes)}
 }
 
-func (l *lines) Send(votes []*wire.Vote) {
+func (l *lines) Send(votes []*batch.Vote) {
 	l.Add(func(buffer []byte) []byte {
 		for _, vote := range votes {
 			buffer = appendLine(buffer, vote)
@@ -37,7 +38,7 @@ func (l *lines) Send(votes []*wire.Vote) {
 // Retire does nothing, since the replies come on the one socket.
 func (l *lines) Retire() {}
 
-func appendLine(buffer []byte, vote *wire.Vote) []byte {
+func appendLine(buffer []byte, vote *batch.Vote) []byte {
 	if len(vote.Request) == 0 {
 		buffer = strconv.AppendQuote(append(buffer, `{"settle":`...), vote.Call)
 	} else {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -28,7 +29,7 @@ func bothEnds(t *testing.T) (Connection, net.Conn) {
 
 func TestCallsAndSettlesAreWrittenAsTheContractsLines(t *testing.T) {
 	connection, system := bothEnds(t)
-	connection.Send([]*wire.Vote{{Call: "a:1", Request: []byte(`{"drug":"d1"}`)}, {Call: "a:2"}})
+	connection.Send([]*batch.Vote{{Call: "a:1", Request: []byte(`{"drug":"d1"}`)}, {Call: "a:2"}})
 	reader := bufio.NewReader(system)
 	for _, want := range []string{`{"call":"a:1","request":{"drug":"d1"}}`, `{"settle":"a:2"}`} {
 		if got, err := reader.ReadString('\n'); got != want+"\n" {
@@ -140,7 +141,7 @@ func TestABlankLineIsNoReply(t *testing.T) {
 // A request that encodes itself may use json.Encoder, which ends with a newline and can indent.
 func TestARequestOfSeveralLinesIsSentAsOne(t *testing.T) {
 	connection, system := bothEnds(t)
-	connection.Send([]*wire.Vote{{Call: "a:1", Request: []byte(`{}`)}, {Call: "a:2", Request: []byte("{\r\n\"text\":\"a\\nb\"}\n")}})
+	connection.Send([]*batch.Vote{{Call: "a:1", Request: []byte(`{}`)}, {Call: "a:2", Request: []byte("{\r\n\"text\":\"a\\nb\"}\n")}})
 	reader := bufio.NewReader(system)
 	for _, want := range []string{`{"call":"a:1","request":{}}`, `{"call":"a:2","request":{  "text":"a\nb"} }`} {
 		if got, err := reader.ReadString('\n'); got != want+"\n" {

@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -58,7 +58,7 @@ func TestWhatIsLeftOfOneResponseCostsTheSocketsNextCallsNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				connection := connectToScript(t, c.first, c.leftOver+answerTo("b"), answerTo("c"))
-				connection.Send([]*wire.Vote{callVote("a"), callVote("b"), callVote("c")})
+				connection.Send([]*batch.Vote{callVote("a"), callVote("b"), callVote("c")})
 				wantReceived(t, connection, append(c.want, "b {}", "c {}")...)
 			})
 		})
@@ -81,7 +81,7 @@ func TestAnIdleSocketPassesOnOnlyRepliesToItsPreviousCallBeforeItEnds(t *testing
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				connection, began := connectToScript(t, answerTo("a")+c.leftOver), time.Now()
-				connection.Send([]*wire.Vote{callVote("a")})
+				connection.Send([]*batch.Vote{callVote("a")})
 				wantReceived(t, connection, slices.Repeat([]string{"a {}"}, 1+c.repeats)...)
 				if reply, err := connection.Receive(); !errors.Is(err, ErrWorn) || time.Since(began) > lastWordsTime {
 					t.Fatalf("got %v, %v after %v", reply, err, time.Since(began))
@@ -97,7 +97,7 @@ func TestAnIdleSocketPassesOnOnlyRepliesToItsPreviousCallBeforeItEnds(t *testing
 func TestAQuestionOnItsCallsOwnSocketTakesThatCallsReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := connectToScript(t, response(500, ""), answerTo("a"), answerTo("b"))
-		connection.Send([]*wire.Vote{callVote("a"), {Call: "a"}, callVote("b")})
+		connection.Send([]*batch.Vote{callVote("a"), {Call: "a"}, callVote("b")})
 		wantReceived(t, connection, "no answer [a]", "a {}", "b {}")
 	})
 }
@@ -106,7 +106,7 @@ func TestAQuestionOnItsCallsOwnSocketTakesThatCallsReply(t *testing.T) {
 func TestAVoidCountsOnlyInAnswerToItsOwnQuestion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := connectToScript(t, response(504, ""), response(200, `{"call":"a","void":true}`)+answerTo("b"))
-		connection.Send([]*wire.Vote{callVote("a"), {Call: "b"}})
+		connection.Send([]*batch.Vote{callVote("a"), {Call: "b"}})
 		wantReceived(t, connection, "no answer [a]", "b {}")
 	})
 }
@@ -116,7 +116,7 @@ func TestAnEndlessRunOfRepeatsEndsItsSocket(t *testing.T) {
 		repeat := response(200, `{"call":"a","reply":{}}`+strings.Repeat(" ", 60_000))
 		whole := maxResponseBytes / len(repeat)
 		connection := connectToScript(t, repeat, strings.Repeat(repeat, whole+1))
-		connection.Send([]*wire.Vote{callVote("a"), callVote("b")})
+		connection.Send([]*batch.Vote{callVote("a"), callVote("b")})
 		wantReceived(t, connection, append(slices.Repeat([]string{"a {}"}, 1+whole), "endless [b]")...)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/systems"
 	"larchfield.example/unidose/internal/ops/standin"
@@ -48,8 +49,8 @@ func connect(t *testing.T, system config.System, callTime time.Duration) Connect
 	return connection
 }
 
-func callVote(id string) *wire.Vote {
-	return &wire.Vote{Call: id, Request: fmt.Appendf(nil, `{"hospital":"h1","order_id":%q,"drug":"d0010"}`, id)}
+func callVote(id string) *batch.Vote {
+	return &batch.Vote{Call: id, Request: fmt.Appendf(nil, `{"hospital":"h1","order_id":%q,"drug":"d0010"}`, id)}
 }
 
 // nextReply fails at a bad reply.
@@ -104,7 +105,7 @@ func TestEachProtocolCallsAndSettlesOverTLS(t *testing.T) {
 			system := startFormulary(t, protocol)
 			connection := connect(t, system, time.Minute)
 			for i := range calls {
-				connection.Send([]*wire.Vote{callVote(fmt.Sprint("a:", i))})
+				connection.Send([]*batch.Vote{callVote(fmt.Sprint("a:", i))})
 			}
 			replies := map[string]string{}
 			for range calls {
@@ -121,7 +122,7 @@ func TestEachProtocolCallsAndSettlesOverTLS(t *testing.T) {
 				}
 			}
 			for _, call := range []string{"a:3", "never sent"} {
-				connection.Send([]*wire.Vote{{Call: call}})
+				connection.Send([]*batch.Vote{{Call: call}})
 				if reply := nextReply(t, connection); reply.Call != call || string(reply.Body) != replies[call] {
 					t.Errorf("settling %s gave %v", call, reply)
 				}

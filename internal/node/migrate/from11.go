@@ -6,6 +6,7 @@ import "errors"
 var from11 = []func(*disk) error{
 	refuseFenced,
 	convertTime,
+	packVotes,
 }
 
 // refuseFenced leaves a recovery to the build that began it.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/lab/clustertest"
 	"larchfield.example/unidose/internal/node/transport"
 	"larchfield.example/unidose/internal/setup/config"
@@ -57,9 +58,9 @@ func keepVoting(t *testing.T, d *config.Deployment, replica config.Replica, requ
 	go transport.Serve(t.Context(), listenAt(t, replica.Peer), identity, func(conn *transport.Conn) {
 		for heard := new(wire.FromShim); conn.Receive(heard) == nil; heard = new(wire.FromShim) {
 			news := &wire.ToShim{}
-			if heard.Nonce != 0 {
-				vote := &wire.Vote{Call: "a:1:h:o:cabinet:1", Request: []byte(request)}
-				news = &wire.ToShim{Epoch: 1, Nonce: heard.Nonce, Shim: conn.Name, Open: true, First: 1, Votes: []*wire.Vote{vote}}
+			if len(heard.Holds) > 0 && heard.Holds[0].Nonce != 0 {
+				vote := &batch.Vote{Call: "a:1:h:o:cabinet:1", Request: []byte(request)}
+				news = &wire.ToShim{Streams: []*wire.Stream{{Epoch: 1, Nonce: heard.Holds[0].Nonce, Shim: conn.Name, Open: true, First: 1, Votes: batch.PackVotes(vote)}}}
 			}
 			conn.Send(news)
 		}

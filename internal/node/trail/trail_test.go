@@ -189,7 +189,7 @@ func TestAnOrderThatLeftUnbilledAndCameBackWasPlacedOnce(t *testing.T) {
 	moveHospital(t, a, b)
 	a.TimeOut()
 	b.TimeOut()
-	b.ReplyTo(b.Epoch("billing").Stream[0].Call, enginetest.Done)
+	b.ReplyTo(b.Epoch("billing").Stream()[0].Call, enginetest.Done)
 	moveHospital(t, b, a)
 	file(a, &wire.Event{By: "all", What: "export", Slots: &wire.Slots{Through: a.LastSlot()}})
 	want(t, search(t, a, Query{Tenant: "h1", Subject: "ann"}), "placed order o1")

@@ -43,8 +43,8 @@ func TestAConnectionIsMadeOverASlowLinkAndAfterAnAttemptThatWasLost(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			late := func(listener net.Listener) net.Listener { return &lateListener{Listener: listener, delay: delay} }
-			p := serveThrough(t, late, func(conn *transport.Conn) { conn.Send(&wire.Vote{}) })
-			must(t, p.dial(t).Receive(&wire.Vote{}))
+			p := serveThrough(t, late, func(conn *transport.Conn) { conn.Send(&wire.Reply{}) })
+			must(t, p.dial(t).Receive(&wire.Reply{}))
 		})
 	}
 }

@@ -60,9 +60,9 @@ func TestAForgedRevocationEndsOnlyItsSendersConnection(t *testing.T) {
 	}})
 	_, err := from.Write(append([]byte{0x80, 0, 0, byte(len(forged))}, forged...))
 	must(t, err)
-	from.Send(&wire.Vote{})
+	from.Send(&wire.Reply{})
 
-	if err := to.Receive(&wire.Vote{}); err == nil || len(a1.View().News().Revocations) > 0 {
+	if err := to.Receive(&wire.Reply{}); err == nil || len(a1.View().News().Revocations) > 0 {
 		t.Errorf("the forgery was taken in: %v", err)
 	}
 }
@@ -72,7 +72,7 @@ func TestALinkToARevokedKeyEndsWithoutWaitingToGoIdle(t *testing.T) {
 	_, to, a1, authority := accepted(t, transport.Messages)
 	on, links := loop.New(func() {}, func() (bool, error) { return false, nil }), transport.Links{}
 	go on.Run(t.Context())
-	go transport.Attend(on, links, to, func(*wire.Vote) {}, func() {})
+	go transport.Attend(on, links, to, func(*wire.Reply) {}, func() {})
 	linked := func() (is bool) {
 		on.Call(func() { is = links["a2"] != nil })
 		return is
@@ -81,7 +81,7 @@ func TestALinkToARevokedKeyEndsWithoutWaitingToGoIdle(t *testing.T) {
 	}
 
 	revokeA2(t, authority, a1)
-	on.Call(func() { links.Send("a2", &wire.Vote{}) })
+	on.Call(func() { links.Send("a2", &wire.Reply{}) })
 
 	for turn := 0; linked(); turn++ {
 		if turn == 100 {

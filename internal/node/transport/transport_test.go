@@ -56,20 +56,20 @@ func (p port) dial(t *testing.T) *transport.Conn {
 
 func TestMessagesOfAnySizeArriveInOrderUnderTheSendersName(t *testing.T) {
 	p := serve(t, func(conn *transport.Conn) {
-		for vote := new(wire.Vote); conn.Receive(vote) == nil; vote = new(wire.Vote) {
-			vote.Call = conn.Name
-			conn.Send(vote)
+		for reply := new(wire.Reply); conn.Receive(reply) == nil; reply = new(wire.Reply) {
+			reply.Call = conn.Name
+			conn.Send(reply)
 		}
 	})
 	conn, sizes := p.dial(t), []int{0, 1, 1 << 20, 100}
 	for _, size := range sizes {
-		conn.Send(&wire.Vote{Request: make([]byte, size)})
+		conn.Send(&wire.Reply{Body: make([]byte, size)})
 	}
 	for _, size := range sizes {
-		echo := &wire.Vote{}
+		echo := &wire.Reply{}
 		must(t, conn.Receive(echo))
-		if echo.Call != "a2" || len(echo.Request) != size {
-			t.Fatalf("want %d bytes from a2, got %d from %s", size, len(echo.Request), echo.Call)
+		if echo.Call != "a2" || len(echo.Body) != size {
+			t.Fatalf("want %d bytes from a2, got %d from %s", size, len(echo.Body), echo.Call)
 		}
 	}
 }
@@ -100,7 +100,7 @@ func TestANewerConnectionTakesThePlaceOfTheOlder(t *testing.T) {
 	on, links, events := loop.New(func() {}, func() (bool, error) { return false, nil }), transport.Links{}, make(chan string, 8)
 	go on.Run(t.Context())
 	p := serve(t, func(conn *transport.Conn) {
-		transport.Attend(on, links, conn, func(vote *wire.Vote) { events <- vote.Call }, func() { events <- "lost" })
+		transport.Attend(on, links, conn, func(reply *wire.Reply) { events <- reply.Call }, func() { events <- "lost" })
 	})
 	want := func(event string) {
 		t.Helper()
@@ -109,12 +109,12 @@ func TestANewerConnectionTakesThePlaceOfTheOlder(t *testing.T) {
 		}
 	}
 	older := p.dial(t)
-	older.Send(&wire.Vote{Call: "one"})
+	older.Send(&wire.Reply{Call: "one"})
 	want("one")
 	newer := p.dial(t)
 	want("lost")
-	older.Send(&wire.Vote{Call: "stale"})
-	newer.Send(&wire.Vote{Call: "two"})
+	older.Send(&wire.Reply{Call: "stale"})
+	newer.Send(&wire.Reply{Call: "two"})
 	want("two")
 }
 

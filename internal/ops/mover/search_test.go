@@ -85,14 +85,14 @@ func (d *busyDeployment) work(chance int) {
 
 func (d *busyDeployment) answer(c *et.Cell, system string) {
 	epoch := c.Epoch(system)
-	if len(epoch.Stream) == 0 {
+	if len(epoch.Stream()) == 0 {
 		return
 	}
 	epoch = proto.CloneOf(epoch)
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream)), Window: epoch.Window,
+		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream())), Window: epoch.Window,
 	}}})
-	for _, vote := range epoch.Stream {
+	for _, vote := range epoch.Stream() {
 		_, id, _ := engine.ParseCall(vote.Call)
 		d.t.Logf("  %s sends %s with %d bytes", c.Cell(), vote.Call, len(vote.Request))
 		if len(vote.Request) == 0 {

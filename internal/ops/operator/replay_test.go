@@ -122,7 +122,7 @@ func TestCallsThatTheLogsLackAreMadeInTheirOrderUnderNewAttemptsAndOnlyOnceTheFe
 	w.Open("register", et.Ordered|et.Settle) // A vote in a halted cell would stop it.
 	w.unfence()
 	for _, system := range []string{"billing", "register"} {
-		if stream := w.Epoch(system).Stream; len(stream) != 2 || !strings.Contains(stream[0].Call, ":first:") || strings.HasSuffix(stream[0].Call, ":1") {
+		if stream := w.Epoch(system).Stream(); len(stream) != 2 || !strings.Contains(stream[0].Call, ":first:") || strings.HasSuffix(stream[0].Call, ":1") {
 			t.Errorf("%s is sent %v", system, stream)
 		}
 	}

@@ -56,7 +56,7 @@ func (w *ward) takeBillingAway() {
 // perform has a system perform the calls that it has been sent, and returns their replies by call.
 func (w *ward) perform(system, reply string) (replies [][2]string) {
 	epoch := w.Epoch(system)
-	for _, vote := range epoch.Stream {
+	for _, vote := range epoch.Stream() {
 		body := fmt.Sprintf(`{"ref":"%s%d",%s`, system, len(w.logs[system]), reply[1:])
 		w.logs[system] = append(w.logs[system], fmt.Sprintf(`{"call":%q,"request":%s,"reply":%s,"at_us":%d}`+"\n", vote.Call, vote.Request, body, w.Now.Add(w.lead).UnixMicro()))
 		replies = append(replies, [2]string{vote.Call, body})

@@ -15,7 +15,7 @@ func TestABatchThatIsLostOnAConnectionThatStaysOpenIsAskedTogetherAgain(t *testi
 	c.TimeOut()
 	c.Reply("cabinet", "o18", et.Void)
 	asked := map[string]bool{}
-	for _, vote := range c.Epoch("cabinet").Stream {
+	for _, vote := range c.Epoch("cabinet").Stream() {
 		asked[vote.Call] = true
 	}
 	for _, id := range ids[:18] {

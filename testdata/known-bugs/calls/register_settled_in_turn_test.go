@@ -27,7 +27,7 @@ func TestManyCallsThatARegisterLostInOneLaneFailNoOrderBehindThem(t *testing.T) 
 	for range lost {
 		c.Tick(200 * time.Millisecond)
 		epoch := c.Epoch("register")
-		votes := slices.Clone(epoch.Stream)
+		votes := slices.Clone(epoch.Stream())
 		c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
 			System: "register", Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(votes)),
 		}}})

@@ -55,7 +55,7 @@ func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 	c.t.Helper()
 	epoch := c.Epoch(system)
 	var got []string
-	for _, vote := range epoch.Stream {
+	for _, vote := range epoch.Stream() {
 		_, id, _ := engine.ParseCall(vote.Call)
 		if len(vote.Request) == 0 {
 			id = "settle " + id

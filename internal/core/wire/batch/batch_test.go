@@ -32,6 +32,12 @@ func (d draw) reply() batch.Reply {
 	return batch.Reply{Call: batch.NameCall(d.number(), d.number(), d.number(), d.text()), Body: []byte(d.text())}
 }
 
+func (d draw) vote() *batch.Vote {
+	return &batch.Vote{
+		Call: d.text(), Request: append([]byte(nil), d.text()...), Apart: d.IntN(2) == 0, DeadlineMs: int64(d.number()), StaleMs: int64(d.number()),
+	}
+}
+
 // readAll returns the sound items, and how many were malformed.
 func readAll[T any](next func() (T, batch.Status)) (sound []T, malformed int) {
 	for item, status := next(); status != batch.End; item, status = next() {
@@ -89,12 +95,27 @@ func TestRepliesReadAsTheyWereWritten(t *testing.T) {
 	roundTrip(t, draw.reply, batch.AppendReply, repliesOf)
 }
 
+func TestVotesReadAsTheyWereWritten(t *testing.T) {
+	add := func(items []byte, _ *struct{}, vote *batch.Vote) []byte { return batch.AppendVote(items, *vote) }
+	roundTrip(t, draw.vote, add, func(items []byte) ([]*batch.Vote, int) { return batch.UnpackVotes(items), 0 })
+}
+
+func TestADeadlineThatIsSetLaterGivesTheSameBytes(t *testing.T) {
+	items := batch.PackVotes(&batch.Vote{Call: "c", Request: []byte("{}"), StaleMs: 5})
+	item, _ := batch.CutItem(items)
+	batch.SetDeadline(item, 9)
+	if want := batch.PackVotes(&batch.Vote{Call: "c", Request: []byte("{}"), DeadlineMs: 9}); !bytes.Equal(items, want) {
+		t.Errorf("got %q, want %q", items, want)
+	}
+}
+
 func TestTheBytesAreAsDocumented(t *testing.T) {
 	ann := batch.Admission{Sender: batch.Sender{By: "ann", Door: "hl7"}, Tenant: "h", ID: "o", Request: []byte("{}")}
 	reply := batch.Reply{Call: batch.CallName{Stream: batch.Stream{Instance: 300, Nonce: 9}, Number: 5, Check: 7}, Body: []byte("{}")}
 	for want, got := range map[string][]byte{
 		"\x09\x01\x03ann\x03hl7" + strings.Repeat("\x07\x02\x01h\x01o{}", 2):                                     pack(batch.AppendAdmission, []batch.Admission{ann, ann}),
 		"\x0b\x01\xac\x02\x09\x00\x00\x00\x00\x00\x00\x00" + strings.Repeat("\x08\x02\x05\x07\x00\x00\x00{}", 2): pack(batch.AppendReply, []batch.Reply{reply, reply}),
+		"\x0d\x03\x09\x00\x00\x00\x00\x00\x00\x00\x01c{}":                                                        batch.PackVotes(&batch.Vote{Call: "c", Request: []byte("{}"), Apart: true, DeadlineMs: 9}),
 	} {
 		if string(got) != want {
 			t.Errorf("got %q, want %q", got, want)
@@ -133,6 +154,9 @@ func FuzzReaders(f *testing.F) {
 	for seed := range uint64(200) {
 		d := seeded(seed)
 		items := slices.Concat(pack(batch.AppendAdmission, []batch.Admission{d.admission()}), pack(batch.AppendReply, []batch.Reply{d.reply()}))
+		if seed%2 == 0 {
+			items = batch.PackVotes(d.vote(), d.vote())
+		}
 		items[d.IntN(min(len(items), 20))] = byte(d.number())
 		f.Add(items)
 	}
@@ -140,6 +164,9 @@ func FuzzReaders(f *testing.F) {
 		before := bytes.Clone(items)
 		admissions, _ := admissionsOf(items)
 		replies, _ := repliesOf(items)
+		if votes := batch.UnpackVotes(items); !reflect.DeepEqual(votes, batch.UnpackVotes(batch.PackVotes(votes...))) {
+			t.Fatalf("the votes of %q do not read as they are written", before)
+		}
 		sameAdmissions, _ := admissionsOf(pack(batch.AppendAdmission, admissions))
 		sameReplies, _ := repliesOf(pack(batch.AppendReply, replies))
 		if !reflect.DeepEqual(admissions, sameAdmissions) || !reflect.DeepEqual(replies, sameReplies) || !bytes.Equal(items, before) {
@@ -150,6 +177,7 @@ func FuzzReaders(f *testing.F) {
 
 var (
 	order = batch.Admission{Sender: batch.Sender{By: "ehr-h017"}, Tenant: "h017", ID: "0123456789-123456", Request: make([]byte, 70)}
+	vote  = batch.Vote{Call: "a:123456:h017:0123456789-123456:cabinet:1", Request: make([]byte, 90), DeadlineMs: 1}
 	reply = batch.Reply{Call: batch.NameCall(0, 1<<63, 1<<20, "id"), Body: make([]byte, 60)}
 )
 
@@ -159,6 +187,11 @@ var trips = map[string]func(buffer []byte) bool{
 		r := batch.ReadAdmissions(batch.AppendAdmission(buffer, new(batch.Sender), order))
 		_, status := r.Next()
 		return status == batch.Sound
+	},
+	"vote": func(buffer []byte) bool {
+		item, _ := batch.CutItem(batch.AppendVote(buffer, vote))
+		_, sound := batch.ReadVote(item)
+		return sound
 	},
 	"reply": func(buffer []byte) bool {
 		r := batch.ReadReplies(batch.AppendReply(buffer, new(batch.Stream), reply))

@@ -45,6 +45,9 @@ func (f filler) fill(message protoreflect.Message, depth int) {
 	if section, is := message.Interface().(*wire.Section); is && f.IntN(4) > 0 {
 		f.pack(section)
 	}
+	if stream, is := message.Interface().(*wire.Stream); is && f.IntN(4) > 0 {
+		stream.Votes = batch.PackVotes(&batch.Vote{Call: f.word(), Request: []byte(f.word()), DeadlineMs: int64(f.extreme()), StaleMs: int64(f.extreme())})
+	}
 }
 
 // pack gives a section items that can be read, since random bytes would seldom get any further.

@@ -1,0 +1,95 @@
+package batch
+
+import "encoding/binary"
+
+// A batch of votes is a stretch of one Stream, in the order of their numbers. It has no runs,
+// since the message that carries it names the stream and the first number. Equal votes have
+// equal bytes, so they are compared without being read.
+//
+//	vote  byte     flags: 1 for Apart, 2 if it has a DeadlineMs, 4 if it has a StaleMs
+//	      8 bytes  DeadlineMs, if it has one
+//	      8 bytes  StaleMs, if it has one
+//	      text     Call
+//	      rest     Request
+const (
+	flagApart = 1 << iota
+	flagDeadline
+	flagStale
+	allFlags = flagApart | flagDeadline | flagStale
+)
+
+// Vote asks a shim to send a call or, with no request, to settle it.
+type Vote struct {
+	// Call is the attempt's whole id, which the outside system is given.
+	Call    string
+	Request []byte
+	// Apart says that the answer to this question may hold up others, so it is not to go with the calls.
+	Apart bool
+	// DeadlineMs, unless zero, is the cell's time from which the call must not be sent. See engine/deadline.go.
+	DeadlineMs int64
+	// StaleMs is the same for a call that can't be handed back alone. Its shim closes the epoch instead.
+	StaleMs int64
+}
+
+// AppendVote adds to a batch.
+func AppendVote(items []byte, vote Vote) []byte {
+	head := make([]byte, 1, 1+8+8)
+	if vote.Apart {
+		head[0] |= flagApart
+	}
+	if vote.DeadlineMs != 0 {
+		head = binary.LittleEndian.AppendUint64(head, uint64(vote.DeadlineMs))
+		head[0] |= flagDeadline
+	}
+	if vote.StaleMs != 0 {
+		head = binary.LittleEndian.AppendUint64(head, uint64(vote.StaleMs))
+		head[0] |= flagStale
+	}
+	items = append(BeginItem(items, len(head)+textSize(vote.Call)+len(vote.Request)), head...)
+	return append(appendText(items, vote.Call), vote.Request...)
+}
+
+// ReadVote reads an item that CutItem gave. The vote means nothing unless it is sound.
+func ReadVote(item []byte) (vote Vote, sound bool) {
+	f := fields{rest: item}
+	flags := f.fixed(1)
+	if flags&flagDeadline != 0 {
+		vote.DeadlineMs = int64(f.fixed(8))
+	}
+	if flags&flagStale != 0 {
+		vote.StaleMs = int64(f.fixed(8))
+	}
+	vote.Call, vote.Apart = f.text(), flags&flagApart != 0
+	if len(f.rest) > 0 {
+		vote.Request = f.rest
+	}
+	return vote, !f.short && flags&^allFlags == 0
+}
+
+// SetDeadline makes the item's one limit a DeadlineMs, in place. Nobody else may have been given the
+// item yet. A vote that has no limit, or both, is left alone.
+func SetDeadline(item []byte, deadlineMS int64) {
+	if limits := item[0] &^ flagApart; limits == flagDeadline || limits == flagStale {
+		item[0] = item[0]&flagApart | flagDeadline
+		binary.LittleEndian.PutUint64(item[1:], uint64(deadlineMS))
+	}
+}
+
+// PackVotes returns a batch of those votes.
+func PackVotes(votes ...*Vote) (items []byte) {
+	for _, vote := range votes {
+		items = AppendVote(items, *vote)
+	}
+	return items
+}
+
+// UnpackVotes returns the sound votes of a batch. Unlike the readers it allocates, so it is for tools and tests.
+func UnpackVotes(items []byte) (votes []*Vote) {
+	for item := []byte(nil); len(items) > 0; {
+		item, items = CutItem(items)
+		if vote, sound := ReadVote(item); sound {
+			votes = append(votes, &vote)
+		}
+	}
+	return votes
+}
