@@ -1,6 +1,10 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire/batch"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
 
 // An epoch's votes are packed once, as their calls are bound, and a replica sends those very bytes. They
 // are only added at the end and dropped from the front, so what has been given out never changes.
@@ -24,6 +28,10 @@ func (s *system) addVote(vote batch.Vote) {
 	start := len(s.Votes)
 	if len(s.starts) > 0 {
 		start += s.starts[0]
+	}
+	if size := len(vote.Call) + len(vote.Request); cap(s.Votes)-len(s.Votes) < 2*size {
+		// Left to itself, append would copy all that is kept each time that a quarter of it was replaced.
+		s.Votes = slices.Grow(s.Votes, 2*(len(s.Votes)+size))
 	}
 	s.starts, s.Votes = append(s.starts, start), batch.AppendVote(s.Votes, vote)
 }

@@ -18,7 +18,10 @@ const maxApplyBytes = 256 << 10
 // applier feeds entries to the engine, and only once they are committed. That is why no
 // call and no answer can come from state that is later undone.
 type applier struct {
-	index uint64
+	index   uint64
+	decoder wire.EntryDecoder
+	// waiting has the items that have yet to be reached, while one of our own proposals is applied.
+	waiting []item
 	// span is that of the last entry applied.
 	span span
 	mark mark
@@ -69,7 +72,7 @@ func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
 		r.applier.index = id.index
 		return entryOverheadBytes
 	}
-	entry, err := wire.DecodeEntry(committed.Data)
+	entry, err := r.applier.decoder.Decode(committed.Data)
 	if err != nil {
 		why := ErrUndecodable
 		if errors.Is(err, wire.ErrSpoiled) { // It was sound when it came, and may since have been written as it is now.
@@ -117,21 +120,24 @@ func (r *Replica) applyProposal(proposal *wire.Proposal) {
 	}
 	r.applier.seqs[proposal.Replica] = proposal.Seq
 
-	var waiting []item
 	if ours {
-		waiting = r.finishUntilCommand(r.takeApplied(proposal.Seq))
+		r.applier.waiting = r.finishUntilCommand(r.takeApplied(proposal.Seq))
 	}
-	left := r.engine.ApplySections(proposal.Sections, func(receipt engine.Receipt) {
-		if len(waiting) > 0 {
-			r.finishItem(waiting[0], receipt)
-			waiting = r.finishUntilCommand(waiting[1:])
-		}
-	})
+	left := r.engine.ApplySections(proposal.Sections, r.answerItem)
+	r.applier.waiting = nil
 	if left.Refusals > 0 {
 		r.refuse(left.Refusals, left.Refused)
 	}
 	if ours {
 		r.sendBack(left.Unplaced)
+	}
+}
+
+// takeReceipt is given that of each command of a proposal, in order.
+func (r *Replica) takeReceipt(receipt engine.Receipt) {
+	if a := &r.applier; len(a.waiting) > 0 {
+		r.finishItem(a.waiting[0], receipt)
+		a.waiting = r.finishUntilCommand(a.waiting[1:])
 	}
 }
 

@@ -135,6 +135,10 @@ type Replica struct {
 	joined bool
 	// hadCharter says that it started with one: see charter.go.
 	hadCharter bool
+	// inspector decodes entries as they arrive.
+	inspector wire.EntryDecoder
+	// answerItem is takeReceipt, which would otherwise be allocated for each proposal.
+	answerItem func(engine.Receipt)
 
 	effects Effects
 	failure error
@@ -180,6 +184,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 		r.notes.acted = saved.Acted
 	}
 	r.notes.lasting = saved.Lasting
+	r.answerItem = r.takeReceipt
 	r.proposer.reports = map[uint64]bool{}
 	r.clients.watching = map[uint64][]*Request{}
 	r.controller = controller{window: calmWindow, limit: MaxQueue}

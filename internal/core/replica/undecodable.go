@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"larchfield.example/unidose/internal/core/wire"
 )
 
 // ErrUndecodable means that bytes which are intact make no sense to this build. Every
@@ -22,7 +20,7 @@ const shunElections = 3
 // ever, and keep the lead by its heartbeats. The items of sections stop nobody, and are not looked at.
 func (r *Replica) shuns(peer *peer, m *raftpb.Message) bool {
 	undecodable := func(entry *raftpb.Entry) bool {
-		_, err := wire.DecodeEntry(entry.Data)
+		_, err := r.inspector.Decode(entry.Data)
 		return err != nil
 	}
 	if slices.ContainsFunc(m.Entries, undecodable) {

@@ -132,9 +132,16 @@ func (c *cell) forward() {
 		}
 		e.forwarded[e.next%remembered] = xxhash.Sum64(winner)
 		c.shim.send(c, e.next, &call)
-		clear(ballot[:])
-		e.next, e.ballots, e.begunAt = e.next+1, e.ballots[1:], e.begunAt[1:]
+		e.next, e.ballots, e.begunAt = e.next+1, dropFirst(e.ballots), dropFirst(e.begunAt)
 	}
+}
+
+// dropFirst keeps the room of a queue's last element, so that one which is mostly empty needs no more.
+func dropFirst[T any](queue []T) []T {
+	if clear(queue[:1]); len(queue) == 1 {
+		return queue[:0]
+	}
+	return queue[1:]
 }
 
 // isPast reports whether a call has a limit, and three replicas find it past. Those need not have

@@ -23,7 +23,7 @@ var (
 // ErrSpoiled means that an entry is no longer as its leader made it.
 var ErrSpoiled = errors.New("its checksum is wrong")
 
-// EncodeEntry encodes an entry for the log, with a checksum that DecodeEntry checks.
+// EncodeEntry encodes an entry for the log, with a checksum that EntryDecoder checks.
 func EncodeEntry(entry *Entry) []byte {
 	size, start := entry.SizeVT(), len(checksumTag)+crc32.Size
 	return putChecksum(Append(make([]byte, start, start+size), entry, size))

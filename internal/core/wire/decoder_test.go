@@ -3,8 +3,10 @@ package wire_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,13 +18,16 @@ func absurdEntry(seed uint64) *wire.Entry {
 	return wiretest.Absurd(rand.New(rand.NewPCG(seed, 0)), &wire.Entry{}, "a", "word")
 }
 
-func FuzzDecodeEntryAgreesWithTheGeneratedCode(f *testing.F) {
+// Nothing of one entry may show in the next, whose proposals have the same memory.
+func FuzzEntryDecoderAgreesWithTheGeneratedCode(f *testing.F) {
 	for seed := range uint64(200) {
-		f.Add(wire.Marshal(absurdEntry(seed)))
+		f.Add(wire.Marshal(absurdEntry(seed)), wire.Marshal(absurdEntry(seed+1)))
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
+	f.Fuzz(func(t *testing.T, earlier, data []byte) {
+		var decoder wire.EntryDecoder
+		_, _ = decoder.Decode(wire.WithChecksum(earlier))
 		data = wire.WithChecksum(data)
-		got, err := wire.DecodeEntry(data)
+		got, err := decoder.Decode(data)
 		want := &wire.Entry{}
 		// The generated code lets through some bytes that are no protobuf at all.
 		if want.UnmarshalVT(data) != nil || proto.Unmarshal(data, &wire.Entry{}) != nil {
@@ -77,4 +82,20 @@ func TestAppendingFieldsIsEncodingTheList(t *testing.T) {
 	if want := wire.Marshal(&wire.EngineState{Tasks: []*wire.Task{task}}); !bytes.Equal(state, want) {
 		t.Errorf("a state is %q, not %q", state, want)
 	}
+}
+
+func TestTheDecoderLetsGoOfAnEntryThatWasLongerThanTheNext(t *testing.T) {
+	entryOf := func(proposals int) []byte {
+		admit := &wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Request: []byte("a request of some length")}}}
+		return wire.EncodeEntry(&wire.Entry{Proposals: slices.Repeat([]*wire.Proposal{{Sections: wire.SectionsOf(admit)}}, proposals)})
+	}
+	var decoder wire.EntryDecoder
+	long := entryOf(3)
+	held := weak.Make(&long[0])
+	_, _ = decoder.Decode(long)
+	_, _ = decoder.Decode(entryOf(1))
+	if runtime.GC(); held.Value() != nil {
+		t.Error("the longer entry is still in memory")
+	}
+	runtime.KeepAlive(&decoder)
 }
