@@ -47,6 +47,7 @@ var habitats = map[string]func(setup) bool{
 	"the leader's uptime alone measures the time":                            func(s setup) bool { return s.dwellsOn(counterGoesWrong.name) },
 	"a step of three clocks ages doses":                                      func(s setup) bool { return s.dwellsOn(clocksJump.name) },
 	"a dose counts twice when its proof comes in time":                       func(s setup) bool { return s.guessing },
+	"a reply that the cell could not place is forgotten":                     func(s setup) bool { return s.guessing },
 	"a reply that differs in its ref is an incident":                         func(s setup) bool { return s.guessing },
 	"only the latest shim that was asked to settle is believed": func(s setup) bool {
 		return slices.ContainsFunc(s.systems, func(system systemSetup) bool { return system.shims > 1 && system.settle }) &&

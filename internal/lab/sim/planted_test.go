@@ -202,6 +202,8 @@ var plantedBugs = []plantedBug{
 		"c.relay(id, message.Relays)", ""},
 	{"only the latest shim that was asked to settle is believed", "internal/core/engine/doubt.go",
 		"binding.Settlers = append(binding.Settlers, system.Shim)", "binding.Settlers = []string{system.Shim}"},
+	{"a reply that the cell could not place is forgotten", "internal/core/shim/outbox.go",
+		"o.repeatWhole(committed, unplaced)", ""},
 	{"a lane's length is never counted down", "internal/core/engine/lane.go",
 		"l.claims--", ""},
 	{"a report's room is never given back", "internal/core/replica/propose.go",
