@@ -175,9 +175,11 @@ func asJSON(body []byte) []byte {
 	if !json.Valid(body) {
 		return json.AppendEscape(nil, string(body), 0)
 	}
-	// In valid JSON, a newline is only ever space between tokens.
-	if body = bytes.TrimSpace(body); bytes.IndexByte(body, '\n') >= 0 {
-		return bytes.ReplaceAll(body, []byte("\n"), nil)
+	// In valid JSON, a line's end is only ever space between tokens.
+	for _, end := range []byte("\n\r") {
+		if bytes.IndexByte(body, end) >= 0 {
+			body = bytes.ReplaceAll(body, []byte{end}, nil)
+		}
 	}
 	return body
 }

@@ -67,7 +67,7 @@ func TestTheHistoryHasEveryAttemptAsItWasSent(t *testing.T) {
 		var sent history.Request
 		json.NewDecoder(r.Body).Decode(&sent)
 		dates.Store(sent.OrderedAt, true)
-		fmt.Fprint(w, "{\n  \"state\": \"dispensed\"\n}\n")
+		fmt.Fprint(w, "{\r\n  \"state\": \"dispensed\"\n}\n")
 	})
 	progress, err := player.Play(t.Context(), slices.Values([]Event{
 		orderAt(0, "o1"), {AtMS: 10, Hospital: "h1", ReadPatient: "p1"}, {AtMS: 20, Hospital: "h1", ReadOrder: "o1"}, orderAt(30, "o1"),
