@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"larchfield.example/unidose/internal/core/exactjson"
 )
 
@@ -118,6 +120,5 @@ func (a *Attempt) cause() string {
 	if a.HTTP != http.StatusTooManyRequests {
 		return ""
 	}
-	problem, _ := errors.AsType[*Problem](a.decode(nil))
-	return problem.Cause
+	return gjson.GetBytes(a.Body, "cause").Str
 }
