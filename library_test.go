@@ -38,7 +38,7 @@ var pharmacyWords = regexp.MustCompile(`(?i)hospital|patients?\b|\bdoses?\b|drug
 // inLibrary leaves out the fixtures and tools that test the library by way of the pharmacy.
 func inLibrary(folder string) bool {
 	inLab, isLab := strings.CutPrefix(folder, "internal/lab/")
-	generic := []string{"chaos", "flood", "serial", "sim", "usage", "workload"}
+	generic := []string{"chaos", "enginebench", "flood", "serial", "sim", "usage", "workload"}
 	return folder != "internal/core/engine/enginetest" && (!isLab || slices.Contains(generic, inLab))
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -21,6 +22,14 @@ func TestPaymentsKeepThePromisesThroughFaults(t *testing.T) {
 // For a long run, add -once.faults=100.
 func TestPaymentsKeepThePromisesWithRealProcesses(t *testing.T) {
 	oncetest.Chaos(t, app, aPayment, oncetest.ChaosOptions{})
+}
+
+// A busy merchant has many accounts, so few payments collide.
+func BenchmarkPayments(b *testing.B) {
+	oncetest.Bench(b, app, func(d oncetest.Draw) payment {
+		payer, payee := fmt.Sprint("payer-", d.IntN(50_000)), fmt.Sprint("payee-", d.IntN(50_000))
+		return payment{Payer: payer, Payee: payee, Cents: 1 + d.Int64N(30_000), MadeAt: d.Now}
+	})
 }
 
 // A name that only just fits the request would not fit a later call, which would leave a charged payment stuck.

@@ -48,6 +48,7 @@
 //	go test -once.seeds=10000              runs that many fresh seeds
 //	go test -once.seed=4711 -once.trace    replays one, and prints all that happens in it
 //	go test -once.faults=100               makes [Chaos], which runs real processes, last longer
+//	go test -v -bench=. -once.stored=N     makes [Bench] store more; see also -once.in-flight
 package oncetest
 
 import (

@@ -136,7 +136,7 @@ func (m *Meter) sample() {
 			serviceMiB += now.memoryMiB
 		}
 		if s.Data != "" && elapsed >= m.nextPoint {
-			use.Points = append(use.Points, Point{elapsed.Seconds(), now.memoryMiB, folderMiB(s.Data)})
+			use.Points = append(use.Points, Point{elapsed.Seconds(), now.memoryMiB, FolderMiB(s.Data)})
 		}
 	}
 	m.report.Service.PeakMiB = max(m.report.Service.PeakMiB, serviceMiB)
@@ -167,8 +167,8 @@ func read(pid int) reading {
 	return reading{pid, stat.CPUTime(), float64(stat.ResidentMemory()) / mib}
 }
 
-// folderMiB passes over errors, because files come and go under a running node.
-func folderMiB(dir string) float64 {
+// FolderMiB passes over errors, because files come and go under a running node.
+func FolderMiB(dir string) float64 {
 	var bytes int64
 	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == "builds" {

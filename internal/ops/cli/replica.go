@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/front/server"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/garbage"
 )
 
 func (p *Program) newReplicaCommand() *cobra.Command {
@@ -28,7 +29,7 @@ a disk that is empty, old or damaged: it catches up from its peers by itself.`,
 				return err
 			}
 			spareThreads()
-			collectLazily(replicaHeapBytes)
+			garbage.CollectLazily(garbage.ReplicaHeapBytes)
 			err = server.Run(cmd.Context(), deployment, args[1])
 			if errors.Is(err, replica.ErrDamaged) {
 				slog.Error("starting afresh", "error", err)

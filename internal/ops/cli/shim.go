@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/node/shimd"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/garbage"
 )
 
 func (p *Program) newShimCommand() *cobra.Command {
@@ -21,7 +22,7 @@ one stands by. On SIGTERM it hands over, and waits for the replies that it is ow
 				return err
 			}
 			spareThreads()
-			collectLazily(shimHeapBytes)
+			garbage.CollectLazily(garbage.ShimHeapBytes)
 			return shimd.Run(cmd.Context(), deployment, args[1])
 		},
 	}

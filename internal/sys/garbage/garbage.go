@@ -1,4 +1,5 @@
-package cli
+// Package garbage sets how often a node collects its garbage.
+package garbage
 
 import (
 	"os"
@@ -9,8 +10,8 @@ import (
 
 // Soft limits on Go's own memory. A replica's databases come on top.
 const (
-	replicaHeapBytes = 640 << 20
-	shimHeapBytes    = 96 << 20
+	ReplicaHeapBytes = 640 << 20
+	ShimHeapBytes    = 96 << 20
 )
 
 const (
@@ -19,13 +20,13 @@ const (
 	minGCPercent, maxGCPercent = 100, 400
 )
 
-// collectLazily spends memory, up to a limit, to collect garbage less often, since every
+// CollectLazily spends memory, up to a limit, to collect garbage less often, since every
 // collection shows in the slowest waits.
 //
 // Go leaves room for garbage in proportion to the live heap. But half of a replica's is
 // the log that it keeps for its peers, however few tasks come. So the room follows the
 // rate at which garbage is made instead.
-func collectLazily(limitBytes int64) {
+func CollectLazily(limitBytes int64) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(maxGCPercent)
 		debug.SetMemoryLimit(limitBytes)
