@@ -1,5 +1,6 @@
 """A ward whose senders also cancel: before an order is sent, while it is on its way, and long afterwards."""
 
+import json
 import queue
 import threading
 import time
@@ -9,6 +10,7 @@ from driver import ward as wards
 from driver.deployment import Deployment
 
 from .ward import BusyWard, StrictDoors
+from .watchers import CANARY
 
 CANCELLERS = 40
 # An order takes up to 200 ms at the formulary and as long at the cabinet, so these delays meet it at every step.
@@ -23,7 +25,7 @@ class CancellingWard(BusyWard):
         self._due: queue.Queue[tuple[float, dict]] = queue.Queue()
         self._overtaken: queue.PriorityQueue[tuple[float, str, dict]] = queue.PriorityQueue()
         self._open: dict[str, dict] = {}  # By order id: the orders whose last cancellation got no final answer.
-        self._cancellers = [threading.Thread(target=self._canceller, daemon=True) for _ in range(CANCELLERS)]
+        self._cancellers = [threading.Thread(target=work, daemon=True) for work in [self._canceller] * CANCELLERS + [self._cancel_doubts]]
 
     def start(self) -> None:
         super().start()
@@ -91,6 +93,19 @@ class CancellingWard(BusyWard):
             if self._random.random() < (0.25 if self._cancel(doors, order) in (200, 202, 409) else 0.7):
                 self._due.put((time.monotonic() + self._random.uniform(0, 0.3), order))
         doors.close()
+
+    def _cancel_doubts(self) -> None:
+        """Cancels half of the orders whose cabinet call is in doubt, the load's among them. Their 202 must outlast whatever comes before the void."""
+        seen = set()
+        while not self._stopping.wait(1):
+            try:
+                doubts = json.loads(self._deployment.command("doubts", "--system", "cabinet", "--json", "--patience", "1s"))
+            except RuntimeError:  # A cell is out of reach.
+                continue
+            for doubt in doubts:
+                if doubt["call"] not in seen and not doubt["order_id"].startswith(CANARY) and self._random.random() < 0.5:
+                    self._due.put((0, doubt))
+                seen.add(doubt["call"])
 
     def _cancel(self, doors: StrictDoors, order: dict) -> int:
         request = {"hospital": order["hospital"], "order_id": order["order_id"]}
